@@ -1,13 +1,16 @@
-# False short IDs get an honest proposer skipped
+# False short IDs got an honest proposer skipped
 
-**Found** in simulated runs ([short-runs.md](short-runs.md)). In `honest-proposer-skipped`, 5 of 16 validators run
-`false-short-ids`, and one honest validator is skipped in each of three seeds. Without them none is.
+**Found by:** A model developer, in simulated runs ([short-runs.md](short-runs.md)).
 
-**Cause.** By that journal, a block that only some regions repair slowly draws too few complaints, and the delay is charged to the
-next proposer.
+**Symptom:** With 5 of 16 validators running `false-short-ids`, one honest validator was skipped in 7 of 12 seeds, and one liar was not.
 
-**Why it stays open.** It needs a new complaint rule. The one attempt also stopped the skipping of most liars. At most `f`
-validators are skipped, and safety does not depend on the election.
+**Cause:** The repair of such a block is quick near its proposer and slow elsewhere. Too few validators found it late, while the near ones found the next block late, whose proposer had waited for it.
 
-Gossip that is hidden from one honest proposer was not reproduced, because no behaviour of `jonquil-chaos` does exactly that. The
-nearest, `selective-gossip`, got no honest validator of 31 skipped in 30 s at 5 or 400 tx/s.
+**Fix:** The proposal signs its announcement, so false short IDs are attributable. A validator that had to repair such a block complains about the signer, and does not judge the next block.
+An earlier attempt only excused the next block, with which liars sheltered each other. A pulled announcement counts for nothing, since any holder can alter it. In the same 12 seeds, all liars and no honest validator are now skipped.
+
+**Test:** `false_short_ids_get_their_proposers_skipped_and_no_other` in `crates/chaos/tests/latency.rs`.
+
+**Not covered:** A liar with true short IDs could still serve the repairs of private transactions to some regions only. No behaviour of `jonquil-chaos` does exactly that; `trickling-repair` got no honest validator skipped in three seeds.
+
+**Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` alone draws complaints.

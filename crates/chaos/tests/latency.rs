@@ -64,6 +64,23 @@ fn timely_proposers_keep_their_turns_despite_false_complaints() {
     }
 }
 
+#[test]
+fn false_short_ids_get_their_proposers_skipped_and_no_other() {
+    for seed in [0, 1] {
+        let arguments = MeasureArguments {
+            validators: 16,
+            placement: Placement::Random,
+            rate: 400,
+            seed,
+            block_interval: Duration::from_millis(80),
+            no_quarantine: false,
+            ..build_arguments(Some(Behavior::FalseShortIds))
+        };
+        let report = measure_latency(&arguments).unwrap();
+        assert_eq!((report.skipped_honest_count, report.skipped_lying_count), (0, 5), "seed {seed}");
+    }
+}
+
 /// The region of the parent's proposer sees such a block a round trip after the parent. Its complaints and the
 /// false ones would be a majority.
 #[test]

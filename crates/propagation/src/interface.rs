@@ -33,6 +33,12 @@ pub enum PropagationAction {
     /// The block matches its ID, is within the limits, and has only valid signatures. Emitted once
     /// per block while the block is held.
     BlockReady(Arc<Block>),
+    /// `signer` has announced this block with short IDs that were wrong or too narrow, and a repair was needed.
+    /// It precedes `BlockReady`.
+    FalseShortIds {
+        block_id: BlockId,
+        signer: ValidatorIndex,
+    },
     /// The block with this ID provably has a forged signature or a false size. A bad copy never causes it.
     BlockInvalid {
         height: Height,

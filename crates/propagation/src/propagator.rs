@@ -31,7 +31,7 @@ pub struct Propagator {
     store: Store,
     puller: Puller,
     /// Announcements that this validator relays. It rebuilds their blocks in the next call, so that its group does not wait for that.
-    relayed_payloads: Vec<(MonotonicTime, BlockKey, Vec<u8>)>,
+    relayed_payloads: Vec<(MonotonicTime, BlockKey, ValidatorIndex, Vec<u8>)>,
 }
 
 impl Propagator {
@@ -138,7 +138,7 @@ impl Propagator {
                 if self.puller.record_reply(key, from, context.now.monotonic) {
                     if !payload.is_empty() {
                         self.update_block(key, context, |reconstruction, environment, context| {
-                            reconstruction.accept_payload(&payload, environment, context);
+                            reconstruction.accept_payload(&payload, None, environment, context);
                         });
                     }
                     self.send_pull_requests(context);
@@ -177,7 +177,7 @@ impl Propagator {
                 ShardProgress::Unchanged => return,
                 ShardProgress::Collected => None,
                 ShardProgress::Decoded(payload) if context.actions.len() > action_count => {
-                    self.relayed_payloads.push((context.now.monotonic, key, payload));
+                    self.relayed_payloads.push((context.now.monotonic, key, proposal.signer, payload));
                     None
                 }
                 ShardProgress::Decoded(payload) => Some(payload),
@@ -185,7 +185,7 @@ impl Propagator {
         self.update_block(key, context, |reconstruction, environment, context| {
             reconstruction.last_progress = Some(context.now.monotonic);
             if let Some(payload) = payload {
-                reconstruction.accept_payload(&payload, environment, context);
+                reconstruction.accept_payload(&payload, Some(proposal.signer), environment, context);
             }
         });
     }
@@ -402,9 +402,9 @@ impl Propagator {
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let is_due = |deadline: Option<MonotonicTime>| deadline.is_some_and(|deadline| deadline <= now);
-        for (_, key, payload) in std::mem::take(&mut self.relayed_payloads) {
+        for (_, key, signer, payload) in std::mem::take(&mut self.relayed_payloads) {
             self.update_block(key, context, |reconstruction, environment, context| {
-                reconstruction.accept_payload(&payload, environment, context)
+                reconstruction.accept_payload(&payload, Some(signer), environment, context)
             });
         }
         for state in self.store.proposals.iter_mut().filter(|state| is_due(state.broadcast_at)) {

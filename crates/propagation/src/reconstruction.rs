@@ -52,6 +52,9 @@ pub(crate) struct Reconstruction {
     pub schedule: RepairSchedule,
     /// The unanswered remainder of peers' requests, by requester and fragment.
     deferred_requests: BTreeMap<ValidatorIndex, BTreeMap<u16, FragmentRequest>>,
+    /// The signer of the proposal that commits to the announcement. `None` for a pulled one, which any holder may alter.
+    announcer: Option<ValidatorIndex>,
+    has_sent_request: bool,
     created_at: MonotonicTime,
     poll_at: MonotonicTime,
     /// A decided block needs no signature check: honest validators have made it.
@@ -67,6 +70,8 @@ impl Reconstruction {
             content: Content::AwaitingAnnouncement { early_fragments: BTreeMap::new(), early_bytes: 0 },
             schedule: RepairSchedule::new(key.block_id, environment.topology.get_validator_count()),
             deferred_requests: BTreeMap::new(),
+            announcer: None,
+            has_sent_request: false,
             created_at: now,
             poll_at: now,
             is_decided: false,
@@ -79,7 +84,13 @@ impl Reconstruction {
         matches!(self.content, Content::AwaitingAnnouncement { .. })
     }
 
-    pub fn accept_payload(&mut self, payload: &[u8], environment: &mut Environment, context: &mut Context) {
+    pub fn accept_payload(
+        &mut self,
+        payload: &[u8],
+        announcer: Option<ValidatorIndex>,
+        environment: &mut Environment,
+        context: &mut Context,
+    ) {
         let Content::AwaitingAnnouncement { early_fragments, .. } = &mut self.content else { return };
         match Announcement::from_payload(payload, self.key) {
             Ok(announcement) => {
@@ -91,7 +102,7 @@ impl Reconstruction {
                 for fragment in early_fragments.values() {
                     apply_broadcast_fragment(&mut assembly, fragment, environment, context);
                 }
-                self.content = Content::Assembling(assembly);
+                (self.content, self.announcer) = (Content::Assembling(assembly), announcer);
             }
             Err(AnnouncementError::OversizedBlock) => self.content = Content::Oversized,
             Err(AnnouncementError::BadCopy) => environment.statistics.rejected_copies += 1,
@@ -237,9 +248,15 @@ impl Reconstruction {
                 .actions
                 .push(PropagationAction::VerifyTransactions { block_id: self.key.block_id, transactions });
         }
-        assembly
-            .is_complete()
-            .then(|| assembly.take_block().map(Arc::new).map_or(Outcome::Invalid, Outcome::Ready))
+        let Ok(block) = assembly.is_complete().then(|| assembly.take_block())? else {
+            return Some(Outcome::Invalid);
+        };
+        if let Some(signer) = self.announcer.filter(|_| self.has_sent_request)
+            && assembly.has_false_short_ids(&block, environment.config.short_id_keyed_bits)
+        {
+            context.actions.push(PropagationAction::FalseShortIds { block_id: self.key.block_id, signer });
+        }
+        Some(Outcome::Ready(Arc::new(block)))
     }
 
     fn request_missing_content(&mut self, environment: &mut Environment, context: &mut Context) {
@@ -250,6 +267,7 @@ impl Reconstruction {
         let indexes: Vec<usize> = assembly.iter_unproven_indexes().filter(is_due).collect();
         assembly.search_mempool(&indexes, context.mempool);
         for (peer, fragments) in self.schedule.plan_requests(&indexes, assembly, environment, context) {
+            self.has_sent_request = true;
             context.send_message(peer, PropagationMessage::RepairRequest { key: self.key, fragments });
         }
         if is_poll_due {

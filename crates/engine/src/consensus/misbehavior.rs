@@ -38,6 +38,8 @@ pub(super) struct Suspicions {
     /// From when a proposer could build on the tip. An earlier delay is the fault of an ancestor's proposer.
     tip_ready_at: MonotonicTime,
     censored_since: Option<MonotonicTime>,
+    /// The tip was announced with false short IDs, so the next proposer may have had it much later than this validator.
+    has_delayed_tip: bool,
 }
 
 impl Suspicions {
@@ -135,8 +137,11 @@ impl Consensus {
                 parts.context.quarantine_peer(*signer, Misbehavior::WrongResult);
             }
         }
-        let observation = self.observe_commit(commit, parts).filter(|_| is_active);
+        let has_delayed_parent =
+            std::mem::replace(&mut self.suspicions.has_delayed_tip, commit.false_announcer.is_some());
+        let observation = self.observe_commit(commit, parts).filter(|_| is_active && !has_delayed_parent);
         let is_censoring = self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        commit.false_announcer.inspect(|signer| self.complaints.add_complaint(*signer, certified.height));
         self.suspicions.censored_since =
             is_censoring.then(|| self.suspicions.censored_since.unwrap_or(self.current.started_at));
         let is_first_proposal = commit.certified.block.get_header().round == certified.round;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_propagation::BlockKey;
-use jonquil_types::{BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now};
+use jonquil_types::{
+    BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now, ValidatorIndex,
+};
 
 use super::{BlockPipeline, DecidedBlock};
 use crate::context::Context;
@@ -19,6 +21,7 @@ pub(crate) struct Commit {
     pub(crate) reconstructed_at: Option<Now>,
     /// From then until its result.
     pub(crate) processing_time: Option<Duration>,
+    pub(crate) false_announcer: Option<ValidatorIndex>,
 }
 
 impl BlockPipeline {
@@ -85,6 +88,7 @@ impl BlockPipeline {
             arrived_at: candidate.arrived_at,
             reconstructed_at,
             processing_time,
+            false_announcer: candidate.false_announcer,
         })
     }
 

@@ -55,6 +55,8 @@ struct Candidate {
     proposals: BTreeSet<(ValidatorIndex, BlockId)>,
     /// The signatures that have been sent to the verifier.
     charged_signature_count: usize,
+    /// The validator that has announced the block with false short IDs.
+    false_announcer: Option<ValidatorIndex>,
     verdict: Verdict,
     /// Set once the transactions have passed their check.
     checked: Option<CheckedBlock>,

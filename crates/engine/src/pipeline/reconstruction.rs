@@ -62,6 +62,9 @@ impl BlockPipeline {
                     candidate.timeline.decoded_at.get_or_insert(now.wall);
                 }
             }
+            PropagationAction::FalseShortIds { block_id, signer } => self
+                .iter_candidates_mut(block_id)
+                .for_each(|candidate| candidate.false_announcer = Some(signer)),
             PropagationAction::BlockReady(block) => self.attach_block(block, mempool, context),
             PropagationAction::BlockInvalid { height, block_id } => {
                 self.reject_candidate(BlockKey { height, block_id }, context)

@@ -193,6 +193,7 @@ impl Network {
                 self.schedule_event(finished_at, node, Event::Verification { block_id, transactions });
             }
             PropagationAction::AnnouncementDecoded { .. } => self.nodes[node].decoded_at = Some(elapsed),
+            PropagationAction::FalseShortIds { .. } => {}
             PropagationAction::BlockReady(block) => {
                 self.broadcast_prevote(node, block.get_id());
                 let previous = self.nodes[node].ready_blocks.insert(block.get_id(), (elapsed, block));
