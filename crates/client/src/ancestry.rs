@@ -90,9 +90,13 @@ impl Ancestry {
     }
 
     pub fn add_result(&mut self, height: Height, result: LinkedResult) {
-        if !matches!(self.results.get(&height), Some(LinkedResult::Included(_))) {
+        if !self.has_included_result(height) {
             self.results.insert(height, result);
         }
+    }
+
+    pub fn has_included_result(&self, height: Height) -> bool {
+        matches!(self.results.get(&height), Some(LinkedResult::Included(_)))
     }
 
     /// Whether the results prove or refute that of `block`.
@@ -113,7 +117,7 @@ impl Ancestry {
     ) -> Result<(), VerificationError> {
         let block = UnlinkedBlock { height: header.height, time: header.time, result_hash };
         if has_successor && !self.is_confirmed || self.find_missing_height(block).is_some() {
-            return Err(VerificationError::Unlinked(block));
+            return Err(VerificationError::Unlinked(vec![block]));
         }
         let has_false_result = matches!(
             (self.results.get(&block.height), result_hash),
@@ -122,6 +126,6 @@ impl Ancestry {
         if has_false_result || self.get_block_id(block.height) != Some(header.compute_id()) {
             return Err(CertificateError::ContradictsProof(block.height).into());
         }
-        if self.has_result(block) { Ok(()) } else { Err(VerificationError::Unlinked(block)) }
+        if self.has_result(block) { Ok(()) } else { Err(VerificationError::Unlinked(vec![block])) }
     }
 }

@@ -84,20 +84,24 @@ impl Verifier {
                 (Some(header), value.history)
             }
         };
-        let mut entries = Vec::new();
+        let (mut entries, mut unlinked_blocks) = (Vec::new(), Vec::new());
         for batch in &result.batches {
             match self.verify_account_batch(address, batch) {
                 // The node does not know the checkpoint. The request for the next page reports the error.
                 Err(VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)))
-                    if !entries.is_empty() =>
+                    if !entries.is_empty() || !unlinked_blocks.is_empty() =>
                 {
                     break;
                 }
+                // One error has them all, so that their links are fetched together.
+                Err(VerificationError::Unlinked(blocks)) => unlinked_blocks.extend(blocks),
                 result => entries.extend(result?.into_iter().rev()),
             }
         }
-        if entries.len() > request.limit as usize {
+        if entries.len() + unlinked_blocks.len() > request.limit as usize {
             return Err(VerificationError::WrongSubject("more entries than the limit"));
+        } else if !unlinked_blocks.is_empty() {
+            return Err(VerificationError::Unlinked(unlinked_blocks));
         }
         let (oldest_link, (newest, _)) =
             check_consecutive(entries.iter().rev().map(AccountEntry::get_linked_position))?;

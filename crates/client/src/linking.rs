@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use jonquil_api::{BlockDetail, BlockResult, GetBlockParameters, methods};
 use jonquil_types::{Block, CertificateError, CertifiedHeader, Height, Receipts, compute_height_window};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ancestry::{Ancestry, LinkedResult, MAX_LINK_COUNT, UnlinkedBlock};
 use crate::connection::Purpose;
@@ -15,31 +15,59 @@ use crate::endpoint::Endpoint;
 use crate::verification::decode_header;
 use crate::{ClientError, VerificationError};
 
-const CONCURRENT_HEADER_COUNT: usize = 32;
+const CONCURRENT_HEADER_COUNT: usize = 128;
+const CONCURRENT_BLOCK_COUNT: usize = 16;
+/// A stream that delivers every height fetches this many results ahead.
+const PREFETCHED_RESULT_COUNT: u64 = 32;
+/// The links for one answer may take this many times `request_timeout`, and as much more as the round trips that they need.
+const LINKING_TIMEOUT_FACTOR: u32 = 16;
+const ROUND_TRIP_ALLOWANCE: Duration = Duration::from_millis(500);
+/// The allowance covers no more headers, because a forged height could demand any number.
+const MAX_ALLOWED_HEADER_COUNT: u64 = 16_384;
 
 impl Endpoint {
-    /// `Ok` means that the verification of `block` is worth repeating. The links that arrive within `duration` are kept.
-    /// Boxed, so that this rare path does not enlarge the future of every submission.
-    pub fn link_block(
+    /// `Ok` means that the verification of `blocks`, which first failed at `started_at`, is worth repeating. A timeout
+    /// keeps the links that have arrived. Boxed, so that this rare path does not enlarge the future of every submission.
+    pub fn link_blocks(
         &self,
-        block: UnlinkedBlock,
-        duration: Duration,
+        blocks: Vec<UnlinkedBlock>,
+        started_at: Instant,
     ) -> BoxFuture<'_, Result<(), ClientError>> {
+        let lowest_height = blocks.iter().map(|block| block.height).min().unwrap_or_default();
+        let header_count = (self.context.chain.verifier.get_retired_height() - lowest_height.0).0;
+        let round_trip_count = header_count.min(MAX_ALLOWED_HEADER_COUNT) as usize / CONCURRENT_HEADER_COUNT
+            + blocks.len() / CONCURRENT_BLOCK_COUNT;
+        let duration = (self.context.config.request_timeout.saturating_mul(LINKING_TIMEOUT_FACTOR))
+            .saturating_add(ROUND_TRIP_ALLOWANCE * round_trip_count as u32);
         let link = async move {
             // Concurrent reads need the same headers.
-            let _guard = self.get_state().linking_lock.lock().await;
+            let guard = self.get_state().linking_lock.lock().await;
             let Some(last_height) = self.update_ancestry(None, |it| it.get_last_height()) else {
                 return Ok(());
             };
             self.confirm_last_block(last_height).await?;
-            self.fetch_links(last_height, block).await?;
-            self.fetch_result(last_height, block).await
+            for block in blocks.iter().rev() {
+                self.fetch_links(last_height, *block).await?;
+            }
+            drop(guard);
+            let fetch_result = |block| self.fetch_result(last_height, block);
+            stream::iter(blocks).map(Ok).try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, fetch_result).await
         };
         let build_error = move |_| {
-            let reason = format!("the headers that link height {} did not arrive in time", block.height);
+            let reason = format!("the headers that link height {lowest_height} did not arrive in time");
             Err(ClientError::NoResponse { endpoint: self.get_name(), reason })
         };
-        timeout(duration, link).map(move |result| result.unwrap_or_else(build_error)).boxed()
+        let remaining_time = duration.saturating_sub(started_at.elapsed());
+        timeout(remaining_time, link).map(move |result| result.unwrap_or_else(build_error)).boxed()
+    }
+
+    /// Fetches the results above the linked `height`. A failure shows when one of them is needed.
+    pub async fn prefetch_results(&self, height: Height) {
+        let last_height = self.context.chain.verifier.get_retired_height();
+        let heights = stream::iter(1..=PREFETCHED_RESULT_COUNT).map(|offset| Ok(height + offset));
+        let fetch_result = |height| self.fetch_included_result(last_height, height);
+        let prefetch = heights.try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, fetch_result);
+        _ = timeout(self.context.config.request_timeout, prefetch).await;
     }
 
     /// Returns `None` if a change proof has replaced the ancestry of `last_height`.
@@ -108,7 +136,7 @@ impl Endpoint {
             .buffered(CONCURRENT_HEADER_COUNT);
         while let Some(height) = find_height() {
             if height + MAX_LINK_COUNT <= last_height {
-                let error = VerificationError::Unlinked(block);
+                let error = VerificationError::Unlinked(vec![block]);
                 return Err(ClientError::Verification { endpoint: self.get_name(), error });
             }
             let Some(answer) = headers.next().await else { break };
@@ -140,35 +168,42 @@ impl Endpoint {
         decode_contents().map_err(|error| self.reject_answer(error))
     }
 
+    /// Adds the result of the linked `height`, if a later block includes it.
+    async fn fetch_included_result(&self, last_height: Height, height: Height) -> Result<(), ClientError> {
+        let history = self.context.chain.verifier.get_history();
+        let is_missing = self.update_ancestry(Some(last_height), |it| !it.has_included_result(height));
+        let Some(committee) = history.get_committee(height).filter(|_| is_missing == Some(true)) else {
+            return Ok(());
+        };
+        let window = compute_height_window(committee.get_block_interval(self.context.genesis_interval));
+        let later = self.fetch_linked_block(last_height, height + window).await?;
+        let certificate = later.as_ref().and_then(|(_, later, _)| later.get_metadata().certificate.as_ref());
+        if let Some(decision) =
+            certificate.filter(|it| it.vote.height == height).and_then(|it| it.get_decision())
+        {
+            let result = LinkedResult::Included(decision.result_hash);
+            self.update_ancestry(Some(last_height), |it| it.add_result(height, result));
+        }
+        Ok(())
+    }
+
     async fn fetch_result(&self, last_height: Height, block: UnlinkedBlock) -> Result<(), ClientError> {
         let is_missing = |it: &mut Ancestry| it.get_block_id(block.height).is_some() && !it.has_result(block);
-        if self.update_ancestry(Some(last_height), is_missing) != Some(true) {
-            return Ok(());
+        if self.update_ancestry(Some(last_height), is_missing) == Some(true) {
+            self.fetch_included_result(last_height, block.height).await?;
         }
-        let history = self.context.chain.verifier.get_history();
-        let Some(committee) = history.get_committee(block.height) else { return Ok(()) };
-        let interval = committee.get_block_interval(self.context.genesis_interval);
-        let later =
-            self.fetch_linked_block(last_height, block.height + compute_height_window(interval)).await?;
-        let certificate = later.as_ref().and_then(|(_, later, _)| later.get_metadata().certificate.as_ref());
-        let decision =
-            certificate.filter(|it| it.vote.height == block.height).and_then(|it| it.get_decision());
-        let result = if let Some(decision) = decision {
-            LinkedResult::Included(decision.result_hash)
-        } else {
-            let Some((CertifiedHeader { result, .. }, contents, receipts)) =
+        if self.update_ancestry(Some(last_height), is_missing) == Some(true)
+            && let Some((CertifiedHeader { result, .. }, contents, receipts)) =
                 self.fetch_linked_block(last_height, block.height).await?
-            else {
-                return Ok(());
-            };
-            if block.result_hash != Some(result.compute_hash())
-                || !receipts.matches_result(&contents, &result)
-            {
+        {
+            let hash = result.compute_hash();
+            if block.result_hash != Some(hash) || !receipts.matches_result(&contents, &result) {
                 return Err(self.reject_answer(VerificationError::InvalidReceiptProof));
             }
-            LinkedResult::Consistent(result.compute_hash())
-        };
-        self.update_ancestry(Some(last_height), |it| it.add_result(block.height, result));
+            self.update_ancestry(Some(last_height), |it| {
+                it.add_result(block.height, LinkedResult::Consistent(hash))
+            });
+        }
         Ok(())
     }
 }

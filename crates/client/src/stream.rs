@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use jonquil_api::limits::MAX_RESPONSE_BYTES;
 use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint};
 use jonquil_types::{Backoff, Height, Timestamp};
@@ -332,6 +333,9 @@ impl<T> Stream<T> {
             // After a cancellation, the next call subscribes again.
             let source = self.source.take();
             result = Ok(endpoint.verify_answer(|_| self.verify_notification(&notification)).await?);
+            if !self.topic.is_sparse {
+                endpoint.prefetch_results(self.next_height).boxed().await;
+            }
             self.source = source;
         }
         match result {

@@ -21,8 +21,6 @@ use crate::{Client, ClientError, VerificationError, Verified, Verifier};
 
 /// A change is sent again at this interval until it is committed, since validators do not store it.
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
-/// The links for one answer may take this many times `request_timeout`.
-const LINKING_TIMEOUT_FACTOR: u32 = 16;
 
 fn add_proofs(verifier: &Verifier, result: &ValidatorChangesResult) -> Result<(), VerificationError> {
     result.proofs.iter().try_for_each(|proof| verifier.add_change_proof(&proof.decode_value()?))
@@ -61,9 +59,8 @@ impl Endpoint {
         started_at: Instant,
         error: VerificationError,
     ) -> Result<(), ClientError> {
-        if let VerificationError::Unlinked(block) = error {
-            let duration = self.context.config.request_timeout.saturating_mul(LINKING_TIMEOUT_FACTOR);
-            return self.link_block(block, duration.saturating_sub(started_at.elapsed())).await;
+        if let VerificationError::Unlinked(blocks) = error {
+            return self.link_blocks(blocks, started_at).await;
         }
         let has_advanced = || self.context.chain.verifier.get_epoch() > old_epoch;
         if !matches!(error, VerificationError::Certificate(_) | VerificationError::InvalidEvidence) {

@@ -127,8 +127,8 @@ pub enum VerificationError {
     InvalidEvidence,
     #[error("two different blocks are certified at height {0}: a third or more of the validators are faulty")]
     ConflictingCertificates(Height),
-    #[error("retired keys have certified height {}, and no headers link it to their successors", .0.height)]
-    Unlinked(UnlinkedBlock),
+    #[error("no headers link {} of the blocks that retired keys have certified to their successors", .0.len())]
+    Unlinked(Vec<UnlinkedBlock>),
 }
 
 impl VerifiedHeader {

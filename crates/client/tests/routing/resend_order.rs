@@ -174,3 +174,16 @@ fn old_resubmission_neither_abandons_nor_hides_a_pending_transaction() {
     assert_eq!(fixture.advance_time(Duration::from_secs(1)), [(1, None)]);
     assert_eq!(fixture.submit_transaction(3), [(3, Some(1))]);
 }
+
+#[test]
+fn predecessor_that_a_node_lacks_is_sent_beyond_max_send_count() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_payload(0, b"", Duration::from_secs(60));
+    let disconnection = || Event::Failed { endpoint: 0, fault: jonquil_client::routing::Fault::Disconnected };
+    for _ in 0..ClientConfig::default().max_send_count {
+        fixture.answer_call(&[ACCEPTANCE]);
+        fixture.handle_event(disconnection());
+    }
+    assert_eq!((fixture.calls.len(), fixture.submit_transaction(1)), (0, vec![(1, Some(0))]));
+    assert_eq!(fixture.answer_call(&[build_refusal(ErrorKind::PredecessorMissing)]), [(0, None), (1, None)]);
+}

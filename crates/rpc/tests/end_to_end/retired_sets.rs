@@ -142,13 +142,22 @@ struct RetiredChain {
 impl RetiredChain {
     /// The blocks are 1 s apart, and the window of `payment` has the first four.
     async fn new(last_height: u64) -> Self {
+        Self::with_payments(last_height, 2..=2).await
+    }
+
+    /// Each of `heights` above 2 has a further payment.
+    async fn with_payments(last_height: u64, heights: std::ops::RangeInclusive<u64>) -> Self {
         let chain = Chain::new(4);
         chain.includes_certificates.store(true, std::sync::atomic::Ordering::Relaxed);
         let start_time = Timestamp::read_system_clock() - Duration::from_secs(last_height + 1);
         let payment = chain.sign_expiring_transfer(1, start_time + Duration::from_secs(5));
         let commit_block = |height| {
             chain.set_block_time(Some(start_time + Duration::from_secs(height)));
-            chain.commit_block(Vec::from_iter((height == 2).then(|| payment.clone())));
+            let expires_at = start_time + Duration::from_secs(height + 1);
+            let sign_payment = || {
+                if height == 2 { payment.clone() } else { chain.sign_expiring_transfer(height, expires_at) }
+            };
+            chain.commit_block(Vec::from_iter(heights.contains(&height).then(sign_payment)));
         };
         (1..last_height).for_each(commit_block);
         let (node, committee) = (chain.start_node().await, chain.genesis.to_committee());
@@ -250,6 +259,47 @@ async fn stream_takes_only_the_true_blocks_of_a_retired_quorum() {
     for height in (1..=11).map(Height) {
         let block_id = stream.receive_update().await.unwrap().header.block_id;
         assert_eq!(block_id, retired.chain.get_block(height).block.get_id());
+    }
+}
+
+#[tokio::test]
+async fn results_of_a_history_page_and_of_a_stream_are_fetched_concurrently() {
+    for is_stream in [false, true] {
+        let retired = RetiredChain::with_payments(30, 2..=20).await;
+        // The proxy drops whole blocks, but for a stream's first, so a client that awaits each requests no further one.
+        let (sender, mut block_counts) = tokio::sync::watch::channel(0);
+        let count_blocks = move |result: &mut Value| {
+            // A slow node may cut a page short, which then needs fewer blocks.
+            if let Some(batches) = result.get("batches").and_then(Value::as_array) {
+                sender.send_replace(10usize.saturating_sub(batches.len()));
+            }
+            if result.get("contents").is_some() {
+                sender.send_modify(|count| *count += 1);
+                if !is_stream || *sender.borrow() > 1 {
+                    result.take();
+                }
+            }
+        };
+        let endpoints = [start_proxy(retired.node.get_endpoint(), |_| (), count_blocks).await];
+        let config = ClientConfig { request_timeout: Duration::from_secs(3600), ..ClientConfig::default() };
+        let client = Client::new(&retired.chain.genesis, &endpoints, config).unwrap();
+        client.get_verifier().add_change_proof(&retired.proof).unwrap();
+        let read = async {
+            if !is_stream {
+                // A slow node may shed the read.
+                return wait_until(async || {
+                    client.get_account_history(get_address(1), None, 100).await.is_ok()
+                })
+                .await;
+            }
+            let mut stream = client.subscribe_blocks(Some(Height(1))).await.unwrap();
+            while stream.receive_update().await.is_ok() {}
+        };
+        let wait = tokio::time::timeout(Duration::from_secs(60), block_counts.wait_for(|count| *count >= 10));
+        tokio::select! {
+            () = read => panic!("the read has ended without its blocks"),
+            result = wait => assert!(result.is_ok(), "is_stream {is_stream}"),
+        }
     }
 }
 

@@ -62,6 +62,8 @@ struct Entry {
     copy_count: u32,
     /// Sends that were not refused.
     send_count: usize,
+    /// `max_send_count`, unless a node has lacked the transaction as a predecessor since it used that up.
+    max_send_count: usize,
     /// Unanswered calls that carry the transaction, those of superseded attempts included.
     open_call_count: usize,
     /// A node has accepted the transaction, or its answer was lost. No refusal is reported from then on.
@@ -254,6 +256,7 @@ impl<C> Streams<C> {
             next_copy_at: now.monotonic,
             copy_count: 0,
             send_count: 0,
+            max_send_count: self.config.max_send_count.max(1),
             open_call_count: 0,
             may_be_pending: false,
             accepted_at: None,
@@ -424,7 +427,7 @@ impl<C> Streams<C> {
     }
 
     fn can_send(&self, entry: &Entry) -> bool {
-        entry.send_count < self.config.max_send_count.max(1)
+        entry.send_count < entry.max_send_count
     }
 
     fn get_stream(&mut self, key: StreamKey) -> &mut Stream {

@@ -210,7 +210,7 @@ impl<C> Streams<C> {
         let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
             (Vec::new(), Vec::new(), None, false);
         let (is_overloaded, mut has_abandoned_entry) = (routes.is_overloaded(key.0, now), false);
-        let mut invalid_id = None;
+        let (mut invalid_id, mut orphaned_sequence) = (None, None);
         for id in stream.ids.values() {
             let entry = &self.entries[id];
             // A resend is the only prompt way to an outcome for a transaction that may be pending.
@@ -221,7 +221,10 @@ impl<C> Streams<C> {
                 State::Refused { can_fail_over: true } => {
                     successor.or_else(|| self.select_last_resort(entry, routes))
                 }
-                State::Orphaned => successor.or(Some(stream.endpoint)),
+                State::Orphaned => {
+                    orphaned_sequence = Some(entry.sequence);
+                    successor.or(Some(stream.endpoint))
+                }
                 _ => None,
             };
             let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
@@ -247,6 +250,13 @@ impl<C> Streams<C> {
             if entry.state == State::Abandoned && entry.valid_at <= now && !has_ended {
                 has_abandoned_entry = true;
                 invalid_id = entry.is_invalid.then_some(*id).or(invalid_id);
+            }
+        }
+        if let Some(sequence) = orphaned_sequence {
+            // Without one more send, a predecessor would block its signer until its window ends.
+            for (_, id) in stream.ids.range(..sequence) {
+                let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
+                entry.max_send_count = entry.max_send_count.max(entry.send_count + 1);
             }
         }
         refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));
