@@ -20,4 +20,4 @@ these certificates, which changes the validity rules.
 **Test:** `crates/engine/tests/sync/retired_keys.rs`, `crates/workers/tests/workers/retired_keys.rs`, and `checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch` in `crates/types/tests`.
 
 **Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A block of such an
-epoch below a height that no peer has is fetched only if `f + 1` validators have it; until then `/readyz` waits for its holder.
+epoch below a height that no peer has is fetched only if `f + 1` validators have it or [headers link it](bug-damaged-receipts-end-retired-backfill.md); until then `/readyz` waits for its holder.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Decision, Epoch, Evidence,
-    ExecutionOutput, Hash, Height, NodePhase, PublicKey, SignedChange, SigningState, Transaction,
+    ExecutionOutput, Hash, Header, Height, NodePhase, PublicKey, SignedChange, SigningState, Transaction,
     TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
@@ -125,6 +125,11 @@ pub enum PageVerdict {
     Invalid,
     /// The worker holds the rest of the page until `BackfillJob::ResumePage`.
     Unproven(UnprovenDecision),
+    /// Nothing proves the block of the target, although the sender may be honest. The next height that can be proven
+    /// is at most `next_height`.
+    Unconfirmed {
+        next_height: Height,
+    },
 }
 
 /// A decision that only keys of a retired set have certified, and that no later block names.
@@ -134,6 +139,27 @@ pub struct UnprovenDecision {
     pub decision: Decision,
     /// Whether only the result is in doubt.
     pub is_block_proven: bool,
+    /// The nearest block from `height` upward whose ID is known. Its ancestors' headers can prove the block.
+    pub anchor: Option<(Height, BlockId)>,
+}
+
+impl UnprovenDecision {
+    /// Returns the height from which headers are needed, downward, to prove the block.
+    pub fn get_needed_height(&self) -> Option<Height> {
+        self.anchor.map(|(height, _)| height).filter(|height| *height > self.height)
+    }
+
+    /// Takes unverified headers in descending order, and returns whether the anchor has moved.
+    pub fn follow_ancestors(&mut self, headers: &[Header]) -> bool {
+        let old_anchor = self.anchor;
+        for header in headers {
+            if header.height > self.height && self.anchor == Some((header.height, header.compute_id())) {
+                self.anchor = Some((header.height - 1, header.parent_id));
+            }
+        }
+        self.is_block_proven |= self.anchor == Some((self.height, self.decision.block_id));
+        self.anchor != old_anchor
+    }
 }
 
 #[derive(Clone, Debug)]

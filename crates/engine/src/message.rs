@@ -102,6 +102,8 @@ pub enum SyncRequest {
     },
     /// The header of this height, also if retention has deleted its block.
     Headers(Height),
+    /// The headers from this height downward, for a node that knows the ID of the first.
+    Ancestors(Height),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -133,6 +135,11 @@ pub enum SyncResponse {
     Headers {
         height: Height,
         chain: Option<HeaderChain>,
+    },
+    /// `headers` is unverified, and ends after `MAX_CHAINED_HEADERS` or before one that the sender lacks.
+    Ancestors {
+        height: Height,
+        headers: Vec<Header>,
     },
 }
 

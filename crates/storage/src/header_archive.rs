@@ -64,6 +64,14 @@ impl HeaderArchive {
         }))
     }
 
+    /// Returns the consecutive headers of one file from `height` downward.
+    pub fn read_ancestors(&self, height: Height) -> StorageResult<Option<Vec<Header>>> {
+        Ok(self.read_file(height)?.into_iter().find_map(|HeaderChain { headers, .. }| {
+            let index = headers.iter().position(|header| header.height == height)?;
+            Some(headers.into_iter().take(index + 1).rev().collect())
+        }))
+    }
+
     /// Durably adds `commits`, whose heights must belong to one file. Call `remove_headers_below` first.
     pub fn insert_commits(&self, commits: Vec<StoredCommit>) -> StorageResult<()> {
         let Some(height) = commits.first().map(|commit| commit.header.height) else { return Ok(()) };
@@ -78,6 +86,10 @@ impl HeaderArchive {
         let to_entry = |it: StoredCommit| (it.header.height, (it.header, Some(it.certificate)));
         let mut entries = BTreeMap::from_iter(commits.into_iter().map(to_entry));
         for HeaderChain { headers, certificate } in chains {
+            // The operator has abandoned that branch.
+            if headers.iter().any(|old| entries.get(&old.height).is_some_and(|(new, _)| new != old)) {
+                continue;
+            }
             for header in headers {
                 let certificate = (certificate.vote.height == header.height).then(|| certificate.clone());
                 entries.insert(header.height, (header, certificate));

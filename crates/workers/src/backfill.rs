@@ -50,8 +50,6 @@ pub struct BackfillWorker {
     trusted_height: Height,
     /// The last height whose certificate retired keys can forge, as of the start of the current job.
     retired_height: Height,
-    /// Whether the driver answers `PageVerdict::Unproven`. If not, such a block is skipped and such a result accepted.
-    has_peers: bool,
     included_results: IncludedResults,
     /// The page that awaits `BackfillJob::ResumePage`.
     held_page: OpenPage,
@@ -93,7 +91,6 @@ impl BackfillWorker {
             extends_history: true,
             trusted_height: Height(0),
             retired_height: Height(0),
-            has_peers: false,
             included_results: IncludedResults::default(),
             held_page: OpenPage::default(),
             target: None,
@@ -101,10 +98,6 @@ impl BackfillWorker {
             logged_missing_count: 0,
             has_logged_skip: false,
         }
-    }
-
-    pub(crate) fn with_peers(self) -> Self {
-        Self { has_peers: true, ..self }
     }
 
     /// Fetches nothing below the lowest stored height.
@@ -142,7 +135,13 @@ impl BackfillWorker {
             }
             BackfillJob::ResumePage { is_confirmed } => {
                 let page = std::mem::take(&mut self.held_page);
-                verdict = Some(if is_confirmed { self.store_page(page, true)? } else { PageVerdict::Invalid })
+                verdict = Some(match self.target.filter(|target| target.block_id.is_none()) {
+                    _ if is_confirmed => self.store_page(page, true)?,
+                    Some(target) => {
+                        PageVerdict::Unconfirmed { next_height: self.find_anchored_height(target.height) }
+                    }
+                    None => PageVerdict::Invalid,
+                })
             }
         }
         let (first_height, last_height) = (self.get_first_height(), self.get_last_height());
@@ -205,11 +204,10 @@ impl BackfillWorker {
             let height = self.find_missing_height(limit)?;
             let named_id = self.read_header(height + 1).map(|child| child.parent_id);
             let block_id = named_id.or_else(|| Some(self.read_header(height)?.compute_id()));
-            let is_confirmable = self.has_peers && height >= self.trusted_height;
             let last_decision = self.change_proofs.get_history().find_last_decision(height);
             let block_id =
                 block_id.or(last_decision.filter(|_| height >= self.trusted_height).map(|it| it.block_id));
-            if block_id.is_some() || height > self.retired_height || is_confirmable {
+            if block_id.is_some() || height >= self.trusted_height {
                 let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
                 return Some(Target {
                     height,
@@ -217,8 +215,7 @@ impl BackfillWorker {
                     is_linked_to_tip: block_id.is_some() && gap_height <= height,
                 });
             }
-            let epoch_start = self.change_proofs.get_history().get_committee(height)?.first_height;
-            limit = self.blocks.find_block_height(height - 1).max(epoch_start - 1);
+            limit = self.find_anchored_height(height);
         }
     }
 
@@ -326,12 +323,35 @@ impl BackfillWorker {
     fn find_unproven_decision(&self, certified: &CertifiedBlock, target: Target) -> Option<UnprovenDecision> {
         let (height, is_block_proven) = (target.height, target.block_id.is_some());
         let result_hash = self.included_results.find_result_hash(height, &self.change_proofs.get_history());
-        (self.has_peers && height <= self.retired_height && !(is_block_proven && result_hash.is_some()))
-            .then_some(UnprovenDecision {
-                height,
-                decision: certified.certificate.get_decision()?,
-                is_block_proven,
-            })
+        if height > self.retired_height || is_block_proven && result_hash.is_some() {
+            return None;
+        }
+        let anchor = if is_block_proven { None } else { self.find_anchor(height) };
+        Some(UnprovenDecision {
+            height,
+            decision: certified.certificate.get_decision()?,
+            is_block_proven,
+            anchor,
+        })
+    }
+
+    /// Returns the parent of the lowest stored block above `height`.
+    fn find_anchor(&self, height: Height) -> Option<(Height, BlockId)> {
+        let (mut lacking_height, mut stored_height) = (height, self.get_last_height());
+        while lacking_height + 1 < stored_height {
+            let middle = Height(lacking_height.0.midpoint(stored_height.0));
+            match self.blocks.find_block_height(middle) > height {
+                true => stored_height = middle,
+                false => lacking_height = middle,
+            }
+        }
+        Some((stored_height - 1, self.read_header(stored_height)?.parent_id))
+    }
+
+    /// Returns the highest height below `height` that may be linked without it: a stored block, or the end of an epoch.
+    fn find_anchored_height(&self, height: Height) -> Height {
+        let epoch_start = self.change_proofs.get_history().get_committee(height).map(|it| it.first_height);
+        self.blocks.find_block_height(height - 1).max(epoch_start.unwrap_or_default() - 1)
     }
 
     /// Whether the log has another block at the height of `header`, or another parent.

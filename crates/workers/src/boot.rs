@@ -24,6 +24,7 @@ use jonquil_types::{
 };
 
 use crate::checkpoint::CheckpointSchedule;
+use crate::headers::HeaderReader;
 use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
@@ -224,13 +225,13 @@ pub fn boot_workers<A: Application>(
     let ChainCursor { history_start, recent_blocks, mut mempool, .. } = cursor;
     let committed_state = execution.get_shared_state().clone();
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
-    let headers = HeaderArchive::new(disk.clone());
-    let retention = Retention::new(block_reader.clone(), headers.clone());
+    let archive = HeaderArchive::new(disk.clone());
+    let headers = HeaderReader::new(block_reader.clone(), archive.clone());
+    let retention = Retention::new(block_reader.clone(), archive);
     let needed_height = retention.get_needed_height().clone();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed)
-            .with_peers(),
+        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
 use jonquil_storage::{
-    BlockLog, BlockReader, ChangeProofStore, Disk, StorageResult, bind_chain, rewrite_small_files,
+    BlockLog, BlockReader, ChangeProofStore, Disk, HeaderArchive, StorageResult, bind_chain,
+    rewrite_small_files,
 };
 use jonquil_types::{Genesis, Height};
 
+use crate::headers::HeaderReader;
 use crate::page::{PageKind, PageServer};
 use crate::{BackfillWorker, StorageConfig, WorkerError};
 
@@ -34,7 +36,9 @@ pub fn import_blocks(
     let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
     // After a start at a lower height, the gap that caused it lies above the commit that was written last.
     log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
+    let archive = HeaderArchive::new(source.clone());
     let source = BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone();
+    let mut headers = HeaderReader::new(source.clone(), archive);
     let mut pages = PageServer::new(source.clone());
     let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
     worker.set_trusted_height(trusted_height);
@@ -48,9 +52,10 @@ pub fn import_blocks(
     }
 
     let first_report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
-    copy_pages(&mut worker, &mut pages, &source, PageKind::Commits, first_report)?;
+    copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, first_report)?;
     let report = worker.handle_job(BackfillJob::SeekBlocks)?;
-    let missing_count = copy_pages(&mut worker, &mut pages, &source, PageKind::Blocks, report)?.missing_count;
+    let missing_count =
+        copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Blocks, report)?.missing_count;
     Ok(ImportReport {
         imported_count: first_report.missing_count.saturating_sub(missing_count),
         missing_count,
@@ -61,6 +66,7 @@ pub fn import_blocks(
 fn copy_pages(
     worker: &mut BackfillWorker,
     pages: &mut PageServer,
+    headers: &mut HeaderReader,
     source: &BlockReader,
     kind: PageKind,
     mut report: BackfillReport,
@@ -72,6 +78,17 @@ fn copy_pages(
             continue;
         }
         report = worker.handle_job(job)?;
+        while let Some(PageVerdict::Unproven(mut unproven)) = report.verdict {
+            while (unproven.get_needed_height())
+                .is_some_and(|height| unproven.follow_ancestors(&headers.read_ancestors(height)))
+            {
+            }
+            // No peer can be asked about a result.
+            report = worker.handle_job(BackfillJob::ResumePage { is_confirmed: unproven.is_block_proven })?;
+        }
+        if let Some(PageVerdict::Unconfirmed { next_height }) = report.verdict {
+            report = worker.handle_job(BackfillJob::Seek(next_height))?;
+        }
         if report.verdict == Some(PageVerdict::Invalid) {
             return Err(WorkerError::InvalidImport { height: report.target_height });
         }

@@ -10,6 +10,7 @@ mod config;
 mod error;
 mod execution;
 mod fees;
+mod headers;
 mod import;
 mod included_results;
 mod logs;

@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_storage::{
-    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, HeaderArchive, StorageError, StorageResult,
+    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
 };
-use jonquil_types::{HeaderChain, Height};
+use jonquil_types::Height;
 
+use crate::headers::HeaderReader;
 use crate::open_checkpoints::OpenCheckpoints;
 use crate::page::{PageKind, PageServer};
 use crate::retention::NeededHeight;
 
 pub struct ServingWorker {
     blocks: BlockReader,
-    headers: HeaderArchive,
+    headers: HeaderReader,
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
@@ -32,7 +33,7 @@ fn log_error<T>(result: StorageResult<T>) -> Option<T> {
 impl ServingWorker {
     pub(crate) fn new(
         blocks: BlockReader,
-        headers: HeaderArchive,
+        headers: HeaderReader,
         checkpoints: CheckpointStore,
         change_proofs: ChangeProofStore,
         needed_height: NeededHeight,
@@ -63,7 +64,7 @@ impl ServingWorker {
     /// Returns the cost of the last response for a rate limit, given its encoded size. The first part of a page
     /// costs the verification of the whole page.
     pub fn take_cost_bytes(&mut self, response_bytes: usize) -> usize {
-        response_bytes.max(self.pages.take_verified_bytes())
+        response_bytes.max(self.pages.take_verified_bytes() + self.headers.take_read_bytes())
     }
 
     /// Like `handle_peer_request`, for a caller that does not distinguish its peers.
@@ -99,20 +100,14 @@ impl ServingWorker {
                 self.pages.serve_part(PageKind::Blocks, height, offset)
             }
             SyncRequest::Headers(height) => {
-                SyncResponse::Headers { height, chain: self.read_headers(height) }
+                SyncResponse::Headers { height, chain: self.headers.read_chain(height) }
+            }
+            SyncRequest::Ancestors(height) => {
+                SyncResponse::Ancestors { height, headers: self.headers.read_ancestors(height) }
             }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }
             }
-        }
-    }
-
-    fn read_headers(&self, height: Height) -> Option<HeaderChain> {
-        match log_error(self.blocks.read_commit(height)).flatten() {
-            Some(commit) => {
-                Some(HeaderChain { headers: vec![commit.header], certificate: commit.certificate })
-            }
-            None => log_error(self.headers.read_headers(height))?,
         }
     }
 

@@ -334,6 +334,9 @@ impl Backfill {
         self.invalid_page_count += u64::from(is_invalid);
         match (report.verdict, self.job.take().and_then(|job| job.source)) {
             (Some(PageVerdict::Invalid), Some(source)) => self.sources.record_failure(source),
+            (Some(PageVerdict::Unconfirmed { next_height }), Some(source)) => {
+                self.sources.record_unconfirmed(source, next_height)
+            }
             // A peer must not appear fast by sending little.
             (Some(PageVerdict::Short), Some(source)) => self.sources.record_latency(source, REQUEST_TIMEOUT),
             _ => {}

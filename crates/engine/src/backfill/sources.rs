@@ -40,6 +40,8 @@ enum Claim {
     Unknown,
     /// It lacks the heights above this one, up to the one that it was asked for.
     NextHeight(Height),
+    /// It has sent a block that nothing proves, and is not asked for the heights above this one. That is no denial.
+    Unconfirmed(Height),
     /// It timed out or sent an invalid response, so it may have any height.
     Failed,
 }
@@ -49,10 +51,12 @@ impl Source {
         self.latency.unwrap_or(INITIAL_LATENCY)
     }
 
-    /// Returns the highest height that the peer offers, if it has denied having `height`.
+    /// Returns the highest height that the peer offers, if it cannot supply `height`.
     fn get_offer_below(&self, height: Height) -> Option<Height> {
         match self.claim {
-            Claim::NextHeight(next_height) if next_height < height => Some(next_height),
+            Claim::NextHeight(next_height) | Claim::Unconfirmed(next_height) if next_height < height => {
+                Some(next_height)
+            }
             _ => None,
         }
     }
@@ -135,6 +139,10 @@ impl Sources {
         self.get_source_mut(peer).claim = Claim::Failed;
     }
 
+    pub(super) fn record_unconfirmed(&mut self, peer: ValidatorIndex, next_height: Height) {
+        self.get_source_mut(peer).claim = Claim::Unconfirmed(next_height);
+    }
+
     /// A peer that denies the height that it offered has failed. It could otherwise prolong a pass by one
     /// request per missing height.
     pub(super) fn record_denial(&mut self, peer: ValidatorIndex, height: Height, next_height: Height) {
@@ -162,6 +170,6 @@ impl Sources {
     }
 
     pub(super) fn has_denied(&self, peer: ValidatorIndex, height: Height) -> bool {
-        self.get_source(peer).get_offer_below(height).is_some()
+        matches!(self.get_source(peer).claim, Claim::NextHeight(next_height) if next_height < height)
     }
 }

@@ -22,10 +22,17 @@ impl Engine {
     pub(super) fn accepts_message(&self, from: ValidatorIndex, message: &Message) -> bool {
         use Message::{CatchUpRequest, Certificate, Status, SyncRequest, SyncResponse};
         if from.to_usize() >= self.get_peer_table().get_sync_peer_count() {
-            use crate::SyncResponse::{ChangeProofs, Headers, Page, PageUnavailable};
+            use crate::SyncResponse::{Ancestors, ChangeProofs, Headers, Page, PageUnavailable};
             return matches!(
                 message,
-                Status(_) | SyncResponse(ChangeProofs(_) | Headers { .. } | Page(_) | PageUnavailable { .. })
+                Status(_)
+                    | SyncResponse(
+                        Ancestors { .. }
+                            | ChangeProofs(_)
+                            | Headers { .. }
+                            | Page(_)
+                            | PageUnavailable { .. }
+                    )
             );
         }
         self.context.is_validator() && self.get_peer_table().is_validator(from)

@@ -9,7 +9,7 @@ use jonquil_types::{Block, BlockId, CertifiedBlock, Hash, Header, Height, Valida
 
 use super::get_block_window;
 use crate::SyncRequest;
-use crate::context::Context;
+use crate::context::{Context, Role};
 
 /// Bounds the memory. Further above the lowest known ID, only those of multiples of this height stay, and the blocks
 /// between are fetched once more.
@@ -107,6 +107,23 @@ impl TrustedAncestors {
         None
     }
 
+    /// Takes unverified headers in descending order. They name no results.
+    pub(super) fn insert_headers(
+        &mut self,
+        sender: ValidatorIndex,
+        headers: &[Header],
+        first_height: Height,
+    ) {
+        for header in headers.iter().filter(|header| header.height > first_height) {
+            let (block_id, parent_id) = (header.compute_id(), header.parent_id);
+            if header.height == self.get_lowest_height(first_height)
+                && self.block_ids.get(&header.height) == Some(&block_id)
+            {
+                self.follow_link(header.height, Link { sender, block_id, parent_id, included_result: None });
+            }
+        }
+    }
+
     /// Takes the undecided blocks of this node, of which it may have the only copies.
     pub(super) fn insert_own_blocks<'a>(
         &mut self,
@@ -142,9 +159,18 @@ impl TrustedAncestors {
 
     /// Returns the next requests, descending, until a block at `height` can be checked.
     pub(super) fn list_requests(&self, height: Height, context: &Context) -> Vec<SyncRequest> {
-        let heights = (height.0 + 1..=self.get_lowest_height(height).0).rev().map(Height);
+        let lowest_height = self.get_lowest_height(height);
+        // An archive checks each result by execution. It must reach its next block before retention deletes that.
+        if context.role == Role::Archive && !self.is_trusted_height(lowest_height) {
+            return vec![SyncRequest::Ancestors(lowest_height)];
+        }
+        let heights = (height.0 + 1..=lowest_height.0).rev().map(Height);
         let window = heights.take(get_block_window(context) as usize);
-        window.filter(|height| !self.links.contains_key(height)).map(SyncRequest::Block).collect()
+        // A link that an own block has made the lowest is followed only when its block arrives again.
+        window
+            .filter(|height| *height == lowest_height || !self.links.contains_key(height))
+            .map(SyncRequest::Block)
+            .collect()
     }
 }
 

@@ -110,6 +110,11 @@ impl BlockSync {
         self.pruned_peers.insert(peer);
     }
 
+    /// A peer has supplied a block or a header on the way down to the next block.
+    pub(super) fn record_walk_progress(&mut self, now: MonotonicTime) {
+        self.pruned_at = now;
+    }
+
     /// Whether an honest peer has deleted the next block, or some peer claims so and no other sends it. A validator
     /// then asks every peer first: after a set change, fewer than `f + 1` may ever have had the block.
     pub(super) fn is_next_block_pruned(

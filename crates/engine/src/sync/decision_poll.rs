@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jonquil_types::{HeaderChain, Height, MonotonicTime, ValidatorIndex};
+use jonquil_types::{Header, HeaderChain, Height, MonotonicTime, ValidatorIndex};
 
 use super::download::REQUEST_TIMEOUT;
 use crate::context::Context;
@@ -19,11 +19,13 @@ pub(super) struct DecisionPoll {
     next_request_at: MonotonicTime,
     /// Whether each peer has the same decision; `None` if it does not know.
     answers: BTreeMap<ValidatorIndex, Option<bool>>,
+    /// Set once too few peers have confirmed a block: those of them that may still link it to the anchor.
+    link_sources: Option<Vec<ValidatorIndex>>,
 }
 
 impl DecisionPoll {
     pub(super) fn new(subject: UnprovenDecision, now: MonotonicTime) -> Self {
-        Self { subject, started_at: now, next_request_at: now, answers: BTreeMap::new() }
+        Self { subject, started_at: now, next_request_at: now, answers: BTreeMap::new(), link_sources: None }
     }
 
     /// Call it when the peer indexes change.
@@ -44,29 +46,64 @@ impl DecisionPoll {
             [header, ..] if !is_block_proven => Some(header.compute_id() == decision.block_id),
             _ => None,
         };
-        if height == self.subject.height {
+        if height == self.subject.height && self.link_sources.is_none() {
             self.answers.insert(from, chain.and_then(compare_decision));
         }
     }
 
+    pub(super) fn record_ancestors(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        headers: &[Header],
+        now: MonotonicTime,
+    ) {
+        let Some(sources) = &mut self.link_sources else { return };
+        if !self.subject.follow_ancestors(headers) {
+            sources.retain(|peer| *peer != from || Some(height) != self.subject.get_needed_height());
+        } else if self.subject.is_block_proven {
+            // The answers so far may concern only the block.
+            *self = Self::new(self.subject, now);
+        } else {
+            (self.link_sources, self.started_at, self.next_request_at) =
+                (Some(self.list_supporters()), now, now);
+        }
+    }
+
+    fn list_supporters(&self) -> Vec<ValidatorIndex> {
+        self.answers.iter().filter(|(_, answer)| **answer == Some(true)).map(|(peer, _)| *peer).collect()
+    }
+
     /// Sends the due requests, and returns whether the decision is accepted once that is known. A block needs an honest
-    /// peer. A result is also accepted if no peer has another, because after a change only removed validators may have it.
+    /// peer or a chain of headers. A result is also accepted if no peer has another, because after a change only removed
+    /// validators may have it.
     pub(super) fn advance_poll(&mut self, extra_delay: Duration, context: &mut Context) -> Option<bool> {
-        let now = context.now.monotonic;
-        let supporters = self.answers.iter().filter(|(_, answer)| **answer == Some(true));
-        if context.has_honest_member(supporters.map(|(peer, _)| *peer)) {
+        let (now, supporters) = (context.now.monotonic, self.list_supporters());
+        if context.has_honest_member(supporters.iter().copied()) {
             return Some(true);
         }
         let mut awaited_peers = context.peers.list_all_connected();
-        awaited_peers.retain(|peer| !self.answers.contains_key(peer));
-        if awaited_peers.is_empty() || now - self.started_at >= POLL_TIMEOUT + 2 * extra_delay {
-            let has_answer = |answer| self.answers.values().any(|other| *other == Some(answer));
-            return Some(self.subject.is_block_proven && has_answer(true) && !has_answer(false));
-        }
+        awaited_peers.retain(|peer| match &self.link_sources {
+            Some(sources) => sources.contains(peer),
+            None => !self.answers.contains_key(peer),
+        });
+        let has_ended = awaited_peers.is_empty() || now - self.started_at >= POLL_TIMEOUT + 2 * extra_delay;
+        let request = match (&self.link_sources, self.subject.get_needed_height()) {
+            (None, _) if !has_ended => SyncRequest::Headers(self.subject.height),
+            (None, _) if self.subject.is_block_proven => {
+                let is_contradicted = self.answers.values().any(|answer| *answer == Some(false));
+                return Some(!supporters.is_empty() && !is_contradicted);
+            }
+            (None, _) => {
+                (self.link_sources, self.started_at, self.next_request_at) = (Some(supporters), now, now);
+                return self.advance_poll(extra_delay, context);
+            }
+            (Some(_), Some(height)) if !has_ended => SyncRequest::Ancestors(height),
+            (Some(_), _) => return Some(false),
+        };
         if self.next_request_at <= now {
             self.next_request_at = now + REQUEST_TIMEOUT + extra_delay;
-            context
-                .send_message(awaited_peers, Message::SyncRequest(SyncRequest::Headers(self.subject.height)));
+            context.send_message(awaited_peers, Message::SyncRequest(request));
         }
         None
     }

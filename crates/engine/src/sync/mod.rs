@@ -13,7 +13,10 @@ mod tip_check;
 
 use std::ops::RangeInclusive;
 
-use jonquil_types::{CertifiedBlock, Epoch, Hash, Height, NodePhase, ValidatorIndex};
+use jonquil_types::{
+    CertifiedBlock, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime, NodePhase,
+    ValidatorIndex,
+};
 
 use self::ancestors::TrustedAncestors;
 use self::blocks::BlockSync;
@@ -259,6 +262,11 @@ impl Sync {
                     self.snapshot.handle_chunk(from, height, index, bytes, context);
                 }
             }
+            SyncResponse::Ancestors { height, headers } => {
+                self.page_poll.iter_mut().for_each(|poll| poll.record_ancestors(from, height, &headers, now));
+                self.advance_page_poll(context);
+                self.handle_ancestors(from, height, &headers, next_height, now);
+            }
             SyncResponse::Headers { height, chain } => {
                 self.snapshot.handle_headers(from, height, chain.as_ref(), context);
                 self.page_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain.as_ref()));
@@ -279,11 +287,43 @@ impl Sync {
         let (block, now) = (&certified.block, context.now.monotonic);
         self.downloader.record_answer(SyncRequest::Block(block.get_height()), from, now);
         let window_start = self.get_window_start(pipeline);
+        let old_height = self.ancestors.get_lowest_height(window_start);
         let forger = self.ancestors.insert_block(from, &certified, window_start, get_block_window(context));
+        if self.ancestors.get_lowest_height(window_start) < old_height {
+            self.blocks.record_walk_progress(now);
+        }
         if self.ancestors.check_block(&certified) == Some(true) {
             self.blocks.insert_block(from, certified, window_start, context);
         }
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
+    }
+
+    fn handle_ancestors(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        headers: &[Header],
+        next_height: Height,
+        now: MonotonicTime,
+    ) {
+        let request = SyncRequest::Ancestors(height);
+        let old_height = self.ancestors.get_lowest_height(next_height);
+        self.ancestors.insert_headers(from, headers, next_height);
+        if self.ancestors.get_lowest_height(next_height) < old_height {
+            self.blocks.record_walk_progress(now);
+        }
+        let is_full = headers.len() >= MAX_CHAINED_HEADERS || height - headers.len() as u64 <= next_height;
+        // A peer must not appear fast by sending little.
+        if is_full
+            && self.ancestors.get_lowest_height(next_height) <= next_height.max(height - headers.len() as u64)
+        {
+            self.downloader.record_answer(request, from, now);
+            return;
+        }
+        if headers.is_empty() && self.downloader.get_awaited_request() == Some(request) {
+            self.blocks.record_pruned_block(from, next_height, now);
+        }
+        self.downloader.record_unavailable(request, from, now);
     }
 
     /// Returns the height of the block for which `heights` wait, and the next requests for them.
@@ -356,7 +396,10 @@ impl Sync {
         } else if !is_choosing && !blocks::can_reconstruct(pipeline, context) {
             let heights = pipeline.get_next_height()..=get_target_height(context);
             let (awaited_height, requests) = self.list_block_requests(heights, pipeline, context);
-            self.downloader.set_awaited_request(SyncRequest::Block(awaited_height));
+            let walk_request =
+                requests.first().filter(|request| matches!(request, SyncRequest::Ancestors(_)));
+            self.downloader
+                .set_awaited_request(walk_request.copied().unwrap_or(SyncRequest::Block(awaited_height)));
             requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
         }
     }

@@ -326,7 +326,7 @@ impl SnapshotSync {
             result_hash: checkpoint.result.compute_hash(),
         };
         let verdict = get_result_hash(height).map(|hash| hash == decision.result_hash).or_else(|| {
-            let subject = UnprovenDecision { height, decision, is_block_proven: true };
+            let subject = UnprovenDecision { height, decision, is_block_proven: true, anchor: None };
             let poll =
                 restore.result_poll.get_or_insert_with(|| DecisionPoll::new(subject, context.now.monotonic));
             poll.advance_poll(extra_delay, context)

@@ -137,7 +137,12 @@ fn unproven_page_needs_an_honest_peer_or_for_a_result_no_contradiction() {
             target_height: height,
             missing_height: height,
             missing_count: 1,
-            verdict: Some(PageVerdict::Unproven(UnprovenDecision { height, decision, is_block_proven })),
+            verdict: Some(PageVerdict::Unproven(UnprovenDecision {
+                height,
+                decision,
+                is_block_proven,
+                anchor: None,
+            })),
         }));
         run_network(&chain, &mut network, |peer, request| {
             Some(match (request, answers[usize::from(peer) - 1]) {
@@ -154,5 +159,34 @@ fn unproven_page_needs_an_honest_peer_or_for_a_result_no_contradiction() {
         };
         let verdicts = Vec::from_iter(network.backfill_jobs.iter().filter_map(get_verdict));
         assert_eq!(verdicts, [expected], "{is_block_proven} {answers:?}");
+    }
+}
+
+#[test]
+fn block_of_a_single_holder_is_confirmed_only_by_the_headers_below_a_stored_one() {
+    for is_planted in [false, true] {
+        let ((chain, mut network), height) = (start_network(199, 1000), Height(100));
+        let branch = chain.build_branch(if is_planted { 99 } else { 150 }, 150);
+        let decision = branch.get_block(height.0).certificate.get_decision().unwrap();
+        let anchor = Some((Height(150), chain.get_block(150).block.get_id()));
+        let unproven = UnprovenDecision { height, decision, is_block_proven: false, anchor };
+        network.queue_event(Event::BackfillJobFinished(BackfillReport {
+            target_height: height,
+            missing_height: height,
+            missing_count: 1,
+            verdict: Some(PageVerdict::Unproven(unproven)),
+        }));
+        run_network(&chain, &mut network, |peer, request| {
+            Some(match (peer, request) {
+                (1, SyncRequest::Headers(_)) => answer_headers(branch.get_block(height.0)),
+                (1, SyncRequest::Ancestors(height)) => {
+                    let get_header = |offset| chain.get_block(height.0 - offset).block.get_header().clone();
+                    SyncResponse::Ancestors { height, headers: (0..20).map(get_header).collect() }
+                }
+                _ => deny_request(request, 1),
+            })
+        });
+        let is_expected = |job: &BackfillJob| matches!(job, BackfillJob::ResumePage { is_confirmed } if *is_confirmed != is_planted);
+        assert!(network.backfill_jobs.iter().any(is_expected), "{:?}", network.backfill_jobs);
     }
 }

@@ -214,6 +214,7 @@ impl FeedServer {
             }
             SyncRequest::Manifest
             | SyncRequest::Headers(_)
+            | SyncRequest::Ancestors(_)
             | SyncRequest::Chunk { .. }
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,

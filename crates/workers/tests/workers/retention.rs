@@ -53,6 +53,14 @@ fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() 
     assert!(node.request_block(2 * file_height_count).is_err());
     assert_eq!(list_missing_headers(&chain, &mut node, 1200), [0; 0]);
 
+    for height in [1200, 1000, 300] {
+        let response = node.workers.serving.handle_request(SyncRequest::Ancestors(Height(height)));
+        let SyncResponse::Ancestors { headers, .. } = response else { panic!("{response:?}") };
+        let expected =
+            (1..=height).rev().take(MAX_CHAINED_HEADERS).map(|it| chain.get_block(it).block.get_id());
+        assert!(headers.iter().map(|header| header.compute_id()).eq(expected), "height {height}");
+    }
+
     HeaderArchive::new(disk.to_shared()).remove_headers_below(Height(file_height_count + 1)).unwrap();
     assert_eq!(list_missing_headers(&chain, &mut node, 1200), Vec::from_iter(1..file_height_count));
 }
@@ -109,4 +117,22 @@ fn peer_that_reads_each_new_checkpoint_closes_none_of_another() {
         assert!(height > 50 || height % 20 != 5 || has_chunk(&mut node, 2, 5), "height {height}");
     }
     assert!(!has_chunk(&mut node, 2, 5), "the lease has not expired");
+}
+
+#[test]
+fn headers_of_an_abandoned_branch_are_replaced() {
+    let [abandoned_chain, chain] = [19, 20].map(|seconds| {
+        let mut chain = Chain::with_spacing(40, 3, Duration::from_secs(seconds));
+        chain.config.retained_blocks = Some(1);
+        chain
+    });
+    let disk = abandoned_chain.build_disk(40);
+    for (path, _) in disk.list_file_sizes() {
+        if path.starts_with("blocks/") || path.starts_with("checkpoints/") {
+            disk.to_shared().remove_file(&path).unwrap();
+        }
+    }
+    let mut node = chain.boot_node(&disk);
+    node.advance_to(40).unwrap();
+    assert_eq!(list_missing_headers(&chain, &mut node, 40), [0; 0]);
 }

@@ -9,7 +9,8 @@ use jonquil_types::testing::{approve_change, build_added_validator};
 use jonquil_types::*;
 use jonquil_workers::import_blocks;
 
-use crate::harness::{Chain, Node};
+use crate::follower_simulation::{Behavior, Options, Simulation};
+use crate::harness::{Chain, Node, damage_file};
 
 const CHANGE_HEIGHT: u64 = 20;
 const LAST_HEIGHT: u64 = 45;
@@ -78,7 +79,8 @@ fn backfill_stores_no_result_that_a_later_block_or_the_peers_contradict() {
     // The proof names the result of height 20, and that block the result of height 17.
     for height in [19, 18] {
         let decision = chain.get_block(height).certificate.get_decision().unwrap();
-        let unproven = UnprovenDecision { height: Height(height), decision, is_block_proven: true };
+        let unproven =
+            UnprovenDecision { height: Height(height), decision, is_block_proven: true, anchor: None };
         assert_eq!(outcome, (height, Some(PageVerdict::Unproven(unproven))));
         outcome = run_job(&mut node, BackfillJob::ResumePage { is_confirmed: true });
     }
@@ -105,7 +107,7 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
     let (_, verdict) = run_job(&mut node, forge_page(&chain, planted));
     assert!(matches!(verdict, Some(PageVerdict::Unproven(it)) if !it.is_block_proven), "{verdict:?}");
     let outcome = run_job(&mut node, BackfillJob::ResumePage { is_confirmed: false });
-    assert_eq!(outcome, (10, Some(PageVerdict::Invalid)));
+    assert_eq!(outcome, (10, Some(PageVerdict::Unconfirmed { next_height: Height(0) })));
     run_job(&mut node, BackfillJob::Seek(Height(0)));
     drop(node);
 
@@ -116,6 +118,39 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
                 .unwrap();
         assert_eq!(report.imported_count, expected_count);
     }
+}
+
+#[test]
+fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
+    let mut chain = build_chain();
+    chain.config.segment_bytes = 1;
+    let source = chain.build_disk(LAST_HEIGHT);
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
+    damage_file(&source, "blocks/0000000009.log");
+    let report =
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0));
+    assert_eq!(report.unwrap().missing_count, 1);
+    assert!(chain.boot_node(&disk).request_block(10).is_err());
+}
+
+#[test]
+fn archive_reaches_its_first_block_without_downloading_the_retired_epoch() {
+    let chain = Chain::with_changes(1210, 10, Duration::from_secs(20), |committee, height| {
+        let removed = vec![committee.validators.as_slice()[0].public_key];
+        (height == 1200).then(|| {
+            ValidatorChange::new(committee, removed, vec![build_added_validator(0, 1, "a:1".into())])
+        })
+    });
+    let (mut source, disk) = (chain.boot_node(&chain.build_disk(1205)), SimulatedDisk::new());
+    let proof = ChangeProof::from_block(&chain.get_block(1200)).unwrap();
+    chain.boot_node(&disk).write_record(BlockRecord::ChangeProof(Arc::new(proof))).unwrap();
+    let options = Options { behaviors: vec![Behavior::Honest], is_archive: true, ..Options::default() };
+    let mut simulation = Simulation::new(&chain, &disk, options);
+    // This takes one second, in which the upstream serves at most about 260 requests.
+    simulation.follow_source(&mut source, 1210);
+    assert!(simulation.node.get_checked_height() > 0);
+    simulation.run_for(&mut source, Duration::from_secs(60));
+    assert_eq!(simulation.node.get_checked_height(), 1210);
 }
 
 #[test]
