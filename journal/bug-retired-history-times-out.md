@@ -7,7 +7,10 @@
 **Cause.** The block with each entry's result was fetched after the previous one, and all of them and the headers shared one fixed timeout.
 
 **Fix.** A page reports all its unlinked blocks at once, and they are fetched concurrently. A stream fetches results ahead. The timeout grows with the round trips that the links need.
+An old expiry ended as `Unknown` for the same reason, so each header that arrives extends `expiry_timeout`.
+Links that the node lacks come from the other endpoints.
 
-**Test.** `results_of_a_history_page_and_of_a_stream_are_fetched_concurrently`.
+**Tests.** `results_of_a_history_page_and_of_a_stream_are_fetched_concurrently`, `expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive` and
+`links_come_from_several_nodes_if_none_has_them_all`.
 
-**Cost.** A slow node can hold such a read for up to two minutes.
+**Cost.** A slow node can hold such a read for up to two minutes, and an expiry for 10 ms per height. Each process fetches the links again.

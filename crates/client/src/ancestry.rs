@@ -60,6 +60,10 @@ impl Ancestry {
         self.last_height
     }
 
+    pub fn get_link_count(&self) -> usize {
+        self.links.len()
+    }
+
     pub fn get_block_id(&self, height: Height) -> Option<BlockId> {
         self.links.get(self.last_height.0.checked_sub(height.0)? as usize).map(|link| link.0)
     }

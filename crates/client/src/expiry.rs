@@ -12,6 +12,7 @@ use jonquil_types::{Epoch, Height, Timestamp, Transaction, ValidityWindow};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::ancestry::Ancestry;
 use crate::id_lists::get_prefix;
 use crate::routing::Router;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
@@ -24,6 +25,8 @@ const GROUP_DURATION: Duration = Duration::from_secs(1);
 /// cached. A node could otherwise answer each of hundreds of calls just within its timeout.
 const TURN_TIMEOUT_FACTOR: u32 = 2;
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
+/// Each header that links a retired epoch extends `expiry_timeout` by this, because an old window needs very many.
+const LINK_ALLOWANCE: Duration = Duration::from_millis(10);
 
 /// The queue of the task, while one runs. Each request belongs to a future of the caller.
 #[derive(Default)]
@@ -97,6 +100,7 @@ impl Client {
             let client =
                 if slow_endpoints.is_empty() { self.clone() } else { self.with_first_endpoint(index) };
             let timeout_duration = if self.route.order.len() == 1 { Duration::MAX } else { turn_duration };
+            let previous_link_count = self.get_link_count();
             let scan = timeout_at(deadline, client.scan_windows(&mut requests));
             if timeout(timeout_duration, scan).await.is_err() {
                 slow_endpoints.push(index);
@@ -105,6 +109,8 @@ impl Client {
                     turn_duration = turn_duration.saturating_mul(2);
                 }
             }
+            let allowance = LINK_ALLOWANCE * self.get_link_count().saturating_sub(previous_link_count) as u32;
+            requests.iter_mut().for_each(|request| request.deadline += allowance);
             let now = Instant::now();
             for request in requests.extract_if(.., |request| request.is_finished(now)) {
                 _ = request.reply.send(request.outcome);
@@ -113,6 +119,10 @@ impl Client {
                 sleep(SCAN_INTERVAL).await;
             }
         }
+    }
+
+    fn get_link_count(&self) -> usize {
+        self.get_verifier().ancestry.read().as_ref().map_or(0, Ancestry::get_link_count)
     }
 
     async fn scan_windows(&self, requests: &mut [Request]) {

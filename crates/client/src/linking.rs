@@ -1,11 +1,11 @@
-//! Fetches what [`Ancestry`] needs to decide on a block of a retired epoch, from the node that has shown that block.
+//! Fetches what [`Ancestry`] needs to decide on a block of a retired epoch.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use jonquil_api::{BlockDetail, BlockResult, GetBlockParameters, methods};
+use jonquil_api::{BlockDetail, BlockResult, ErrorKind, GetBlockParameters, methods};
 use jonquil_types::{Block, CertificateError, CertifiedHeader, Height, Receipts, compute_height_window};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,6 +25,11 @@ const ROUND_TRIP_ALLOWANCE: Duration = Duration::from_millis(500);
 /// The allowance covers no more headers, because a forged height could demand any number.
 const MAX_ALLOWED_HEADER_COUNT: u64 = 16_384;
 
+fn is_missing_block(error: &ClientError) -> bool {
+    let kinds = [ErrorKind::HistoryPruned, ErrorKind::NodeBehind, ErrorKind::ChainStalled];
+    error.get_rpc_error().is_some_and(|error| kinds.contains(&error.kind))
+}
+
 impl Endpoint {
     /// `Ok` means that the verification of `blocks`, which first failed at `started_at`, is worth repeating. A timeout
     /// keeps the links that have arrived. Boxed, so that this rare path does not enlarge the future of every submission.
@@ -40,18 +45,18 @@ impl Endpoint {
         let duration = (self.context.config.request_timeout.saturating_mul(LINKING_TIMEOUT_FACTOR))
             .saturating_add(ROUND_TRIP_ALLOWANCE * round_trip_count as u32);
         let link = async move {
-            // Concurrent reads need the same headers.
-            let guard = self.get_state().linking_lock.lock().await;
-            let Some(last_height) = self.update_ancestry(None, |it| it.get_last_height()) else {
-                return Ok(());
-            };
-            self.confirm_last_block(last_height).await?;
-            for block in blocks.iter().rev() {
-                self.fetch_links(last_height, *block).await?;
+            let mut result = self.fetch_all_links(&blocks).await;
+            // A node with an old block may lack later ones, and a node that has those may lack the old one.
+            let mut others = (0..self.context.endpoints.len()).filter(|index| *index != self.index);
+            while result.as_ref().is_err_and(is_missing_block)
+                && let Some(index) = others.next()
+            {
+                if self.context.get_endpoint(index).fetch_all_links(&blocks).await.is_ok() {
+                    return Ok(());
+                }
+                result = self.fetch_all_links(&blocks).await;
             }
-            drop(guard);
-            let fetch_result = |block| self.fetch_result(last_height, block);
-            stream::iter(blocks).map(Ok).try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, fetch_result).await
+            result
         };
         let build_error = move |_| {
             let reason = format!("the headers that link height {lowest_height} did not arrive in time");
@@ -59,6 +64,22 @@ impl Endpoint {
         };
         let remaining_time = duration.saturating_sub(started_at.elapsed());
         timeout(remaining_time, link).map(move |result| result.unwrap_or_else(build_error)).boxed()
+    }
+
+    async fn fetch_all_links(&self, blocks: &[UnlinkedBlock]) -> Result<(), ClientError> {
+        // Concurrent reads need the same headers.
+        let guard = self.get_state().linking_lock.lock().await;
+        let Some(last_height) = self.update_ancestry(None, |it| it.get_last_height()) else { return Ok(()) };
+        self.confirm_last_block(last_height).await?;
+        for block in blocks.iter().rev() {
+            self.fetch_links(last_height, *block).await?;
+        }
+        drop(guard);
+        let fetch_result = |block| self.fetch_result(last_height, block);
+        stream::iter(blocks.to_vec())
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, fetch_result)
+            .await
     }
 
     /// Fetches the results above the linked `height`. A failure shows when one of them is needed.
@@ -197,8 +218,12 @@ impl Endpoint {
                 self.fetch_linked_block(last_height, block.height).await?
         {
             let hash = result.compute_hash();
-            if block.result_hash != Some(hash) || !receipts.matches_result(&contents, &result) {
+            if !receipts.matches_result(&contents, &result) {
                 return Err(self.reject_answer(VerificationError::InvalidReceiptProof));
+            } else if block.result_hash != Some(hash) {
+                // Another node may have shown `block`, so this one is not suspended.
+                let error = VerificationError::InvalidReceiptProof;
+                return Err(ClientError::Verification { endpoint: self.get_name(), error });
             }
             self.update_ancestry(Some(last_height), |it| {
                 it.add_result(block.height, LinkedResult::Consistent(hash))

@@ -227,6 +227,32 @@ async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance()
 }
 
 #[tokio::test]
+async fn expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive() {
+    let retired = RetiredChain::new(5500).await;
+    // The links take at least 11 s.
+    let delay_answer = |_: &mut Value| std::thread::sleep(Duration::from_millis(2));
+    let endpoints = [start_proxy(retired.node.get_endpoint(), |_| (), delay_answer).await];
+    let (request_timeout, expiry_timeout) = (Duration::from_secs(60), Duration::from_secs(10));
+    let config = ClientConfig { request_timeout, expiry_timeout, ..ClientConfig::default() };
+    let client = Client::new(&retired.chain.genesis, &endpoints, config).unwrap();
+    let unsent = retired.chain.sign_expiring_transfer(2, retired.payment.get_window().expires_at);
+    assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+}
+
+#[tokio::test]
+async fn links_come_from_several_nodes_if_none_has_them_all() {
+    let retired = RetiredChain::new(10).await;
+    let chain = &retired.chain;
+    let stopped = chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
+    chain.set_first_stored_height(Height(8));
+    let pruned = chain.start_node().await;
+    let client = chain.build_client(&[pruned.get_endpoint(), stopped.get_endpoint()]);
+    client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
+    let block = client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
+    assert_eq!(block.header.block_id, chain.get_block(Height(2)).block.get_id());
+}
+
+#[tokio::test]
 async fn retired_quorum_cannot_confirm_with_a_false_block_or_result() {
     // No block includes the result of height 9.
     for (height, has_true_header) in [(2, false), (2, true), (9, false), (9, true)] {
