@@ -86,8 +86,6 @@ fn fivefold_overload_keeps_the_goodput() {
 }
 
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "refusals continued")]
 fn refusals_end_two_seconds_after_a_fivefold_overload() {
     let refused_count: u64 =
         FIVEFOLD_OVERLOAD.report.per_second[16..].iter().map(|it| it.counts.refused).sum();

@@ -82,7 +82,7 @@ impl Ingress {
     }
 
     fn grant_credit(&mut self, has_committed: bool, conditions: &Conditions, context: &Context) {
-        let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
+        let pending_count = self.mempool.get_current_count() + self.mempool.get_unverified_count();
         let window =
             if self.credit.is_saturated() { conditions.saturated_window } else { conditions.total_window };
         let window = self.credit.limit_window(window, conditions.space_window, context.now.monotonic);

@@ -244,6 +244,11 @@ impl Mempool {
         self.queues.entries.get_count()
     }
 
+    /// Counts the transactions that are not post-dated, also those in undecided blocks.
+    pub fn get_current_count(&self) -> usize {
+        self.get_transaction_count() - self.post_dated.get_count()
+    }
+
     /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, and those
     /// that [`Self::prepare_selection`] has found in undecided blocks.
     pub fn get_selectable_count(&self) -> usize {

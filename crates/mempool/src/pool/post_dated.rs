@@ -34,6 +34,10 @@ impl PostDatedSet {
         Self { origins: BTreeMap::new(), items: BTreeMap::new(), signer_weights: SumTable::new(seed) }
     }
 
+    pub fn get_count(&self) -> usize {
+        self.items.len()
+    }
+
     pub fn get_signer_weight(&self, signer: Address) -> usize {
         self.signer_weights.get_sum(self.signer_weights.hash_key(signer)) as usize
     }

@@ -283,3 +283,21 @@ fn wait_before_the_engine_counts_toward_the_timeout() {
         assert_eq!(fixture.answers[&token], [Err(Refusal::Overloaded)]);
     }
 }
+
+#[test]
+fn transactions_of_an_undecided_block_still_fill_the_window() {
+    let (mut fixture, gossip) = (Fixture::new(100), sign_payloads(1, 0..100, b""));
+    fixture.deliver_transactions(1, &gossip);
+    fixture.run_jobs();
+    let position = BlockPosition { height: Height(1), ..Default::default() };
+    fixture.ingress.mempool.record_undecided(Arc::new(Block::new(
+        position,
+        BlockMetadata::default(),
+        gossip,
+    )));
+    fixture.run_jobs();
+    assert_eq!(fixture.ingress.mempool.get_selectable_count(), 0);
+    let transactions = sign_payloads(0, 0..100, b"");
+    fixture.submit_transactions(&transactions);
+    assert_eq!(fixture.list_pending(&transactions).len(), 50, "only the share of this origin is left");
+}
