@@ -7,10 +7,10 @@ Resending first is not enough, because the next upstream can refuse the resend a
 
 **Fix.** Each forwarded transaction names a [predecessor](bug-reorder-at-failover-in-overload.md), which the validator enforces. If the client names none, it is the
 signer's previous unconfirmed transaction. A new preferred upstream first gets the unconfirmed transactions. If a predecessor is missing all the same, the signer
-pauses until the open batches have ended, and its transactions are sent once more. Without the pause, each would name a refused one, and a busy signer would never recover.
+pauses until the open batches have ended, and its transactions are sent again. Without the pause, each would name a refused one, and a busy signer would never recover.
 
 **Tests.** `a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones`, `transactions_behind_a_refused_one_are_sent_again_without_it` and
-`a_lost_predecessor_is_resent_once_and_holds_back_nothing_after_a_final_refusal`; `checks/reproductions/follower-reorders-after-upstream-failure`.
+`a_lost_predecessor_is_resent_and_holds_back_nothing_after_a_final_refusal`; `checks/reproductions/follower-reorders-after-upstream-failure`.
 
 **Cost.** The feed has version 3, with up to 9 more bytes per transaction. A change of the upstream repeats the unconfirmed transactions. A transaction behind a refused
-one of its signer takes one more pass over the upstreams, and gets `RateLimited` if that fails too.
+one of its signer takes up to three more passes over the upstreams, and then gets `RateLimited`.

@@ -13,11 +13,7 @@ scenario at five times the capacity has not been measured again.
 ## The overload tests on several nodes
 
 `crates/chaos/tests/prediction.rs` has them again, with the production engine and client. At five times the capacity the goodput is within 85 to 105% of that in a mild overload.
-Refusals ended 2 s after the surge only with a small margin, and last over 4 s since the [client holds moved streams](bug-reorder-at-failover-in-overload.md). Order matters more,
-so that test keeps its limit and is expected to fail. After a surge of 6 s from 6,000 tx/s, cbbbf93 also refused some in the third second.
+Refusals [end within 2 s](bug-refusals-outlast-overload.md) of the surge.
 The outage of 1.9 s is that of two validators of seven, because a node without a quorum refuses with `ChainStalled`.
 
-Over 1% of the cancels within the fair share are still refused in such a surge, as at cbbbf93, so that test is expected to fail. The likely cause is that the window is too wide
-until the capacity has been measured, and the backlog from that uses up the overdraft for cancels.
-
-**Cost.** A call that has already waited in the server is refused sooner.
+Over 1% of the cancels within the fair share are still refused in such a surge, as at cbbbf93, so that test is expected to fail.

@@ -44,6 +44,10 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// timeout, so that a cycle of followers still reaches a validator in time.
 const MAX_FEED_DUPLICATE_DELAY: Duration = Duration::from_millis(300);
 
+/// One retry each: without the refused predecessors, with those that the upstream has lost, and without the lost ones
+/// that it now refuses.
+const MAX_PREDECESSOR_RETRY_COUNT: u32 = 3;
+
 /// The end of the forwarder that the RPC server and the feed use.
 pub struct SubmissionQueue {
     sender: mpsc::UnboundedSender<Submission>,
@@ -109,8 +113,8 @@ struct OpenDelivery {
     duplicates: Vec<oneshot::Sender<SharedResult>>,
     /// That submission, if the transaction has left its batch for `PausedSigners`.
     submitters: Vec<oneshot::Sender<SharedResult>>,
-    /// A transaction is sent again only once for a missing predecessor.
-    is_retried: bool,
+    /// How often the transaction has been held for a missing predecessor.
+    retry_count: u32,
 }
 
 impl OpenDelivery {
@@ -195,7 +199,7 @@ fn open_delivery<'a>(
         first_attempt: batch.first_attempt.clone(),
         duplicates: Vec::new(),
         submitters: Vec::new(),
-        is_retried: false,
+        retry_count: 0,
     };
     deliveries.entry(transaction.get_id()).or_insert_with(build_delivery)
 }
@@ -405,8 +409,10 @@ impl Forwarder {
         if result == Err(AdmissionError::PredecessorMissing.into())
             && self.unconfirmed.has_implied_predecessor(&transaction)
         {
-            if let Some(delivery) = self.open_deliveries.get_mut(&id).filter(|it| !it.is_retried) {
-                delivery.is_retried = true;
+            if let Some(delivery) =
+                self.open_deliveries.get_mut(&id).filter(|it| it.retry_count < MAX_PREDECESSOR_RETRY_COUNT)
+            {
+                delivery.retry_count += 1;
                 self.paused_signers.hold_transaction(transaction, predecessor);
                 return delivery.defer_result();
             }

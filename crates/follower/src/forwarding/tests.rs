@@ -173,16 +173,29 @@ async fn transactions_behind_a_refused_one_are_sent_again_without_it() {
 }
 
 #[tokio::test]
-async fn a_lost_predecessor_is_resent_once_and_holds_back_nothing_after_a_final_refusal() {
+async fn a_lost_predecessor_is_resent_and_holds_back_nothing_after_a_final_refusal() {
     let mut forwarder = build_forwarder();
     submit_nonces(&mut forwarder, &[(0, None)]);
     answer_batch(&mut forwarder, &[ACCEPTED]).await;
     let mut reply = submit_nonces(&mut forwarder, &[(1, None)]);
     answer_batch(&mut forwarder, &[MISSING]).await;
     assert_eq!(answer_batch(&mut forwarder, &[UNPAID, MISSING]).await, [(0, None), (1, Some(0))]);
-    assert_eq!(reply.try_recv().unwrap().results, [Err(Refusal::Overloaded)]);
-    submit_nonces(&mut forwarder, &[(1, None)]);
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(1, None)]);
+    assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED]);
+}
+
+#[tokio::test]
+async fn a_transaction_is_refused_while_no_upstream_takes_its_pending_predecessor() {
+    let mut forwarder = build_forwarder();
+    submit_nonces(&mut forwarder, &[(0, None)]);
+    answer_batch(&mut forwarder, &[ACCEPTED]).await;
+    let mut reply = submit_nonces(&mut forwarder, &[(1, None)]);
+    answer_batch(&mut forwarder, &[MISSING]).await;
+    for _ in 0..MAX_PREDECESSOR_RETRY_COUNT {
+        let items = answer_batch(&mut forwarder, &[Err(Refusal::Overloaded), MISSING]).await;
+        assert_eq!(items, [(0, None), (1, Some(0))]);
+    }
+    assert_eq!(reply.try_recv().unwrap().results, [Err(Refusal::Overloaded)]);
 }
 
 #[tokio::test]
