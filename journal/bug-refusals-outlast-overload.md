@@ -5,18 +5,19 @@
 **Cause.** An upcoming proposer takes the transactions of undecided blocks out of its queues, and admission counted only the queues. In a small network every
 validator is an upcoming proposer. When execution was the bottleneck, each therefore saw an empty window and admitted a whole one.
 
-**Fix.** Admission counts all pending transactions that are not post-dated, as validators that are not about to propose always did.
+**Fix.** Those transactions count when a validator admits beyond its share. Letting them also make the chain congested shortened the backlog more, but cost 23% of the
+goodput in an overload, and refused submissions after [a mass failure](bug-refusals-after-mass-failure.md).
 
 **Tests.** That test, and `transactions_of_an_undecided_block_still_fill_the_window`.
 
-**Cost.** Small networks now also reach the saturated state, whose window is smaller. These figures are from `predict` with four validators, one run each:
+**Cost.** These figures are from `predict` with four validators, one run each:
 
 | Load | Before | After |
 |---|---|---|
-| Five times the capacity, slow execution: goodput; median confirmation of a fair cancel | 9,200 tx/s; 3.2 s | 8,500 tx/s; 1.8 s |
-| 80,000 tx/s for 9 s on two cores: confirmed; median confirmation | 389,000; 916 ms | 300,000; 597 ms |
+| Five times the capacity, slow execution: goodput | 9,200 tx/s | 9,200 tx/s |
+| 80,000 tx/s for 9 s on two cores: confirmed | 389,000 | 335,000 |
 | 35,000 tx/s on two cores | No refusal | No refusal |
-| The same after 3 s at 100,000 tx/s: refusals from the second second on | 0 | 708, within 3 s |
+| The same after 3 s at 100,000 tx/s: refusals after the first second | 0 | 3,135, within 2 s |
 
-**Still open.** In the same surge, about 12% of the cancels within the fair share are refused, throughout and not only at its onset. A separate overdraft of 40% of
+**Still open.** In the same surge, over 1% of the cancels within the fair share are refused, throughout and not only at its onset. A separate overdraft of 40% of
 the unsaturated share did not reduce that, and was dropped. The likely cause is that the cancels and the orders before them exceed the credit.

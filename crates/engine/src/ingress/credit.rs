@@ -105,11 +105,13 @@ impl Credit {
     }
 
     /// Returns what is left of this origin's share of `total_window`, or of the whole window while that has not
-    /// been full recently. `pending_count` covers the transactions of all origins.
+    /// been full recently. `pending_count` covers the transactions of all origins. `undecided_count` has those that an
+    /// upcoming proposer has found in undecided blocks. They take room, but show no congestion: a failed round leaves as many.
     pub(super) fn compute_available_work(
         &mut self,
         total_window: f64,
         pending_count: usize,
+        undecided_count: usize,
         has_committed: bool,
         now: MonotonicTime,
     ) -> u64 {
@@ -118,10 +120,12 @@ impl Credit {
         }
         let total_demand: f64 = self.demands.iter().map(|demand| demand.get_rate(now)).sum();
         let mean_work = total_demand / self.transaction_count.get_rate(now).max(f64::MIN_POSITIVE);
-        let pending_work = (pending_count as f64 * mean_work + self.unpublished_work as f64)
-            .max(self.outstanding_work as f64);
-        let spare_work = total_window - pending_work;
-        if spare_work <= 0.0 {
+        let compute_spare_work = |count: f64| {
+            total_window
+                - (count * mean_work + self.unpublished_work as f64).max(self.outstanding_work as f64)
+        };
+        let spare_work = compute_spare_work(pending_count as f64 + undecided_count as f64);
+        if compute_spare_work(pending_count as f64) <= 0.0 {
             self.congested_until = now + CONGESTION_DURATION;
             self.full_commit_count = self.full_commit_count.saturating_add(has_committed.into());
         }
@@ -191,7 +195,7 @@ mod tests {
         for (origin, demand) in (0..).zip([own_demand].into_iter().chain(other_demands)) {
             credit.record_demand(ValidatorIndex(origin), demand, 1, now);
         }
-        credit.compute_available_work(999.9, usize::MAX, false, now)
+        credit.compute_available_work(999.9, usize::MAX, 0, false, now)
     }
 
     #[test]

@@ -82,12 +82,18 @@ impl Ingress {
     }
 
     fn grant_credit(&mut self, has_committed: bool, conditions: &Conditions, context: &Context) {
-        let pending_count = self.mempool.get_current_count() + self.mempool.get_unverified_count();
+        let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
+        let undecided_count = self.mempool.get_current_count() - self.mempool.get_selectable_count();
         let window =
             if self.credit.is_saturated() { conditions.saturated_window } else { conditions.total_window };
         let window = self.credit.limit_window(window, conditions.space_window, context.now.monotonic);
-        let available_work =
-            self.credit.compute_available_work(window, pending_count, has_committed, context.now.monotonic);
+        let available_work = self.credit.compute_available_work(
+            window,
+            pending_count,
+            undecided_count,
+            has_committed,
+            context.now.monotonic,
+        );
         let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
         let urgent_work = if available_work < self.queue.get_work() {
             self.credit.compute_urgent_work(window, context.now.monotonic).min(max_work)
