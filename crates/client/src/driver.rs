@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, Now, PredecessorId, Timestamp, Transaction, TransactionId};
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -20,7 +20,7 @@ use crate::{ClientError, Delivery, ErrorKind, SubmissionTrace};
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
 /// The last member has the predecessors.
-type QueuedCall = (CallId, Vec<Transaction>, Vec<Option<u64>>);
+type QueuedCall = (CallId, Vec<Transaction>, Vec<Option<PredecessorId>>);
 
 pub(crate) struct Driver {
     /// The origin of `MonotonicTime`.

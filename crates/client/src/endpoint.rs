@@ -8,7 +8,7 @@ use jonquil_api::{
     Base64, BlockDetail, GetBlockParameters, NodeStatus, SendTransactionsParameters, SubmissionResult,
     methods,
 };
-use jonquil_types::{Height, Transaction};
+use jonquil_types::{Height, PredecessorId, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
@@ -177,7 +177,7 @@ impl Endpoint {
         connection: &Arc<Connection>,
         sequence: u64,
         transactions: &[Transaction],
-        mut predecessors: Vec<Option<u64>>,
+        mut predecessors: Vec<Option<PredecessorId>>,
     ) -> Result<Vec<Reply>, ClientError> {
         if predecessors.iter().all(Option::is_none) {
             predecessors.clear();

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Decision, Epoch, Evidence,
-    ExecutionOutput, Hash, Header, Height, NodePhase, PublicKey, SignedChange, SigningState, Transaction,
-    TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange, SigningState,
+    Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -296,8 +296,8 @@ pub struct Submitter {
     pub connection_id: u64,
     /// How long the call has waited in this node. It counts toward the wait for credit.
     pub wait_time: std::time::Duration,
-    /// For each transaction, the nonce of its signer's transaction that must execute first. The list may be empty.
-    pub predecessors: Vec<Option<u64>>,
+    /// For each transaction, its signer's transaction that must execute first. The list may be empty.
+    pub predecessors: Vec<Option<PredecessorId>>,
 }
 
 impl Refusal {

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use jonquil_engine::{SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{Block, Certificate, ChainId, NodePhase, Transaction, encode_value};
+use jonquil_types::{Block, Certificate, ChainId, NodePhase, PredecessorId, Transaction, encode_value};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -35,8 +35,8 @@ pub struct Hello {
     pub chain_id: ChainId,
 }
 
-/// A transaction, and the nonce of its signer's transaction that must execute first.
-pub type OrderedTransaction = (Transaction, Option<u64>);
+/// A transaction, and its signer's transaction that must execute first.
+pub type OrderedTransaction = (Transaction, Option<PredecessorId>);
 
 /// A message from a follower to its upstream.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use jonquil_engine::{Event, Message, SyncRequest, SyncResponse, Verifier};
 use jonquil_follower::wire::{FEED_VERSION, Hello, Reply, Request};
 use jonquil_rpc::{Admission, Inserted, Refusal};
+use jonquil_types::PredecessorId;
 use jonquil_types::testing::{build_added_validator, certify_empty_block};
 use jonquil_types::*;
 
@@ -72,7 +73,17 @@ pub fn build_feed_seeds() -> Vec<Vec<u8>> {
     let requests = [
         Request::PushBodies(true),
         Request::Sync(SyncRequest::ChangeProofs(Epoch(1))),
-        Request::Submit(TRANSACTIONS.iter().cloned().zip([None, Some(0), Some(1)]).collect()),
+        Request::Submit(
+            TRANSACTIONS
+                .iter()
+                .cloned()
+                .zip([
+                    None,
+                    Some(PredecessorId::from_nonce(0)),
+                    Some(PredecessorId::from_transaction(&TRANSACTIONS[1])),
+                ])
+                .collect(),
+        ),
     ];
     let replies = [
         Reply::Heartbeat(NodePhase::Active),

@@ -9,7 +9,7 @@ use jonquil_state::State;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
+    PredecessorId, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -110,8 +110,8 @@ pub enum SubmissionSource {
 pub struct CallArrival {
     pub connection_id: u64,
     pub received_at: Option<Instant>,
-    /// For each transaction, the nonce of its signer's transaction that must execute first. The list may be empty.
-    pub predecessors: Vec<Option<u64>>,
+    /// For each transaction, its signer's transaction that must execute first. The list may be empty.
+    pub predecessors: Vec<Option<PredecessorId>>,
 }
 
 /// The answer to [`Backend::submit_transactions`].

@@ -17,7 +17,7 @@ mod streams;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Height, MonotonicTime, Now, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, Now, PredecessorId, Timestamp, Transaction, TransactionId};
 
 pub use self::health::Fault;
 use self::overdue::OverdueChecks;
@@ -109,7 +109,7 @@ pub enum Action<C = Confirmation> {
         call: CallId,
         transactions: Vec<Transaction>,
         /// For each transaction, the nonce of its signer that the node must have accepted or committed first.
-        predecessors: Vec<Option<u64>>,
+        predecessors: Vec<Option<PredecessorId>>,
     },
     /// Fetch and verify the latest header, and keep the connection open.
     Probe(EndpointIndex),
@@ -271,7 +271,7 @@ impl<C> Router<C> {
     }
 
     fn start_call(&mut self, call: Call, transactions: Vec<Transaction>) {
-        let predecessors = call.attempts.iter().map(Attempt::get_predecessor_nonce).collect();
+        let predecessors = call.attempts.iter().map(Attempt::get_predecessor_id).collect();
         self.actions.push_back(Action::Send {
             endpoint: call.endpoint,
             call: self.next_call,

@@ -257,7 +257,7 @@ impl Network {
             Action::Send { endpoint, call, transactions, predecessors } => {
                 self.send_count += transactions.len();
                 self.send_endpoints.push(endpoint);
-                let items = transactions.iter().zip(predecessors);
+                let items = transactions.iter().zip(predecessors.into_iter().map(|id| id.map(|it| it.nonce)));
                 let results =
                     items.map(|(item, nonce)| self.admit_transaction(endpoint, item.get_id(), nonce));
                 let replies = results.map(|result| result.unwrap_or_else(Reply::Failed)).collect();

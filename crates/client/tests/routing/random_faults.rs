@@ -122,7 +122,8 @@ impl Model {
                 Event::Replied { call, replies: vec![Reply::Failed(error); transactions.len()] }
             }
             Action::Send { call, transactions, predecessors, .. } => {
-                let items = transactions.into_iter().zip(predecessors);
+                let items =
+                    transactions.into_iter().zip(predecessors.into_iter().map(|id| id.map(|it| it.nonce)));
                 let replies = items.map(|(item, it)| self.admit_transaction(endpoint, item, it)).collect();
                 if self.time < FAULT_DURATION && self.rng.random_bool(0.01) {
                     return;

@@ -54,7 +54,12 @@ impl Fixture {
             match action {
                 Action::Send { call, transactions, predecessors, .. } => {
                     self.calls.push(call);
-                    sends.extend(transactions.iter().map(Transaction::get_nonce).zip(predecessors));
+                    sends.extend(
+                        transactions
+                            .iter()
+                            .map(Transaction::get_nonce)
+                            .zip(predecessors.into_iter().map(|id| id.map(|it| it.nonce))),
+                    );
                 }
                 Action::Resolve { resolution: Resolution::Refused(_), .. } => self.refused_count += 1,
                 _ => {}

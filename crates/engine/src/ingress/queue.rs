@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use jonquil_mempool::Charge;
-use jonquil_types::{Address, MonotonicTime, NonceKey, Priority, Transaction};
+use jonquil_types::{Address, MonotonicTime, PredecessorId, Priority, Transaction};
 
 use crate::block_budget::TYPICAL_WORK;
 
@@ -21,7 +21,7 @@ pub(super) struct Ticket {
     pub(super) call_number: u64,
     pub(super) index: usize,
     pub(super) charge: Charge,
-    pub(super) predecessor: Option<NonceKey>,
+    pub(super) predecessor: Option<PredecessorId>,
 }
 
 pub(super) struct Submission {

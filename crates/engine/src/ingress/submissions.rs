@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_mempool::{Charge, FeeJob, FundingList, Inserted};
-use jonquil_types::{NonceKey, Transaction, TransactionId, VerifiedTransaction};
+use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
@@ -42,8 +42,7 @@ impl Ingress {
         let is_waiting = !self.queue.is_empty();
         self.calls.set_height(conditions.height);
         for (index, transaction) in transactions.into_iter().enumerate() {
-            let nonce = predecessors.get(index).copied().flatten();
-            let predecessor = nonce.map(|nonce| NonceKey::from_nonce(transaction.get_signer(), nonce));
+            let predecessor = predecessors.get(index).copied().flatten();
             let ticket =
                 Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction), predecessor };
             // A resend adds no work for the other validators, and must learn its status even in an overload.

@@ -19,14 +19,14 @@ use futures_util::stream::FuturesUnordered;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal, SubmissionSource};
 use jonquil_types::metrics::ForwardingMetrics;
-use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Block, CachingVerifier, Counters, Height, PredecessorId, Timestamp, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::delivery::{Delivery, Dispatcher, is_final};
 use self::paused_signers::PausedSigners;
-use self::unconfirmed::{Tracking, UnconfirmedSet};
+use self::unconfirmed::{DeliveryKey, Tracking, UnconfirmedSet};
 use crate::feed::Subject;
 use crate::wire::OrderedTransaction;
 use crate::{Publisher, Upstreams};
@@ -61,7 +61,7 @@ struct Submission {
     source: SubmissionSource,
     transactions: Vec<Transaction>,
     /// It is empty, or has one item for each of `transactions`.
-    predecessors: Vec<Option<u64>>,
+    predecessors: Vec<Option<PredecessorId>>,
     reply: oneshot::Sender<Admission>,
     permit: OwnedSemaphorePermit,
 }
@@ -72,6 +72,8 @@ struct Batch {
     /// Its number in `PausedSigners`.
     number: u64,
     transactions: Vec<OrderedTransaction>,
+    /// What the submitter of each transaction has named.
+    named_predecessors: Vec<Option<PredecessorId>>,
     /// The indexes of the transactions whose source is `HoldingClient`.
     held_indexes: HashSet<usize>,
     first_attempt: Arc<FirstAttempt>,
@@ -134,7 +136,7 @@ pub struct Forwarder {
     unconfirmed: UnconfirmedSet,
     paused_signers: PausedSigners,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
-    open_deliveries: HashMap<TransactionId, OpenDelivery>,
+    open_deliveries: HashMap<DeliveryKey, OpenDelivery>,
     /// The batches of submissions that have no result yet, and the upstream to which they went first.
     open_batch_count: usize,
     first_upstream: Option<usize>,
@@ -189,10 +191,10 @@ async fn send_reply(submission: Submission, results: Vec<LocalResult>, height: H
     let _ = submission.reply.send(admission);
 }
 
-/// Returns the open delivery of `transaction`, which is that of `batch` unless it has one.
+/// Returns the open delivery of `key`, which is that of `batch` unless it has one.
 fn open_delivery<'a>(
-    deliveries: &'a mut HashMap<TransactionId, OpenDelivery>,
-    transaction: &Transaction,
+    deliveries: &'a mut HashMap<DeliveryKey, OpenDelivery>,
+    key: DeliveryKey,
     batch: &Batch,
 ) -> &'a mut OpenDelivery {
     let build_delivery = || OpenDelivery {
@@ -201,7 +203,7 @@ fn open_delivery<'a>(
         submitters: Vec::new(),
         retry_count: 0,
     };
-    deliveries.entry(transaction.get_id()).or_insert_with(build_delivery)
+    deliveries.entry(key).or_insert_with(build_delivery)
 }
 
 impl SubmissionQueue {
@@ -210,7 +212,7 @@ impl SubmissionQueue {
         &self,
         source: SubmissionSource,
         transactions: Vec<Transaction>,
-        predecessors: Vec<Option<u64>>,
+        predecessors: Vec<Option<PredecessorId>>,
         reply: oneshot::Sender<Admission>,
     ) {
         let byte_count =
@@ -311,7 +313,7 @@ impl Forwarder {
             && let Some(upstream) = preferred
         {
             let transactions = self.unconfirmed.begin_failover(upstream, Timestamp::read_system_clock());
-            self.resend_transactions(transactions, None);
+            self.resend_transactions(self.unconfirmed.add_predecessors(transactions), None);
         }
         self.first_upstream == preferred
     }
@@ -331,20 +333,18 @@ impl Forwarder {
                         return LocalResult::Decided(Err(AdmissionError::Expired.into()));
                     }
                     let predecessor = submission.predecessors.get(index).copied().flatten();
+                    let key = (verified.get_id(), predecessor);
                     match self.unconfirmed.begin_delivery(&verified, predecessor, now) {
                         Tracking::Started if self.paused_signers.is_paused(verified.get_signer()) => {
-                            let result =
-                                open_delivery(&mut self.open_deliveries, &verified, &batch).defer_result();
-                            self.paused_signers.hold_transaction(verified.into_inner(), None);
+                            let result = open_delivery(&mut self.open_deliveries, key, &batch).defer_result();
+                            self.paused_signers.hold_transaction((verified.into_inner(), predecessor));
                             result
                         }
                         Tracking::Started => {
                             if submission.source == SubmissionSource::HoldingClient {
                                 batch.held_indexes.insert(batch.transactions.len());
                             }
-                            open_delivery(&mut self.open_deliveries, &verified, &batch);
-                            let predecessor = self.unconfirmed.find_predecessor(&verified);
-                            batch.transactions.push((verified.into_inner(), predecessor));
+                            self.add_to_batch((verified.into_inner(), predecessor), &mut batch);
                             LocalResult::Forwarded
                         }
                         Tracking::Full => LocalResult::Decided(Err(Refusal::Overloaded)),
@@ -353,7 +353,7 @@ impl Forwarder {
                         }
                         Tracking::InDelivery | Tracking::InRedelivery => {
                             let (sender, receiver) = oneshot::channel();
-                            let delivery = open_delivery(&mut self.open_deliveries, &verified, &batch);
+                            let delivery = open_delivery(&mut self.open_deliveries, key, &batch);
                             delivery.duplicates.push(sender);
                             match submission.source {
                                 SubmissionSource::Feed => {
@@ -386,9 +386,11 @@ impl Forwarder {
     fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
         self.open_batch_count -= usize::from(!batch.submissions.is_empty());
         let now = Timestamp::read_system_clock();
-        let end_delivery = |(item, result)| self.end_delivery(item, result, claimed_height, now);
-        let mut delivered =
-            Vec::from_iter(batch.transactions.into_iter().zip(results).map(end_delivery)).into_iter();
+        let end_delivery = |((item, named_predecessor), result)| {
+            self.end_delivery(item, named_predecessor, result, claimed_height, now)
+        };
+        let items = batch.transactions.into_iter().zip(batch.named_predecessors);
+        let mut delivered = Vec::from_iter(items.zip(results).map(end_delivery)).into_iter();
         for (submission, mut results) in batch.submissions {
             let forwarded = results.iter_mut().filter(|it| matches!(it, LocalResult::Forwarded));
             forwarded.zip(&mut delivered).for_each(|(result, delivered)| *result = delivered);
@@ -400,31 +402,38 @@ impl Forwarder {
     /// Returns the result for the submission that is waiting in the batch of `transaction`, if any.
     fn end_delivery(
         &mut self,
-        (transaction, predecessor): OrderedTransaction,
+        (transaction, sent_predecessor): OrderedTransaction,
+        named_predecessor: Option<PredecessorId>,
         mut result: Result<(usize, Inserted), Refusal>,
         claimed_height: Height,
         now: Timestamp,
     ) -> LocalResult {
-        let id = transaction.get_id();
-        if result == Err(AdmissionError::PredecessorMissing.into())
-            && self.unconfirmed.has_implied_predecessor(&transaction)
-        {
-            if let Some(delivery) =
-                self.open_deliveries.get_mut(&id).filter(|it| it.retry_count < MAX_PREDECESSOR_RETRY_COUNT)
+        let key = (transaction.get_id(), named_predecessor);
+        if result == Err(AdmissionError::PredecessorMissing.into()) && named_predecessor.is_none() {
+            if let Some(missing_predecessor) = sent_predecessor
+                && let Some(delivery) = self.open_deliveries.get_mut(&key)
+                && delivery.retry_count < MAX_PREDECESSOR_RETRY_COUNT
             {
                 delivery.retry_count += 1;
-                self.paused_signers.hold_transaction(transaction, predecessor);
+                self.paused_signers.pause_signer(transaction.get_signer(), missing_predecessor);
+                self.paused_signers.hold_transaction((transaction, None));
                 return delivery.defer_result();
             }
-            // The submitter has named no predecessor.
+            // A submitter that names no predecessor does not expect that refusal.
             result = Err(Refusal::Overloaded);
         }
         if result.as_ref().is_err_and(is_final) {
             self.unconfirmed.remove_from_order(&transaction);
         }
-        self.unconfirmed.end_delivery(&transaction, result.ok().map(|it| it.0), self.height, now);
+        self.unconfirmed.end_delivery(
+            &transaction,
+            named_predecessor,
+            result.ok().map(|it| it.0),
+            self.height,
+            now,
+        );
         let shared = (result.map(|it| it.1), claimed_height);
-        if let Some(OpenDelivery { duplicates, submitters, .. }) = self.open_deliveries.remove(&id) {
+        if let Some(OpenDelivery { duplicates, submitters, .. }) = self.open_deliveries.remove(&key) {
             submitters.into_iter().for_each(|sender| _ = sender.send(shared));
             for sender in duplicates {
                 _ = sender.send((result.map(|_| Inserted::AlreadyPending), claimed_height));
@@ -435,29 +444,40 @@ impl Forwarder {
 
     fn resume_signers(&mut self, ended_batch_number: u64) {
         let mut transactions = Vec::new();
-        for held in self.paused_signers.end_batch(ended_batch_number) {
+        for pause in self.paused_signers.end_batch(ended_batch_number) {
             // A predecessor that has since been refused explains the failure. Otherwise the upstream has lost it.
-            let (first, missing_predecessor) = &held[0];
-            if self.unconfirmed.find_predecessor(first) == *missing_predecessor {
-                transactions.extend(self.unconfirmed.begin_signer_resend(first.get_signer()));
+            let first = &pause.transactions[0].0;
+            if self.unconfirmed.find_implied_predecessor(first) == Some(pause.missing_predecessor) {
+                let accepted = self.unconfirmed.begin_signer_resend(first.get_signer());
+                transactions.extend(self.unconfirmed.add_predecessors(accepted));
             }
-            transactions.extend(held.into_iter().map(|item| item.0));
+            transactions.extend(pause.transactions);
         }
         self.resend_transactions(transactions, None);
     }
 
+    /// Takes the predecessor that the submitter has named.
+    fn add_to_batch(&mut self, (transaction, predecessor): OrderedTransaction, batch: &mut Batch) {
+        open_delivery(&mut self.open_deliveries, (transaction.get_id(), predecessor), batch);
+        batch.named_predecessors.push(predecessor);
+        let predecessor = predecessor.or_else(|| self.unconfirmed.find_implied_predecessor(&transaction));
+        batch.transactions.push((transaction, predecessor));
+    }
+
     /// The delivery of each of `transactions` must have begun in `unconfirmed`.
-    fn resend_transactions(&mut self, mut transactions: Vec<Transaction>, avoided_upstream: Option<usize>) {
+    fn resend_transactions(
+        &mut self,
+        mut transactions: Vec<OrderedTransaction>,
+        avoided_upstream: Option<usize>,
+    ) {
         self.queue.resent_count.fetch_add(transactions.len() as u64, Relaxed);
         self.unconfirmed.sort_transactions(&mut transactions);
         let mut transactions = transactions.into_iter().peekable();
         while transactions.peek().is_some() {
             let (mut batch, mut byte_count) = (Batch::default(), 0);
-            while let Some(transaction) = transactions.next_if(|_| byte_count < BATCH_BYTES) {
-                byte_count += get_charged_size(&transaction);
-                open_delivery(&mut self.open_deliveries, &transaction, &batch);
-                let predecessor = self.unconfirmed.find_predecessor(&transaction);
-                batch.transactions.push((transaction, predecessor));
+            while let Some(item) = transactions.next_if(|_| byte_count < BATCH_BYTES) {
+                byte_count += get_charged_size(&item.0);
+                self.add_to_batch(item, &mut batch);
             }
             self.send_batch(batch, avoided_upstream);
         }
@@ -472,7 +492,7 @@ impl Forwarder {
                     .upstreams
                     .suspend_upstream(upstream, "transactions that it accepted do not commit");
             }
-            self.resend_transactions(overdue.transactions, Some(upstream));
+            self.resend_transactions(self.unconfirmed.add_predecessors(overdue.transactions), Some(upstream));
         }
     }
 }

@@ -6,14 +6,20 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use jonquil_types::{Address, Transaction};
+use jonquil_types::{Address, PredecessorId};
 
 use crate::wire::OrderedTransaction;
 
+pub(super) struct Pause {
+    /// The implied predecessor that an upstream lacked for the first of `transactions`.
+    pub missing_predecessor: PredecessorId,
+    /// Each has the predecessor that its submitter has named.
+    pub transactions: Vec<OrderedTransaction>,
+}
+
 #[derive(Default)]
 pub(super) struct PausedSigners {
-    /// Each transaction has the predecessor for which it was refused, unless it has not been sent.
-    transactions: HashMap<Address, Vec<OrderedTransaction>>,
+    pauses: HashMap<Address, Pause>,
     /// Each signer with the number of the last batch that it waits for, in ascending order.
     queue: VecDeque<(u64, Address)>,
     open_batch_numbers: BTreeSet<u64>,
@@ -29,22 +35,25 @@ impl PausedSigners {
     }
 
     pub fn is_paused(&self, signer: Address) -> bool {
-        self.transactions.contains_key(&signer)
+        self.pauses.contains_key(&signer)
     }
 
-    pub fn hold_transaction(&mut self, transaction: Transaction, missing_predecessor: Option<u64>) {
-        let signer = transaction.get_signer();
-        if !self.is_paused(signer) {
+    pub fn pause_signer(&mut self, signer: Address, missing_predecessor: PredecessorId) {
+        self.pauses.entry(signer).or_insert_with(|| {
             self.queue.push_back((self.batch_count, signer));
-        }
-        self.transactions.entry(signer).or_default().push((transaction, missing_predecessor));
+            Pause { missing_predecessor, transactions: Vec::new() }
+        });
     }
 
-    /// Returns the held transactions of each signer that no longer waits.
-    pub fn end_batch(&mut self, number: u64) -> Vec<Vec<OrderedTransaction>> {
+    pub fn hold_transaction(&mut self, item: OrderedTransaction) {
+        self.pauses.get_mut(&item.0.get_signer()).expect("the signer is paused").transactions.push(item);
+    }
+
+    /// Returns the pause of each signer that no longer waits.
+    pub fn end_batch(&mut self, number: u64) -> Vec<Pause> {
         self.open_batch_numbers.remove(&number);
         let first_open_number = self.open_batch_numbers.first().copied().unwrap_or(u64::MAX);
         let signers = std::iter::from_fn(|| self.queue.pop_front_if(|entry| entry.0 < first_open_number));
-        signers.filter_map(|(_, signer)| self.transactions.remove(&signer)).collect()
+        signers.filter_map(|(_, signer)| self.pauses.remove(&signer)).collect()
     }
 }

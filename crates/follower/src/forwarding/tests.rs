@@ -120,7 +120,8 @@ async fn new_batches_go_to_another_upstream_only_after_the_open_ones() {
 fn submit_nonces(forwarder: &mut Forwarder, items: &[(u64, Option<u64>)]) -> oneshot::Receiver<Admission> {
     let sign_nonce =
         |item: &(u64, _)| sign_transaction(ChainId::default(), 0, item.0, Timestamp(1 << 40), b"");
-    let (transactions, predecessors) = items.iter().map(|item| (sign_nonce(item), item.1)).unzip();
+    let (transactions, predecessors) =
+        items.iter().map(|item| (sign_nonce(item), item.1.map(PredecessorId::from_nonce))).unzip();
     let (sender, receiver) = oneshot::channel();
     forwarder.queue.queue_submission(SubmissionSource::Client, transactions, predecessors, sender);
     let submission = forwarder.submissions.try_recv().unwrap();
@@ -134,7 +135,8 @@ async fn answer_batch(
     results: &[Result<Inserted, Refusal>],
 ) -> Vec<(u64, Option<u64>)> {
     let (batch, mut delivery) = forwarder.deliveries.next().await.unwrap();
-    let items = Vec::from_iter(batch.transactions.iter().map(|item| (item.0.get_nonce(), item.1)));
+    let items =
+        Vec::from_iter(batch.transactions.iter().map(|item| (item.0.get_nonce(), item.1.map(|it| it.nonce))));
     assert_eq!(items.len(), results.len(), "{items:?}");
     delivery.results = results.iter().map(|result| result.map(|inserted| (0, inserted))).collect();
     forwarder.complete_batch(batch, delivery);
@@ -205,5 +207,18 @@ async fn a_named_predecessor_is_passed_on_and_may_be_submitted_after_its_success
     submit_nonces(&mut forwarder, &[(0, None)]);
     assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(1, Some(0))]);
     assert_eq!(reply.try_recv().unwrap().results, [MISSING]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
+}
+
+#[tokio::test]
+async fn a_false_predecessor_decides_neither_another_submission_nor_a_resend() {
+    let mut forwarder = build_forwarder();
+    let mut replies = [Some(9), None].map(|predecessor| submit_nonces(&mut forwarder, &[(0, predecessor)]));
+    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(0, Some(9))]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
+    assert_eq!(replies.each_mut().map(|reply| reply.try_recv().unwrap().results), [[MISSING], [ACCEPTED]]);
+    submit_nonces(&mut forwarder, &[(0, Some(9))]);
+    answer_batch(&mut forwarder, &[Ok(Inserted::AlreadyPending)]).await;
+    assert!(forwarder.select_upstream(Some(1)));
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
 }

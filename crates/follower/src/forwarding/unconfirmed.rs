@@ -1,12 +1,13 @@
 //! The forwarded transactions that no block includes yet, their order, and when each is resent. Free of I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_types::{Address, Backoff, Block, Height, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Address, Backoff, Block, Height, PredecessorId, Timestamp, Transaction, TransactionId};
 
 use super::get_charged_size;
+use crate::wire::OrderedTransaction;
 
 /// Current and post-dated transactions each have this limit. Further ones are refused.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
@@ -35,11 +36,10 @@ struct Entry {
     transaction: Transaction,
     /// The position in the order of submission.
     number: u64,
-    /// The nonce that the submitter has named.
-    predecessor: Option<u64>,
+    /// What the submitter has named whose delivery was accepted first. Resends use it.
+    predecessor: Option<PredecessorId>,
     /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
-    is_in_delivery: bool,
     is_post_dated: bool,
     /// Whether a block that this set has not seen may include it.
     may_be_committed: bool,
@@ -48,6 +48,10 @@ struct Entry {
     deadline: Option<Deadline>,
     min_resend_height: Height,
 }
+
+/// A transaction and the predecessor that its submitter has named. That is not signed, so a false one must not decide
+/// the delivery of another submitter.
+pub(super) type DeliveryKey = (TransactionId, Option<PredecessorId>);
 
 /// The number keeps the order of submission.
 type Deadline = (Timestamp, u64);
@@ -61,6 +65,7 @@ pub(super) struct Overdue {
 
 pub(super) struct UnconfirmedSet {
     entries: HashMap<TransactionId, Entry>,
+    deliveries: BTreeSet<DeliveryKey>,
     schedule: BTreeMap<Deadline, TransactionId>,
     /// The entries whose submitters have named no predecessor, by signer and number. Each implies the previous one.
     /// The others are left out, because their submitters may resend their predecessors after them.
@@ -73,6 +78,10 @@ pub(super) struct UnconfirmedSet {
     upstream_count: usize,
 }
 
+fn is_in_delivery(deliveries: &BTreeSet<DeliveryKey>, id: TransactionId) -> bool {
+    deliveries.range((id, None)..).next().is_some_and(|key| key.0 == id)
+}
+
 impl Entry {
     fn get_order_key(&self) -> (Address, u64) {
         (self.transaction.get_signer(), self.number)
@@ -83,6 +92,7 @@ impl UnconfirmedSet {
     pub fn new(upstream_count: usize) -> Self {
         Self {
             entries: HashMap::default(),
+            deliveries: BTreeSet::new(),
             schedule: BTreeMap::new(),
             implied_order: BTreeMap::new(),
             next_number: 0,
@@ -96,35 +106,41 @@ impl UnconfirmedSet {
     pub fn begin_delivery(
         &mut self,
         transaction: &Transaction,
-        predecessor: Option<u64>,
+        predecessor: Option<PredecessorId>,
         now: Timestamp,
     ) -> Tracking {
-        if let Some(entry) = self.entries.get_mut(&transaction.get_id()) {
-            if !entry.is_in_delivery {
-                entry.predecessor = predecessor;
-            }
-            return match (std::mem::replace(&mut entry.is_in_delivery, true), entry.upstream) {
-                (false, _) => Tracking::Started,
-                (true, None) => Tracking::InDelivery,
-                (true, Some(_)) => Tracking::InRedelivery,
-            };
+        let id = transaction.get_id();
+        if self.deliveries.contains(&(id, predecessor)) {
+            let is_accepted = self.entries.get(&id).is_some_and(|entry| entry.upstream.is_some());
+            return if is_accepted { Tracking::InRedelivery } else { Tracking::InDelivery };
         }
+        if !self.entries.contains_key(&id) && !self.try_insert_entry(transaction, now) {
+            return Tracking::Full;
+        }
+        let entry = &self.entries[&id];
+        if predecessor.is_none()
+            && entry.upstream.is_none()
+            && transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD
+        {
+            self.implied_order.insert(entry.get_order_key(), id);
+        }
+        self.deliveries.insert((id, predecessor));
+        Tracking::Started
+    }
+
+    fn try_insert_entry(&mut self, transaction: &Transaction, now: Timestamp) -> bool {
         let is_post_dated = transaction.get_window().valid_from > now;
         let byte_count = &mut self.byte_counts[usize::from(is_post_dated)];
         if *byte_count >= MAX_UNCONFIRMED_BYTES {
-            return Tracking::Full;
+            return false;
         }
         *byte_count += get_charged_size(transaction);
         self.next_number += 1;
-        if predecessor.is_none() && transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD {
-            self.implied_order.insert((transaction.get_signer(), self.next_number), transaction.get_id());
-        }
         let entry = Entry {
             transaction: transaction.clone(),
             number: self.next_number,
-            predecessor,
+            predecessor: None,
             upstream: None,
-            is_in_delivery: true,
             is_post_dated,
             may_be_committed: false,
             resend_count: 0,
@@ -132,22 +148,30 @@ impl UnconfirmedSet {
             min_resend_height: Height(0),
         };
         self.entries.insert(transaction.get_id(), entry);
-        Tracking::Started
+        true
     }
 
-    /// `upstream` is `None` if all refused. A client's own resend does not postpone the next resend.
+    /// `predecessor` is that of `begin_delivery`, and `upstream` is `None` if all refused. A client's own resend does not
+    /// postpone the next resend.
     pub fn end_delivery(
         &mut self,
         transaction: &Transaction,
+        predecessor: Option<PredecessorId>,
         upstream: Option<usize>,
         height: Height,
         now: Timestamp,
     ) {
         let id = transaction.get_id();
+        self.deliveries.remove(&(id, predecessor));
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        (entry.is_in_delivery, entry.upstream) = (false, upstream.or(entry.upstream));
+        if entry.upstream.is_none() {
+            entry.predecessor = predecessor;
+        }
+        entry.upstream = upstream.or(entry.upstream);
         if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
-            self.remove_entry(id);
+            if !is_in_delivery(&self.deliveries, id) {
+                self.remove_entry(id);
+            }
         } else if entry.deadline.is_none() {
             let timeout = RESEND_TIMEOUT.compute_delay(entry.resend_count);
             let deadline = (
@@ -160,23 +184,19 @@ impl UnconfirmedSet {
         }
     }
 
-    /// Whether this follower, and not the submitter, chooses the predecessor of `transaction`.
-    pub fn has_implied_predecessor(&self, transaction: &Transaction) -> bool {
-        self.entries.get(&transaction.get_id()).is_some_and(|entry| {
-            entry.predecessor.is_none() && self.implied_order.contains_key(&entry.get_order_key())
-        })
+    /// Returns the predecessor of `transaction` for a submitter that has named none.
+    pub fn find_implied_predecessor(&self, transaction: &Transaction) -> Option<PredecessorId> {
+        let (signer, number) = self.entries.get(&transaction.get_id())?.get_order_key();
+        let mut ids = self.implied_order.range((signer, 0)..=(signer, number)).rev().map(|item| item.1);
+        ids.next().filter(|id| **id == transaction.get_id())?;
+        let mut earlier = ids.map(|id| &self.entries[id].transaction);
+        earlier.find(|it| it.get_window().expires_at > self.block_time).map(PredecessorId::from_transaction)
     }
 
-    /// Returns the nonce that an upstream must have accepted or committed before `transaction`.
-    pub fn find_predecessor(&self, transaction: &Transaction) -> Option<u64> {
-        let entry = self.entries.get(&transaction.get_id())?;
-        let (signer, number) = entry.get_order_key();
-        let mut ids = self.implied_order.range((signer, 0)..=(signer, number)).rev().map(|item| item.1);
-        if entry.predecessor.is_some() || ids.next() != Some(&transaction.get_id()) {
-            return entry.predecessor;
-        }
-        let mut earlier = ids.map(|id| &self.entries[id].transaction);
-        earlier.find(|it| it.get_window().expires_at > self.block_time).map(Transaction::get_nonce)
+    /// Pairs each of `transactions`, whose resend has just begun, with the predecessor of that delivery.
+    pub fn add_predecessors(&self, transactions: Vec<Transaction>) -> Vec<OrderedTransaction> {
+        let get_predecessor = |transaction: &Transaction| self.entries[&transaction.get_id()].predecessor;
+        transactions.into_iter().map(|it| (it.clone(), get_predecessor(&it))).collect()
     }
 
     /// Stops `transaction`, which the upstreams refuse for good, from holding back its signer's later ones.
@@ -186,8 +206,8 @@ impl UnconfirmedSet {
         }
     }
 
-    pub fn sort_transactions(&self, transactions: &mut [Transaction]) {
-        transactions.sort_by_cached_key(|it| self.entries.get(&it.get_id()).map(|entry| entry.number));
+    pub fn sort_transactions(&self, transactions: &mut [OrderedTransaction]) {
+        transactions.sort_by_cached_key(|it| self.entries.get(&it.0.get_id()).map(|entry| entry.number));
     }
 
     /// Begins the delivery of the implied predecessors of `signer` that an upstream has accepted, and returns them.
@@ -215,10 +235,12 @@ impl UnconfirmedSet {
     fn begin_resends(&mut self, ids: Vec<TransactionId>) -> Vec<Transaction> {
         let begin_resend = |id: TransactionId| {
             let entry = self.entries.get_mut(&id)?;
-            if entry.is_in_delivery || entry.transaction.get_window().expires_at <= self.block_time {
+            if is_in_delivery(&self.deliveries, id)
+                || entry.transaction.get_window().expires_at <= self.block_time
+            {
                 return None;
             }
-            entry.is_in_delivery = true;
+            self.deliveries.insert((id, entry.predecessor));
             entry.deadline.take().inspect(|deadline| _ = self.schedule.remove(deadline));
             Some(entry.transaction.clone())
         };
@@ -248,9 +270,9 @@ impl UnconfirmedSet {
             }
         }
         let is_due = |_: &Deadline, id: &mut TransactionId| {
-            self.entries
-                .get(id)
-                .is_none_or(|entry| !entry.is_in_delivery && entry.min_resend_height <= block.get_height())
+            self.entries.get(id).is_none_or(|entry| {
+                !is_in_delivery(&self.deliveries, *id) && entry.min_resend_height <= block.get_height()
+            })
         };
         let due_ids: Vec<_> = self.schedule.extract_if(..(now, u64::MAX), is_due).map(|(_, id)| id).collect();
         let mut overdue = vec![Overdue::default(); self.upstream_count];
@@ -261,7 +283,8 @@ impl UnconfirmedSet {
                 self.remove_entry(id);
                 continue;
             }
-            (entry.deadline, entry.is_in_delivery) = (None, true);
+            entry.deadline = None;
+            self.deliveries.insert((id, entry.predecessor));
             entry.resend_count += 1;
             overdue[entry.upstream.unwrap_or(0)].transactions.push(entry.transaction.clone());
             // A transaction that a second upstream cannot get committed either says nothing about it.
@@ -306,7 +329,7 @@ mod tests {
             assert!(overdue[0].transactions.is_sorted_by_key(Transaction::get_nonce));
             is_blamed |= overdue[0].is_dropping;
             for transaction in &overdue[0].transactions {
-                set.end_delivery(transaction, Some(1), height, time);
+                set.end_delivery(transaction, None, Some(1), height, time);
                 mempool.push(transaction.clone());
                 resent_count += 1;
             }
@@ -320,7 +343,7 @@ mod tests {
                     !is_duplicated
                         || matches!(set.begin_delivery(&transaction, None, time), Tracking::InDelivery)
                 );
-                set.end_delivery(&transaction, (!is_refused).then_some(0), height, time);
+                set.end_delivery(&transaction, None, (!is_refused).then_some(0), height, time);
                 accepted_count += usize::from(!is_refused);
                 mempool.extend((!is_refused && !random.random_bool(drop_probability)).then_some(transaction));
             }
@@ -353,7 +376,7 @@ mod tests {
         let sign_at = |nonce, time| sign_transaction(ChainId::default(), 0, nonce, time, b"");
         let distant = sign_at(0, now + Duration::from_secs(365 * 24 * 3600));
         set.begin_delivery(&distant, None, now);
-        set.end_delivery(&distant, Some(0), Height(0), now);
+        set.end_delivery(&distant, None, Some(0), Height(0), now);
         set.byte_counts[1] += MAX_UNCONFIRMED_BYTES;
         assert!(matches!(set.begin_delivery(&sign_at(1, now + MAX_RESEND_LEAD), None, now), Tracking::Full));
         assert!(matches!(set.begin_delivery(&sign_at(2, now), None, now), Tracking::Started));
@@ -361,7 +384,10 @@ mod tests {
             now = now + Duration::from_secs(1);
             let overdue = set.record_block(&build_empty_block(height, now), now).remove(0);
             assert!(!overdue.is_dropping);
-            overdue.transactions.iter().for_each(|item| set.end_delivery(item, None, Height(height), now));
+            overdue
+                .transactions
+                .iter()
+                .for_each(|item| set.end_delivery(item, None, None, Height(height), now));
         }
         assert_eq!(set.byte_counts[1], MAX_UNCONFIRMED_BYTES);
     }
@@ -371,7 +397,7 @@ mod tests {
         let (mut set, now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
         let transaction = sign_transaction(ChainId::default(), 0, 0, now, b"");
         set.begin_delivery(&transaction, None, now);
-        set.end_delivery(&transaction, Some(0), Height(0), now);
+        set.end_delivery(&transaction, None, Some(0), Height(0), now);
         let later = now + Duration::from_secs(1);
         let overdue = set.record_block(&build_empty_block(50, later), later).remove(0);
         assert_eq!((overdue.transactions, overdue.is_dropping), (vec![transaction], false));

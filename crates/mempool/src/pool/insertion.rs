@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use jonquil_types::{Funding, NonceKey, Now, Priority, Transaction, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{
+    Funding, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
+};
 
 use super::containers::Slot;
 use super::queues::{Acceptance, Entry, Location};
@@ -21,7 +23,7 @@ const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 pub(super) struct Requirements<'a> {
     /// Without it, the fee is left to audits and to the check of own blocks.
     pub funding: Option<&'a Funding>,
-    pub predecessor: Option<NonceKey>,
+    pub predecessor: Option<PredecessorId>,
 }
 
 impl Mempool {
@@ -49,7 +51,7 @@ impl Mempool {
             .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
             .transpose()?;
         // This check is last, because any other refusal tells the client more.
-        if !self.has_predecessor(predecessor) {
+        if !self.has_predecessor(&transaction, predecessor) {
             if let Some((fees, reservation)) = self.fees.as_mut().zip(reservation) {
                 fees.release_reservation(reservation);
             }

@@ -110,6 +110,14 @@ impl ReplaySet {
         shard.find_record(key).is_some_and(|(_, record)| u64::from(record.expiry_offset) > offset)
     }
 
+    /// Returns the `expires_at` of the committed transaction with `key`, if that is after the committed time.
+    pub fn find_expiry(&self, key: NonceKey) -> Option<Timestamp> {
+        let (shard_index, key) = self.locate_key(key);
+        let shard = &self.shards[shard_index];
+        let expires_at = Timestamp(shard.base_time.0 + u64::from(shard.find_record(key)?.1.expiry_offset));
+        (expires_at > self.committed_time).then_some(expires_at)
+    }
+
     /// Advances the committed time, and collects one shard so that memory returns after a burst.
     pub fn advance_time(&mut self, block_time: Timestamp) {
         self.committed_time = self.committed_time.max(block_time);

@@ -3,7 +3,9 @@
 //! Invariant: the predecessor of an accepted entry was accepted or committed before it. Whoever gets an origin's
 //! gossip in order therefore has all earlier transactions of a signer, whatever was refused or resent on the way.
 
-use jonquil_types::{Height, NonceKey, Now, TransactionId, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{
+    Height, NonceKey, Now, PredecessorId, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+};
 
 use super::insertion::Requirements;
 use super::queues::{Acceptance, SortKey};
@@ -15,7 +17,7 @@ impl Mempool {
     pub fn insert_submissions(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
-        predecessors: &[Option<NonceKey>],
+        predecessors: &[Option<PredecessorId>],
         funding: Option<&FundingList>,
         origin: ValidatorIndex,
         now: Now,
@@ -57,20 +59,27 @@ impl Mempool {
         }
     }
 
-    /// Whether a transaction that names `predecessor` may be accepted.
-    pub(super) fn has_predecessor(&self, predecessor: Option<NonceKey>) -> bool {
-        predecessor.is_none_or(|key| {
-            self.find_by_nonce(key)
-                .is_some_and(|slot| self.queues.entries[slot].acceptance != Acceptance::Gossip)
-                || self.replay_set.is_nonce_used(key, self.replay_set.get_committed_time())
-        })
+    /// Whether `transaction` may be accepted if it names `predecessor`.
+    pub(super) fn has_predecessor(
+        &self,
+        transaction: &Transaction,
+        predecessor: Option<PredecessorId>,
+    ) -> bool {
+        let Some(PredecessorId { nonce, expires_at }) = predecessor else { return true };
+        let key = NonceKey::from_nonce(transaction.get_signer(), nonce);
+        let entry = self.find_by_nonce(key).map(|slot| &self.queues.entries[slot]);
+        let accepted_expiry = entry
+            .filter(|entry| entry.acceptance != Acceptance::Gossip)
+            .map(|entry| entry.transaction.get_window().expires_at);
+        let mut expiries = accepted_expiry.into_iter().chain(self.replay_set.find_expiry(key));
+        expiries.any(|time| expires_at.is_none_or(|expected| time == expected))
     }
 
     /// Lets later transactions name the pending transaction `id`, unless its own `predecessor` is missing.
-    pub fn accept_resend(&mut self, id: &TransactionId, predecessor: Option<NonceKey>) {
+    pub fn accept_resend(&mut self, id: &TransactionId, predecessor: Option<PredecessorId>) {
         if let Some(slot) = self.find_by_id(id)
             && self.queues.entries[slot].acceptance == Acceptance::Gossip
-            && self.has_predecessor(predecessor)
+            && self.has_predecessor(self.get_slot_transaction(slot), predecessor)
         {
             self.queues.entries[slot].acceptance = Acceptance::Resend;
         }

@@ -20,7 +20,7 @@ use jonquil_api::{
 };
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
-use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
+use jonquil_types::{Height, NodePhase, PredecessorId, Transaction, TransactionId};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
@@ -63,8 +63,8 @@ struct Candidate<'a> {
     /// Index of the transaction in the call.
     index: usize,
     transaction: Transaction,
-    /// The nonce of the signer's transaction that must execute first.
-    predecessor: Option<u64>,
+    /// The signer's transaction that must execute first.
+    predecessor: Option<PredecessorId>,
     registration: Registration<'a>,
     /// The highest height at which an acceptance shows that no block has the transaction.
     max_pending_height: Height,
@@ -233,7 +233,7 @@ impl Submissions {
     async fn admit_transactions(
         &self,
         encoded: &[Base64],
-        predecessors: &[Option<u64>],
+        predecessors: &[Option<PredecessorId>],
         sequence: Option<u64>,
         deadline: Option<Instant>,
         connection: &Arc<Connection>,
@@ -402,7 +402,7 @@ impl Submissions {
                 }
                 results[item.index] = Some(Err(build_overtaken_error(item.hold_cause)));
                 // As its own predecessor it cannot be accepted, but a refusal for its nonce is still repeated.
-                item.predecessor = Some(item.transaction.get_nonce());
+                item.predecessor = Some(PredecessorId::from_nonce(item.transaction.get_nonce()));
                 item.is_overtaken = item.hold_cause != AdmissionError::InsufficientFee;
                 item.is_overtaken
             });

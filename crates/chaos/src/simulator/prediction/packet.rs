@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::Inserted;
 use jonquil_rpc::Refusal;
-use jonquil_types::{BlockId, Channel, Height, MonotonicTime};
+use jonquil_types::{BlockId, Channel, Height, MonotonicTime, PredecessorId};
 
 pub(super) type TransactionIndex = usize;
 /// The JSON-RPC ID of a call, which is unique for its client.
@@ -17,8 +17,8 @@ pub(super) struct Frame {
     pub byte_count: usize,
 }
 
-/// The second member is the nonce of the predecessor.
-pub(super) type SentTransaction = (TransactionIndex, Option<u64>);
+/// The second member is the predecessor.
+pub(super) type SentTransaction = (TransactionIndex, Option<PredecessorId>);
 
 /// One socket write of a client.
 #[derive(Default)]

@@ -6,19 +6,19 @@
 //! the next, and both answers may be lost.
 
 use jonquil_exchange::Payload;
-use jonquil_types::{MonotonicTime, Timestamp, TransactionId};
+use jonquil_types::{MonotonicTime, PredecessorId, Timestamp, TransactionId};
 
 use super::{Attempt, Entry, State, Streams};
 
 #[derive(Clone, Copy)]
 pub(super) struct Predecessor {
     id: TransactionId,
-    nonce: u64,
+    wire_id: PredecessorId,
 }
 
 impl Attempt {
-    pub(in crate::routing) fn get_predecessor_nonce(&self) -> Option<u64> {
-        self.predecessor.map(|predecessor| predecessor.nonce)
+    pub(in crate::routing) fn get_predecessor_id(&self) -> Option<PredecessorId> {
+        self.predecessor.map(|predecessor| predecessor.wire_id)
     }
 }
 
@@ -74,8 +74,10 @@ impl<C> Streams<C> {
             // One nonce cannot require both. With its own, the transaction is refused until `previous` is settled.
             Some(_) => entry,
         };
-        let predecessor =
-            Some(Predecessor { id: named.transaction.get_id(), nonce: named.transaction.get_nonce() });
+        let predecessor = Some(Predecessor {
+            id: named.transaction.get_id(),
+            wire_id: PredecessorId::from_transaction(&named.transaction),
+        });
         Attempt { predecessor, ..attempt }
     }
 

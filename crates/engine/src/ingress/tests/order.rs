@@ -114,7 +114,10 @@ const MISSING: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::
 impl Fixture {
     /// Each transaction names the preceding nonce, if there is one.
     fn submit_with_predecessors(&mut self, transactions: &[Transaction]) -> Vec<Result<Inserted, Refusal>> {
-        self.submitter.predecessors = transactions.iter().map(|it| it.get_nonce().checked_sub(1)).collect();
+        self.submitter.predecessors = transactions
+            .iter()
+            .map(|it| it.get_nonce().checked_sub(1).map(PredecessorId::from_nonce))
+            .collect();
         let token = self.submit_transactions(transactions);
         self.answers[&token].clone()
     }
@@ -157,4 +160,21 @@ fn missing_predecessor_reserves_no_fee_and_hides_no_unpaid_fee() {
     fixture.balance = 2;
     assert_eq!(fixture.submit_with_predecessors(&transactions[1..]), [MISSING]);
     assert_eq!(fixture.submit_with_predecessors(&transactions), [Ok(Inserted::New); 2]);
+}
+
+#[test]
+fn another_transaction_with_the_nonce_of_the_predecessor_does_not_replace_it() {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..3, b""));
+    let conflicting = sign_transaction(ChainId::default(), 0, 0, Timestamp(1), b"");
+    assert_ne!(conflicting.get_window(), transactions[0].get_window());
+    fixture.submit_transactions(&transactions[..1]);
+    for (index, successor) in transactions[1..].iter().enumerate() {
+        fixture.commit_block(&transactions[..index]);
+        for (named, expected) in [(&conflicting, MISSING), (&transactions[0], Ok(Inserted::New))] {
+            let text = PredecessorId::from_transaction(named).to_string();
+            fixture.submitter.predecessors = vec![Some(text.parse().unwrap())];
+            let token = fixture.submit_transactions(std::slice::from_ref(successor));
+            assert_eq!(fixture.answers[&token], [expected], "{index} committed, predecessor {text}");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_node::queues::{Input, Lane};
 use jonquil_rpc::{Admission, CallArrival, Refusal};
 use jonquil_types::testing::REGION_NAMES;
-use jonquil_types::{BlockId, Height, MonotonicTime};
+use jonquil_types::{BlockId, Height, MonotonicTime, PredecessorId};
 use tokio::sync::oneshot;
 
 use super::{Step, Validator};
@@ -111,7 +111,7 @@ impl Validator {
         &mut self,
         client: usize,
         id: RequestId,
-        indexes: &[(TransactionIndex, Option<u64>)],
+        indexes: &[(TransactionIndex, Option<PredecessorId>)],
         environment: &Environment,
     ) {
         self.rpc.subscriptions.resize(environment.transactions.len(), 0);
