@@ -65,10 +65,15 @@ fn few_misses_take_one_group_round_trip() {
 
 #[test]
 fn miss_of_a_whole_group_crosses_regions_once() {
-    let (network, _) =
-        run_proposal(Network::new(100), 1000, 400, |node, position| node < 75 || position % 10 != 0);
-    assert!((1..=100).contains(&network.remote_repair_count), "{}", network.remote_repair_count);
-    assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0);
+    let remote_counts = [1, 2, 3].map(|group| {
+        let is_pending = |node: usize, position: usize| node / 25 != group || !position.is_multiple_of(10);
+        let (network, _) = run_proposal(Network::new(100), 1000, 400, is_pending);
+        assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0);
+        network.remote_repair_count
+    });
+    // The block ID decides who gets the broadcast of the 16 fragments, and one group may get all of them.
+    let crossing_count = remote_counts.iter().filter(|count| **count > 0).count();
+    assert!(crossing_count >= 2 && remote_counts.iter().all(|count| *count <= 100), "{remote_counts:?}");
 }
 
 #[test]
