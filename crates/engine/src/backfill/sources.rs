@@ -173,3 +173,30 @@ impl Sources {
         matches!(self.get_source(peer).claim, Claim::NextHeight(next_height) if next_height < height)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn unconfirmed_block_skips_to_the_next_linkable_height_and_is_no_denial() {
+        let (mut sources, peer) = (Sources::default(), ValidatorIndex(1));
+        let context = BackfillContext {
+            now: MonotonicTime(0),
+            is_caught_up: true,
+            epoch: Epoch(0),
+            possible_holders: vec![peer],
+            own_index: None,
+            connected_peers: vec![peer],
+        };
+        sources.record_unconfirmed(peer, Height(50));
+        assert_eq!(sources.select_peer(Height(99), None, &context), None);
+        assert!(!sources.has_denied(peer, Height(99)));
+        assert_eq!(sources.find_next_height(Height(99)), Height(50));
+        assert_eq!(sources.select_peer(Height(50), None, &context), Some(peer));
+        sources.clear_denials();
+        assert_eq!(sources.select_peer(Height(100), None, &context), Some(peer));
+    }
+}
