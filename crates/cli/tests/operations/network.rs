@@ -3,14 +3,17 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::{Child, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Workspace, reserve_base_port, wait_until};
+use crate::support::{Workspace, parse_output, reserve_base_port, wait_until};
 
 pub const VALIDATOR_COUNT: usize = 4;
+/// A failed test prints this many of the last log lines of each node.
+const PRINTED_LINE_COUNT: usize = 30;
 
 pub struct Operator {
     pub home: String,
@@ -19,6 +22,7 @@ pub struct Operator {
     monitoring_port: u16,
     pub feed_port: u16,
     process: Option<Child>,
+    log_path: Option<PathBuf>,
 }
 
 pub struct Network {
@@ -37,7 +41,15 @@ impl Operator {
     pub fn new(name: &str) -> Self {
         let port = reserve_base_port();
         let [peer_port, rpc_port, monitoring_port, feed_port] = [port, port + 1, port + 2, port + 3];
-        Self { home: name.into(), peer_port, rpc_port, monitoring_port, feed_port, process: None }
+        Self {
+            home: name.into(),
+            peer_port,
+            rpc_port,
+            monitoring_port,
+            feed_port,
+            process: None,
+            log_path: None,
+        }
     }
 
     pub fn create_home(workspace: &Workspace, name: &str) -> Self {
@@ -60,7 +72,8 @@ impl Operator {
 
     pub fn start_node(&mut self, workspace: &Workspace) {
         let mut command = workspace.build_command(&format!("node --home {} --log-format json", self.home));
-        let log = File::create(workspace.get_path(&self.home).join("node.log")).unwrap();
+        let log =
+            File::create(self.log_path.insert(workspace.get_path(&self.home).join("node.log"))).unwrap();
         assert!(self.process.replace(command.stderr(log).spawn().unwrap()).is_none());
     }
 
@@ -134,6 +147,17 @@ impl Operator {
 
 impl Drop for Operator {
     fn drop(&mut self) {
+        if let Some(log_path) = self.log_path.as_ref().filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(log_path).unwrap_or_default();
+            let last_lines =
+                Vec::from_iter(log.lines().skip(log.lines().count().saturating_sub(PRINTED_LINE_COUNT)));
+            eprintln!(
+                "/readyz of {}: {:?}\n{}",
+                self.home,
+                self.fetch_page("/readyz"),
+                last_lines.join("\n")
+            );
+        }
         if let Some(process) = &mut self.process {
             let _ = process.kill().and_then(|()| process.wait());
         }
@@ -190,7 +214,13 @@ impl Network {
     pub fn read_balance(&self, index: usize) -> String {
         let command =
             format!("query account {} --endpoints 127.0.0.1:{}", self.alice, self.operators[index].rpc_port);
-        get_text(&self.workspace.run_json(&command)["balances"][0]["free"])
+        // The node may not yet have the height that another one has shown.
+        let mut output = None;
+        wait_until("the node has the highest verified height", || {
+            let output = output.insert(self.workspace.run_command(&format!("{command} --json")));
+            !String::from_utf8_lossy(&output.stderr).contains("answered NodeBehind")
+        });
+        get_text(&parse_output(output.unwrap())["balances"][0]["free"])
     }
 }
 
