@@ -8,7 +8,7 @@ start also overwrote the original's vote log.
 **Cause:** Every command opened the log as a node does, which rewrites it and retires the marker that both directories share. And a temporary file was created by
 truncating the existing one, whose inode the original had since published as `votes.log`.
 
-**Fix:** The `recover` commands write only when they adopt or rebuild. Each new file gets a new inode.
+**Fix:** The `recover` commands touch the marker only when they adopt or rebuild. An export makes its votes durable by a copy of the file. Each new file gets a new inode.
 
 A node that starts on such a copy still retires the marker, and must: nothing distinguishes the two directories, so the first that starts continues the log, and the other is then old.
 

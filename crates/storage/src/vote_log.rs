@@ -143,6 +143,13 @@ impl VoteLog {
         Ok((log, content))
     }
 
+    /// Makes the state of `read_log` durable by an atomic copy of the file, which unlike an append keeps the marker.
+    /// An fsync would not write what an earlier, failed one covered.
+    pub fn persist_file(&mut self) -> StorageResult<()> {
+        self.writer = None;
+        FrameReader::open_file(&*self.disk, VOTE_LOG_PATH, FORMAT)?.copy_file(&*self.disk, VOTE_LOG_PATH)
+    }
+
     /// If the log names no key, takes the signer of `content` for it, so that a state of another key saves a copy.
     pub fn identify_key(&mut self, content: &VoteLogContent, history: &ValidatorHistory) {
         if let VoteLogContent::Copied(state) | VoteLogContent::Intact(state) = content {

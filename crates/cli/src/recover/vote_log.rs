@@ -104,9 +104,11 @@ pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
 
 pub fn export_votes(home: &Path) -> Result<()> {
     let node = StoppedNode::open_home(home)?;
-    let ((_, content, key), history) = (open_own_log(home, &node)?, node.change_proofs.get_history());
+    let ((mut log, content, key), history) = (open_own_log(home, &node)?, node.change_proofs.get_history());
     let mut state = get_complete_state(content)
         .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
+    // No signature may leave before it is durable.
+    log.persist_file()?;
     state.remove_ended_locks(&history);
     let (locked_block, lacks_locked_block) = read_locked_block(node.disk, &state)?;
     let export = VoteExport {

@@ -209,6 +209,18 @@ fn acknowledged_or_recovered_state_survives_any_crash() {
 }
 
 #[test]
+fn state_that_was_read_and_persisted_survives_a_power_loss() {
+    let append_state =
+        |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared())?.0.append_state(&build_state(2));
+    visit_crash_points(&write_log(1).0, append_state, |disk, _| {
+        let (mut log, content) = VoteLog::read_log(disk.to_shared()).unwrap();
+        log.persist_file().unwrap();
+        disk.lose_power(0);
+        assert_eq!(read_content(disk), content);
+    });
+}
+
+#[test]
 fn rotation_bounds_the_file_and_keeps_the_state() {
     let (disk, sizes) = write_log(1000);
     assert!(sizes[1000] < sizes[500]);
