@@ -5,6 +5,7 @@
 //! Validators enforce that, so no retry, resend or change of the upstream can reorder a signer.
 
 mod delivery;
+mod ended_predecessors;
 mod paused_signers;
 mod unconfirmed;
 
@@ -460,7 +461,7 @@ impl Forwarder {
     fn add_to_batch(&mut self, (transaction, predecessor): OrderedTransaction, batch: &mut Batch) {
         open_delivery(&mut self.open_deliveries, (transaction.get_id(), predecessor), batch);
         batch.named_predecessors.push(predecessor);
-        let predecessor = predecessor.or_else(|| self.unconfirmed.find_implied_predecessor(&transaction));
+        let predecessor = self.unconfirmed.choose_predecessor(&transaction, predecessor);
         batch.transactions.push((transaction, predecessor));
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use jonquil_types::{Address, Backoff, Block, Height, PredecessorId, Timestamp, Transaction, TransactionId};
 
+use super::ended_predecessors::EndedPredecessors;
 use super::get_charged_size;
 use crate::wire::OrderedTransaction;
 
@@ -15,6 +16,8 @@ const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
 const MAX_RESEND_LEAD: Duration = Duration::from_secs(120);
 /// A transaction that becomes valid later than this neither gets nor is an implied predecessor, as in gossip.
 const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
+/// A committed transaction that expires within this time may do so before the first resends of its successor.
+const SHORT_LIFETIME: Duration = Duration::from_secs(10);
 /// A transaction is resent once this time has passed, and one block for each `TIME_PER_BLOCK` of it.
 const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duration::MAX);
 const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
@@ -70,6 +73,7 @@ pub(super) struct UnconfirmedSet {
     /// The entries whose submitters have named no predecessor, by signer and number. Each implies the previous one.
     /// The others are left out, because their submitters may resend their predecessors after them.
     implied_order: BTreeMap<(Address, u64), TransactionId>,
+    ended_predecessors: EndedPredecessors,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
     byte_counts: [usize; 2],
@@ -95,6 +99,7 @@ impl UnconfirmedSet {
             deliveries: BTreeSet::new(),
             schedule: BTreeMap::new(),
             implied_order: BTreeMap::new(),
+            ended_predecessors: EndedPredecessors::default(),
             next_number: 0,
             byte_counts: [0; 2],
             height: Height(0),
@@ -184,6 +189,17 @@ impl UnconfirmedSet {
         }
     }
 
+    /// Returns the predecessor to send with `transaction`, whose submitter has named `named_predecessor`.
+    pub fn choose_predecessor(
+        &self,
+        transaction: &Transaction,
+        named_predecessor: Option<PredecessorId>,
+    ) -> Option<PredecessorId> {
+        let Some(predecessor) = named_predecessor else { return self.find_implied_predecessor(transaction) };
+        let number = self.entries.get(&transaction.get_id()).map_or(u64::MAX, |entry| entry.number);
+        self.ended_predecessors.resolve_predecessor(transaction.get_signer(), number, predecessor)
+    }
+
     /// Returns the predecessor of `transaction` for a submitter that has named none.
     pub fn find_implied_predecessor(&self, transaction: &Transaction) -> Option<PredecessorId> {
         let (signer, number) = self.entries.get(&transaction.get_id())?.get_order_key();
@@ -265,8 +281,10 @@ impl UnconfirmedSet {
         }
         let mut committed_counts = vec![0usize; self.upstream_count];
         for transaction in block.get_transactions() {
-            if let Some(upstream) = self.remove_entry(transaction.get_id()).and_then(|entry| entry.upstream) {
-                committed_counts[upstream] += 1;
+            let Some(entry) = self.remove_entry(transaction.get_id()) else { continue };
+            entry.upstream.inspect(|upstream| committed_counts[*upstream] += 1);
+            if transaction.get_window().expires_at <= self.block_time + SHORT_LIFETIME {
+                self.ended_predecessors.record_end(transaction, None, self.next_number);
             }
         }
         let is_due = |_: &Deadline, id: &mut TransactionId| {
@@ -280,6 +298,9 @@ impl UnconfirmedSet {
         for id in due_ids {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             if entry.transaction.get_window().expires_at <= block.get_header().time {
+                let (transaction, predecessor) = (entry.transaction.clone(), entry.predecessor);
+                let replacement = self.choose_predecessor(&transaction, predecessor);
+                self.ended_predecessors.record_end(&transaction, replacement, self.next_number);
                 self.remove_entry(id);
                 continue;
             }
@@ -305,8 +326,8 @@ impl UnconfirmedSet {
 
 #[cfg(test)]
 mod tests {
-    use jonquil_types::testing::sign_transaction;
-    use jonquil_types::{BlockPosition, ChainId};
+    use jonquil_types::testing::{derive_account_key, sign_transaction};
+    use jonquil_types::{BlockPosition, ChainId, ValidityWindow};
     use rand::{RngExt, SeedableRng};
 
     use super::*;
@@ -390,6 +411,40 @@ mod tests {
                 .for_each(|item| set.end_delivery(item, None, None, Height(height), now));
         }
         assert_eq!(set.byte_counts[1], MAX_UNCONFIRMED_BYTES);
+    }
+
+    #[test]
+    fn the_successor_of_an_expired_or_briefly_valid_transaction_names_what_is_still_pending() {
+        for is_committed in [false, true] {
+            let (mut set, now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
+            let sign_for = |nonce, seconds| {
+                let window =
+                    ValidityWindow { valid_from: now, expires_at: now + Duration::from_secs(seconds) };
+                Transaction::sign_payload(&derive_account_key(0, 0), ChainId::default(), nonce, window, b"")
+                    .unwrap()
+            };
+            let [first, brief, last, late] =
+                [(0, 30), (1, 1), (2, 30), (3, 30)].map(|it| sign_for(it.0, it.1));
+            let name_nonce = |nonce| Some(PredecessorId::from_nonce(nonce));
+            for (transaction, predecessor) in
+                [(&first, None), (&brief, name_nonce(0)), (&last, name_nonce(1))]
+            {
+                set.begin_delivery(transaction, predecessor, now);
+                set.end_delivery(transaction, predecessor, Some(0), Height(0), now);
+            }
+            let later = now + Duration::from_secs(1);
+            let position = BlockPosition { height: Height(9), time: later, ..Default::default() };
+            let transactions = if is_committed { vec![first, brief.clone()] } else { Vec::new() };
+            set.record_block(&Block::new(position, Default::default(), transactions), later);
+            let expected = name_nonce(0).filter(|_| !is_committed);
+            assert_eq!(set.choose_predecessor(&last, name_nonce(1)), expected);
+            set.begin_delivery(&late, name_nonce(1), later);
+            assert_eq!(set.choose_predecessor(&late, name_nonce(1)), name_nonce(1));
+            assert_eq!(
+                set.choose_predecessor(&late, Some(PredecessorId::from_transaction(&brief))),
+                expected
+            );
+        }
     }
 
     #[test]

@@ -1,0 +1,63 @@
+//! The forwarded transactions whose window has ended or soon ends. Validators then accept nothing that names them, so
+//! a successor is sent with their own predecessor instead.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use jonquil_types::{Address, PredecessorId, Timestamp, Transaction};
+
+/// Beyond this count the oldest record is dropped. The client of its successor can still resend that.
+const MAX_RECORD_COUNT: usize = 65_536;
+/// Predecessors are not signed, and so may form a cycle.
+const MAX_STEP_COUNT: usize = 64;
+
+struct Record {
+    expires_at: Timestamp,
+    /// The number of the newest submission at the time of the record.
+    last_number: u64,
+    replacement: Option<PredecessorId>,
+}
+
+#[derive(Default)]
+pub(super) struct EndedPredecessors {
+    /// The key is the signer and the nonce.
+    records: HashMap<(Address, u64), Record>,
+    keys: VecDeque<(Address, u64)>,
+}
+
+impl EndedPredecessors {
+    /// `replacement` is what must still precede the successors of `transaction`, which has expired or committed.
+    pub fn record_end(
+        &mut self,
+        transaction: &Transaction,
+        replacement: Option<PredecessorId>,
+        last_number: u64,
+    ) {
+        let (key, expires_at) =
+            ((transaction.get_signer(), transaction.get_nonce()), transaction.get_window().expires_at);
+        if self.records.insert(key, Record { expires_at, last_number, replacement }).is_none() {
+            self.keys.push_back(key);
+        }
+        if self.keys.len() > MAX_RECORD_COUNT {
+            self.keys.pop_front().and_then(|key| self.records.remove(&key));
+        }
+    }
+
+    /// Returns what the submission `number` of `signer` has to name instead of `predecessor`.
+    pub fn resolve_predecessor(
+        &self,
+        signer: Address,
+        number: u64,
+        mut predecessor: PredecessorId,
+    ) -> Option<PredecessorId> {
+        for _ in 0..MAX_STEP_COUNT {
+            // A nonce alone may name a new transaction that has reused it after the record.
+            let is_named = |record: &&Record| {
+                predecessor.expires_at.map_or(number <= record.last_number, |time| time == record.expires_at)
+            };
+            let Some(record) = self.records.get(&(signer, predecessor.nonce)).filter(is_named) else { break };
+            predecessor = record.replacement?;
+        }
+        Some(predecessor)
+    }
+}
