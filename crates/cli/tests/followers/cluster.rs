@@ -89,7 +89,15 @@ impl Cluster {
     }
 
     pub fn wait_for_phase(&self, index: usize, phase: &str) {
-        wait_until(&format!("node {index} is {phase}"), || self.get_status(index)["phase"] == phase);
+        wait_until(&format!("node {index} is {phase}"), || {
+            let status = self.get_status(index);
+            // A failed test shows this output.
+            println!(
+                "node {index} is {} at height {}: {}",
+                status["phase"], status["height"], status["counters"]
+            );
+            status["phase"] == phase
+        });
     }
 
     pub fn wait_for_height(&self, index: usize, height: u64) {

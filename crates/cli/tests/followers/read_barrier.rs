@@ -12,7 +12,9 @@ use crate::support::wait_until;
 /// Returns `Null` for an error.
 fn fetch_status(cluster: &Cluster, index: usize, id: &str) -> Value {
     let arguments = cluster.add_endpoint(index, &format!("query transaction {id} --json"));
-    let output = cluster.workspace.run_command(&arguments);
+    // A client that remembers the height of the payment would reject any older answer by itself.
+    let mut command = cluster.workspace.build_command(&arguments);
+    let output = command.env("JONQUIL_STATE_DIR", format!("state-{index}")).output().unwrap();
     serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["status"].clone()
 }
 

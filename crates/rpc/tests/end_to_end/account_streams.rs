@@ -199,7 +199,6 @@ async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_re
     chain.has_account_index.store(false, Ordering::Relaxed);
     let node = chain.start_node().await;
     let client = chain.build_client(&[node.get_endpoint()]);
-    wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
     // The idle blocks of the second subscription are not cached.
     for (from_height, max_read_count) in [(1, 300), (1000, 20)] {
         node.backend.read_heights.lock().clear();

@@ -61,6 +61,7 @@ pub struct MockBackend {
     pub behavior: Mutex<Behavior>,
     pub submitted_ids: Mutex<Vec<TransactionId>>,
     pub block_read_count: AtomicUsize,
+    /// The blocks that calls and streams have read.
     pub read_heights: Mutex<Vec<Height>>,
     /// Reads of a header from the block log wait while this is set.
     pub is_disk_blocked: AtomicBool,
@@ -492,7 +493,9 @@ impl Backend for MockBackend {
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         self.block_read_count.fetch_add(1, Ordering::Relaxed);
-        self.read_heights.lock().push(height);
+        if std::thread::current().name() != Some("rpc-index") {
+            self.read_heights.lock().push(height);
+        }
         if self.chain.ledger.lock().damaged_heights.as_ref().is_some_and(|heights| heights.contains(&height))
         {
             return Err(std::io::Error::other("the block is damaged").into());
