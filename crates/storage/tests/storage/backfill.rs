@@ -1,5 +1,5 @@
 use jonquil_storage::{BlockLog, SimulatedDisk, StorageResult};
-use jonquil_types::{BlockRecord, Height};
+use jonquil_types::{BlockRecord, CertifiedBlock, Height};
 
 use crate::block_log::{SEGMENT_BYTES, assert_commits, open_log, write_commits};
 use crate::fixtures::*;
@@ -72,4 +72,27 @@ fn backfilled_segments_are_reindexed_and_pruned_like_others() {
     reader.remove_blocks_below(Height(4)).unwrap();
     assert_eq!(reader.get_lowest_height(), Some(Height(4)));
     assert_commits(reader, 4..=10);
+}
+
+/// A start at a lower height deletes nothing, so the commits that it writes again must hide the backfilled ones.
+#[test]
+fn backfilled_commits_above_a_lower_start_are_kept_and_superseded() {
+    let disk = build_restored_disk();
+    let mut log = open_log(&disk);
+    backfill_log(&log).unwrap();
+    log.set_last_height(Height(6));
+    assert_eq!(log.get_reader().get_last_height(), Some(Height(6)));
+    let certified = CertifiedBlock { block: build_block(7, 1), ..build_certified_block(7) };
+    let output = Some(build_output(7).into());
+    log.append_record(&BlockRecord::Commit { certified: certified.clone(), output }).unwrap();
+    log.sync_records().unwrap();
+    assert_eq!(log.get_reader().get_last_height(), Some(Height(7)));
+    let assert_content = |log: &BlockLog| {
+        assert_eq!(log.get_reader().read_block(Height(7)).unwrap().as_ref(), Some(&certified));
+        assert_commits(log.get_reader(), 1..=6);
+        assert_commits(log.get_reader(), 8..=10);
+    };
+    assert_content(&log);
+    disk.lose_power(0);
+    assert_content(&open_log(&disk));
 }
