@@ -4,10 +4,12 @@
 20,000 tx/s, 2,091 of 80,000 submissions are refused (2,016 `RateLimited`, 75 `QueueFull`), five rounds fail, and the longest
 commit gap is 1,218 ms. Without the failure none is refused, nor with 5 of 16 frozen.
 
-**Cause.** Not isolated. The script has had no refusal since the client names [predecessors](bug-reorder-at-failover-in-overload.md) and no longer holds a moved
-stream. The failed rounds and the gap are unchanged, and the margin is small: a [stricter count of the window](bug-refusals-outlast-overload.md) refused 1,178 again.
-A longer gap exceeds the 600 ms that a submission waits for credit. The benchmark with 400 validators was not repeated.
+**Cause.** The window grew while a commit was overdue, and shrank again with the first commit, although the backlog of the failed rounds was still pending.
+That is inferred from the fix; the refusals came and went with unrelated changes of the client.
 
-**Test.** `checks/reproductions/refusals-after-mass-failure`.
+**Fix.** Each failed round in the last 12 blocks, up to four, widens the window as an overdue commit of one propose timeout does.
 
-**Cost.** None beyond that of the predecessors.
+**Test.** `failure_of_a_third_of_the_validators_causes_no_refusal_below_the_capacity`, and `checks/reproductions/refusals-after-mass-failure`. The benchmark with 400
+validators was not repeated. A longer gap still exceeds the 600 ms that a submission waits for credit.
+
+**Cost.** In an overload with failed rounds, the window and thus the backlog can be about twice as large.

@@ -6,7 +6,7 @@
 validator is an upcoming proposer. When execution was the bottleneck, each therefore saw an empty window and admitted a whole one.
 
 **Fix.** Those transactions count when a validator admits beyond its share. Letting them also make the chain congested shortened the backlog more, but cost 23% of the
-goodput in an overload, and refused submissions after [a mass failure](bug-refusals-after-mass-failure.md).
+goodput in an overload.
 
 **Tests.** That test, and `transactions_of_an_undecided_block_still_fill_the_window`.
 

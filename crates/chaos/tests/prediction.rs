@@ -109,6 +109,14 @@ fn bursts_and_a_short_outage_are_not_refused() {
 }
 
 #[test]
+fn failure_of_a_third_of_the_validators_causes_no_refusal_below_the_capacity() {
+    let load = "--threads 1 --validators 40 --accounts 100000 --rate 20000 --duration 4s";
+    let prediction =
+        run_prediction(&format!("{load} --frozen 13 --freeze-at 1s --faulty-region us-east")).unwrap();
+    assert_eq!(prediction.report.total.counts.confirmed, 80_000, "{prediction}");
+}
+
+#[test]
 fn unknown_keys_are_named() {
     for option in ["--set engine.consensus.no_such_key=40ms", "--cost no_such_key=1"] {
         assert!(format!("{:#}", run_prediction(option).unwrap_err()).contains("no_such_key"));

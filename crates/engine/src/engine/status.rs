@@ -30,6 +30,8 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
 /// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
 /// third of the hosts could not work off.
 const SATURATED_WINDOW_FRACTION: f64 = 0.37;
+/// Limit on the recent failed rounds that widen the window. After a longer stall it would admit a large backlog.
+const MAX_CREDITED_ROUND_COUNT: u32 = 4;
 /// Each origin may exceed its credit by one transaction, which must not have to wait for a further block.
 const BLOCK_FILL_FRACTION: f64 = 0.95;
 
@@ -66,8 +68,16 @@ impl Engine {
         let commit_gap = now - gap_start.unwrap_or(now);
         let overdue_time =
             commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
+        // The backlog of a failed round outlasts its commit, because the next blocks may have been proposed before it.
+        let rounds = || pipeline.get_chain().iter_recent_blocks().map(|block| block.get_header().round.0);
+        let failed_round_count: u32 = rounds()
+            .zip(rounds().skip(1))
+            .map(|(parent, child)| child.saturating_sub(parent).min(MAX_CREDITED_ROUND_COUNT))
+            .sum();
+        let lost_time = overdue_time
+            + context.config.consensus.propose_timeout * failed_round_count.min(MAX_CREDITED_ROUND_COUNT);
         let total_window =
-            budget.get_admission_rate(now) * (get_window_duration(context) + overdue_time / 2).as_secs_f64();
+            budget.get_admission_rate(now) * (get_window_duration(context) + lost_time / 2).as_secs_f64();
         let block_count =
             count_window_blocks(context) + (overdue_time / 2).div_duration_f64(context.block_interval);
         Conditions {
