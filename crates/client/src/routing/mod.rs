@@ -108,7 +108,7 @@ pub enum Action<C = Confirmation> {
         endpoint: EndpointIndex,
         call: CallId,
         transactions: Vec<Transaction>,
-        /// For each transaction, the nonce of its signer that the node must have accepted or committed first.
+        /// For each transaction, the one of its signer that the node must have accepted or committed first.
         predecessors: Vec<Option<PredecessorId>>,
     },
     /// Fetch and verify the latest header, and keep the connection open.

@@ -93,7 +93,7 @@ impl OverdueChecks {
                     if *call_route.get_or_insert(route) != route {
                         break;
                     }
-                    attempts.push(streams.name_predecessor(attempt, now));
+                    attempts.push(streams.name_predecessor(attempt, true, now));
                     transactions.push(streams.copy_transaction(attempt, now));
                 }
                 postponed.push((now + self.resend_timeout, attempt));

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, Router};
+use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, RouteId, Router};
 use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
     Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
 };
@@ -52,7 +53,14 @@ struct Model {
     /// The deadline and the transaction count of each unanswered call.
     open_calls: BTreeMap<CallId, (u64, usize)>,
     heights: BTreeMap<u64, Height>,
-    last_nonces: BTreeMap<PublicKey, u64>,
+    /// The highest executed nonce of each signer, for its cancels and for the rest.
+    last_nonces: BTreeMap<(PublicKey, bool), u64>,
+    /// Those that a node has refused as invalid, which a cancel may pass.
+    invalid_nonces: BTreeSet<u64>,
+    /// Those that are post-dated or short-lived, and may therefore end with their windows.
+    expiring_nonces: BTreeSet<u64>,
+    executed: Vec<Transaction>,
+    resubmitted_nonces: BTreeSet<u64>,
     inversion_count: usize,
     nonces: BTreeMap<TransactionId, u64>,
     resolutions: BTreeMap<u64, Resolution<()>>,
@@ -70,6 +78,36 @@ impl Model {
     fn send_response(&mut self, event: Event<()>) {
         let delay = STEP * self.rng.random_range(1..20);
         self.responses.entry(self.time + delay).or_default().push(event);
+    }
+
+    fn submit_transaction(&mut self, route: RouteId) {
+        let (nonce, now) = (self.nonces.len() as u64, self.get_now());
+        let (mut window, mut payload) = (build_default_window(now.wall), Vec::new());
+        match self.rng.random_range(0..50) {
+            0 if !self.executed.is_empty() => {
+                let transaction = self.executed[self.rng.random_range(0..self.executed.len())].clone();
+                self.resolutions.remove(&transaction.get_nonce());
+                self.resubmitted_nonces.insert(transaction.get_nonce());
+                return self.router.handle_event(Event::Resubmitted { route, transaction }, now);
+            }
+            1 => window.expires_at = now.wall + Duration::from_millis(self.rng.random_range(1..1000)),
+            // It never executes, because its window lies between two blocks.
+            2 => {
+                let delay = 20_001 - self.time % BLOCK_INTERVAL;
+                window.valid_from = now.wall + Duration::from_millis(delay);
+                window.expires_at = window.valid_from + Duration::from_millis(1);
+            }
+            3..10 => {
+                payload = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes()
+            }
+            _ => {}
+        }
+        self.expiring_nonces.extend((window != build_default_window(now.wall)).then_some(nonce));
+        let signer = PublicKey([7 + self.rng.random_range(0..SIGNER_COUNT); 32]);
+        let transaction =
+            Transaction::sign_externally(signer, nonce, window, &payload, |_| Signature([0; 64])).unwrap();
+        self.nonces.insert(transaction.get_id(), nonce);
+        self.router.handle_event(Event::Submitted { route, transaction }, now);
     }
 
     fn change_mode(&mut self, endpoint: usize, refusal_kinds: &[ErrorKind]) {
@@ -94,14 +132,18 @@ impl Model {
         item: Transaction,
         predecessor: Option<u64>,
     ) -> Reply<()> {
+        let wall = self.get_now().wall;
         let (node, nonce) = (&mut self.nodes[endpoint], item.get_nonce());
         let was_pending = node.accepted_nonces.contains(&nonce);
         if let Some(height) = self.heights.get(&nonce) {
             return Reply::Confirmed(*height, ());
+        } else if item.get_window().expires_at <= wall {
+            return build_refusal(ErrorKind::InvalidTransaction);
         } else if let Mode::Refusing(kind, probability) = node.mode
             && !was_pending
             && self.rng.random_bool(probability)
         {
+            self.invalid_nonces.extend((kind == ErrorKind::InvalidTransaction).then_some(nonce));
             return build_refusal(kind);
         } else if predecessor.is_some_and(|it| {
             !was_pending && !node.accepted_nonces.contains(&it) && !self.heights.contains_key(&it)
@@ -146,8 +188,15 @@ impl Model {
         for item in node.ungossiped.extract_if(.., |_| !is_late) {
             if !self.heights.contains_key(&item.get_nonce()) && item.get_window().contains_time(wall) {
                 self.heights.insert(item.get_nonce(), height);
-                let previous = self.last_nonces.insert(item.get_signer(), item.get_nonce());
-                self.inversion_count += usize::from(previous > Some(item.get_nonce()));
+                let (signer, nonce) = (item.get_signer(), item.get_nonce());
+                let is_overtaken = |is_cancel| self.last_nonces.get(&(signer, is_cancel)) > Some(&nonce);
+                self.inversion_count += usize::from(
+                    is_overtaken(false) || is_overtaken(true) && !self.invalid_nonces.contains(&nonce),
+                );
+                let last_nonce =
+                    self.last_nonces.entry((signer, !item.get_payload().is_empty())).or_default();
+                *last_nonce = nonce.max(*last_nonce);
+                self.executed.push(item);
             }
         }
         let committed = node.subscriptions.extract_if(.., |nonce, _| self.heights.contains_key(nonce));
@@ -215,6 +264,10 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
         open_calls: BTreeMap::new(),
         heights: BTreeMap::new(),
         last_nonces: BTreeMap::new(),
+        invalid_nonces: BTreeSet::new(),
+        expiring_nonces: BTreeSet::new(),
+        executed: Vec::new(),
+        resubmitted_nonces: BTreeSet::new(),
         inversion_count: 0,
         nonces: BTreeMap::new(),
         resolutions: BTreeMap::new(),
@@ -223,13 +276,7 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
     while model.time < RUN_DURATION {
         model.time += STEP;
         if model.time < FAULT_DURATION && model.rng.random_bool(0.3) {
-            let (nonce, now) = (model.nonces.len() as u64, model.get_now());
-            let signer = PublicKey([7 + model.rng.random_range(0..SIGNER_COUNT); 32]);
-            let window = build_default_window(now.wall);
-            let transaction =
-                Transaction::sign_externally(signer, nonce, window, b"", |_| Signature([0; 64])).unwrap();
-            model.nonces.insert(transaction.get_id(), nonce);
-            model.router.handle_event(Event::Submitted { route, transaction }, now);
+            model.submit_transaction(route);
         }
         for &endpoint in &order {
             if model.time >= FAULT_DURATION {
@@ -244,8 +291,13 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
     assert_eq!((model.inversion_count, model.resolutions.len()), (0, model.nonces.len()), "seed {seed}");
     for (nonce, resolution) in &model.resolutions {
         let is_false = matches!(resolution, Resolution::Refused(_)) && model.heights.contains_key(nonce);
-        assert!(!is_false, "seed {seed}: nonce {nonce} is refused and has executed");
+        // The client reports the refusal of a resubmission as unknown.
+        assert!(
+            !is_false || model.resubmitted_nonces.contains(nonce),
+            "seed {seed}: nonce {nonce} is refused and has executed"
+        );
     }
+    model.resolutions.retain(|nonce, _| !model.expiring_nonces.contains(nonce));
     model.resolutions.values().filter(|it| **it == Resolution::WindowEnded).count()
 }
 

@@ -76,6 +76,8 @@ struct Entry {
     is_invalid: bool,
     /// It was signed before an earlier entry of its stream, and may have been admitted without that one.
     is_old_resubmission: bool,
+    /// It is a removal, and was once sent without an invalid earlier entry as its predecessor.
+    has_passed_invalid: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,8 +118,6 @@ struct Stream {
     accepted_sequence: u64,
     /// The highest `valid_from` of the transactions that were not post-dated.
     latest_valid_from: Timestamp,
-    /// The latest transaction that was abandoned as invalid. Removals may have passed it.
-    invalid_id: Option<TransactionId>,
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -178,7 +178,6 @@ impl Stream {
             in_flight_count: 0,
             accepted_sequence: 0,
             latest_valid_from: Timestamp(0),
-            invalid_id: None,
             mode: Mode::Open,
             tried: Vec::new(),
             moved_at: now,
@@ -264,6 +263,7 @@ impl<C> Streams<C> {
             refusal_count: 0,
             is_invalid: false,
             is_old_resubmission: false,
+            has_passed_invalid: false,
         }
     }
 
@@ -421,6 +421,11 @@ impl<C> Streams<C> {
         for id in Vec::from_iter(stream.ids.values().copied()) {
             if self.can_send(&self.entries[&id]) {
                 self.queue_entry(id, now);
+            } else if let Some(entry) =
+                self.entries.get_mut(&id).filter(|it| it.state == State::Accepted && it.valid_at <= now)
+            {
+                // `endpoint` has not accepted it.
+                entry.state = State::Abandoned;
             }
         }
         self.prioritize_stream(key, now);

@@ -50,35 +50,46 @@ impl<C> Streams<C> {
         entry.window_ends_at <= now || entry.transaction.get_window().expires_at <= self.block_time
     }
 
-    /// Returns `attempt` with its predecessor. Call it for each send.
-    pub fn name_predecessor(&self, attempt: Attempt, now: MonotonicTime) -> Attempt {
-        let entry = &self.entries[&attempt.id];
-        let stream = &self.streams[&entry.get_stream_key()];
-        let is_live = |it: &&Entry| !self.has_window_ended(it, now);
-        let mut earlier =
-            stream.ids.range(..entry.sequence).rev().map(|(_, id)| &self.entries[id]).filter(is_live);
-        let Some(previous) = earlier.find(|it| !entry.can_overtake(it, now)) else {
-            return Attempt { predecessor: None, ..attempt };
-        };
-        // The acceptance of `previous` says nothing about a transaction that it may have passed.
-        let passed = if previous.is_old_resubmission && !entry.is_old_resubmission {
-            earlier.find(|it| !it.is_old_resubmission && !entry.can_overtake(it, now))
-        } else {
-            let invalid = stream.invalid_id.and_then(|id| self.entries.get(&id)).filter(is_live);
-            invalid
-                .filter(|it| it.sequence < previous.sequence && previous.is_removal() && !entry.is_removal())
-        };
-        let named = match passed {
-            None => previous,
-            Some(passed) if previous.state == State::Accepted => passed,
-            // One nonce cannot require both. With its own, the transaction is refused until `previous` is settled.
-            Some(_) => entry,
-        };
-        let predecessor = Some(Predecessor {
-            id: named.transaction.get_id(),
-            wire_id: PredecessorId::from_transaction(&named.transaction),
+    /// Returns `attempt` with its predecessor. Call it for each send. A copy goes to another endpoint than its stream.
+    pub fn name_predecessor(&mut self, attempt: Attempt, is_copy: bool, now: MonotonicTime) -> Attempt {
+        let (named, has_passed) = self.select_predecessor(&self.entries[&attempt.id], is_copy, now);
+        let predecessor = named.map(|it| Predecessor {
+            id: it.transaction.get_id(),
+            wire_id: PredecessorId::from_transaction(&it.transaction),
         });
+        if has_passed {
+            self.entries.get_mut(&attempt.id).expect("the transaction is unresolved").has_passed_invalid =
+                true;
+        }
         Attempt { predecessor, ..attempt }
+    }
+
+    /// Also returns whether `entry` passes an invalid transaction.
+    fn select_predecessor<'a>(
+        &'a self,
+        entry: &'a Entry,
+        is_copy: bool,
+        now: MonotonicTime,
+    ) -> (Option<&'a Entry>, bool) {
+        let earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev();
+        let (mut named, mut is_settled, mut has_passed) = (None, true, false);
+        for earlier in earlier_ids.map(|(_, id)| &self.entries[id]) {
+            if self.has_window_ended(earlier, now) {
+                continue;
+            } else if entry.can_overtake(earlier, now) {
+                has_passed |= earlier.valid_at <= now;
+                continue;
+            }
+            is_settled &= named.replace(earlier).is_none_or(|it| it.state == State::Accepted && !is_copy);
+            // The acceptance of such an entry says nothing about those before it.
+            let is_unchained =
+                earlier.has_passed_invalid || earlier.is_old_resubmission && !entry.is_old_resubmission;
+            if !is_unchained || !is_settled {
+                break;
+            }
+        }
+        // Only one can be named. With its own ID, the transaction is refused until the others are accepted.
+        (if is_settled { named } else { Some(entry) }, has_passed)
     }
 
     /// Whether the predecessor of `attempt` is resolved or has ended, or its own attempt is unanswered or refused. A node that lacks

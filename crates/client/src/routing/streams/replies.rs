@@ -177,7 +177,6 @@ impl<C> Streams<C> {
         stream.in_flight_count -= 1;
         if state == State::Accepted {
             stream.record_acceptance(entry);
-            stream.invalid_id.take_if(|invalid_id| *invalid_id == id);
         }
         // New transactions would name those in flight as their predecessors, and so be refused without end.
         if matches!(state, State::Blocked | State::Orphaned)
@@ -210,7 +209,7 @@ impl<C> Streams<C> {
         let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
             (Vec::new(), Vec::new(), None, false);
         let (is_overloaded, mut has_abandoned_entry) = (routes.is_overloaded(key.0, now), false);
-        let (mut invalid_id, mut orphaned_sequence) = (None, None);
+        let mut orphaned_sequence = None;
         for id in stream.ids.values() {
             let entry = &self.entries[id];
             // A resend is the only prompt way to an outcome for a transaction that may be pending.
@@ -247,10 +246,7 @@ impl<C> Streams<C> {
                 }
                 _ => must_wait = true,
             }
-            if entry.state == State::Abandoned && entry.valid_at <= now && !has_ended {
-                has_abandoned_entry = true;
-                invalid_id = entry.is_invalid.then_some(*id).or(invalid_id);
-            }
+            has_abandoned_entry |= entry.state == State::Abandoned && entry.valid_at <= now && !has_ended;
         }
         if let Some(sequence) = orphaned_sequence {
             // Without one more send, a predecessor would block its signer until its window ends.
@@ -261,7 +257,6 @@ impl<C> Streams<C> {
         }
         refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));
         let Some(stream) = self.streams.get_mut(&key) else { return };
-        stream.invalid_id = invalid_id.or(stream.invalid_id);
         if let Some(target) = target {
             self.move_stream(key, target, now);
         } else if must_wait {

@@ -102,7 +102,7 @@ impl<C> Streams<C> {
     ) -> Option<Attempt> {
         self.entries.get_mut(&id).filter(|entry| entry.route != route)?.record_send();
         self.last_number += 1;
-        Some(self.name_predecessor(Attempt::new(id, self.last_number), now))
+        Some(self.name_predecessor(Attempt::new(id, self.last_number), true, now))
     }
 
     pub(super) fn schedule_flush(&mut self, endpoint: EndpointIndex, earliest: MonotonicTime) {
@@ -174,7 +174,7 @@ impl<C> Streams<C> {
             } else {
                 byte_count += entry.transaction.get_size();
                 transactions.push(entry.record_send());
-                attempts.push(self.name_predecessor(attempt, now));
+                attempts.push(self.name_predecessor(attempt, false, now));
             }
         }
         (attempts, transactions)
