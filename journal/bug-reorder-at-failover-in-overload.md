@@ -18,4 +18,5 @@ test passed once, and the earlier router fails at seed 1. `resend_order` has the
 
 **Cost.** A nonce per transaction in the call. After a refusal, the signer's transactions in flight are refused too, and its new ones wait for those answers, which
 delays a cancel by up to two round trips. The library needs nodes that know `predecessors`. A cancel or revocation still passes a transaction that may be pending and that
-nodes refuse as invalid, since an account without a balance could otherwise not cancel until that window ends.
+nodes refuse as invalid, since an account without a balance could otherwise not cancel until that window ends. So does a transaction that can pay in the same call, which shows
+that the other is invalid for good, as for a used nonce.

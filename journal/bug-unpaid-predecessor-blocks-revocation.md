@@ -10,4 +10,4 @@
 
 **Test.** `only_a_removal_passes_an_invalid_transaction_that_may_be_pending`.
 
-**Cost.** If the account is funded again within the window, that payment may execute after the revocation.
+**Cost.** That payment is not resent, and expires. Only if a failed node still holds it, and the account is funded again within the window, can it execute late.

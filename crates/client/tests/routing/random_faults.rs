@@ -24,7 +24,7 @@ const RUN_DURATION: u64 = FAULT_DURATION + 30_000;
 enum Mode {
     #[default]
     Healthy,
-    /// Refuses each new transaction with this probability.
+    /// Refuses each new transaction with this probability, or as unpaid.
     Refusing(ErrorKind, f64),
     /// Reads its requests and gossips only after the pause.
     Paused,
@@ -53,10 +53,10 @@ struct Model {
     /// The deadline and the transaction count of each unanswered call.
     open_calls: BTreeMap<CallId, (u64, usize)>,
     heights: BTreeMap<u64, Height>,
-    /// The highest executed nonce of each signer, for its cancels and for the rest.
-    last_nonces: BTreeMap<(PublicKey, bool), u64>,
-    /// Those that a node has refused as invalid, which a cancel may pass.
-    invalid_nonces: BTreeSet<u64>,
+    last_nonces: BTreeMap<PublicKey, u64>,
+    /// Those that a node has refused as invalid, and those of them that a cancel was then sent past.
+    invalid_nonces: BTreeSet<(PublicKey, u64)>,
+    passed_nonces: BTreeSet<u64>,
     /// Those that are post-dated or short-lived, and may therefore end with their windows.
     expiring_nonces: BTreeSet<u64>,
     executed: Vec<Transaction>,
@@ -141,9 +141,14 @@ impl Model {
             return build_refusal(ErrorKind::InvalidTransaction);
         } else if let Mode::Refusing(kind, probability) = node.mode
             && !was_pending
-            && self.rng.random_bool(probability)
+            && match kind {
+                // A lack of funds concerns all of a call but its cancels.
+                ErrorKind::InvalidTransaction => item.get_payload().is_empty(),
+                _ => self.rng.random_bool(probability),
+            }
         {
-            self.invalid_nonces.extend((kind == ErrorKind::InvalidTransaction).then_some(nonce));
+            self.invalid_nonces
+                .extend((kind == ErrorKind::InvalidTransaction).then_some((item.get_signer(), nonce)));
             return build_refusal(kind);
         } else if predecessor.is_some_and(|it| {
             !was_pending && !node.accepted_nonces.contains(&it) && !self.heights.contains_key(&it)
@@ -188,13 +193,10 @@ impl Model {
         for item in node.ungossiped.extract_if(.., |_| !is_late) {
             if !self.heights.contains_key(&item.get_nonce()) && item.get_window().contains_time(wall) {
                 self.heights.insert(item.get_nonce(), height);
-                let (signer, nonce) = (item.get_signer(), item.get_nonce());
-                let is_overtaken = |is_cancel| self.last_nonces.get(&(signer, is_cancel)) > Some(&nonce);
-                self.inversion_count += usize::from(
-                    is_overtaken(false) || is_overtaken(true) && !self.invalid_nonces.contains(&nonce),
-                );
-                let last_nonce =
-                    self.last_nonces.entry((signer, !item.get_payload().is_empty())).or_default();
+                let (nonce, last_nonce) =
+                    (item.get_nonce(), self.last_nonces.entry(item.get_signer()).or_default());
+                self.inversion_count +=
+                    usize::from(*last_nonce > nonce && !self.passed_nonces.contains(&nonce));
                 *last_nonce = nonce.max(*last_nonce);
                 self.executed.push(item);
             }
@@ -233,7 +235,16 @@ impl Model {
         self.router.handle_timeout(now.monotonic);
         while let Some(action) = self.router.poll_action() {
             let endpoint = match &action {
-                Action::Send { endpoint, call, transactions, .. } => {
+                Action::Send { endpoint, call, transactions, predecessors } => {
+                    for (item, predecessor) in transactions.iter().zip(predecessors) {
+                        let (signer, first_nonce) =
+                            (item.get_signer(), predecessor.map_or(0, |it| it.nonce + 1));
+                        if !item.get_payload().is_empty() && first_nonce < item.get_nonce() {
+                            let passed =
+                                self.invalid_nonces.range((signer, first_nonce)..(signer, item.get_nonce()));
+                            self.passed_nonces.extend(passed.map(|(_, nonce)| nonce));
+                        }
+                    }
                     self.open_calls.insert(*call, (self.time + REQUEST_TIMEOUT, transactions.len()));
                     *endpoint
                 }
@@ -265,6 +276,7 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
         heights: BTreeMap::new(),
         last_nonces: BTreeMap::new(),
         invalid_nonces: BTreeSet::new(),
+        passed_nonces: BTreeSet::new(),
         expiring_nonces: BTreeSet::new(),
         executed: Vec::new(),
         resubmitted_nonces: BTreeSet::new(),

@@ -33,14 +33,14 @@ impl Fixture {
         Self { route: router.add_route(order), router, now, calls: Vec::new(), refused_count: 0 }
     }
 
-    /// Nonce 0 was accepted and is now invalid, so nonce 1 has been refused.
+    /// Nonce 0 was accepted and is now unpaid, like nonce 1, which has been refused.
     fn with_invalid_transaction() -> Self {
         let mut fixture = Fixture::new(&[0]);
         fixture.submit_transaction(0);
         fixture.answer_call(&[ACCEPTANCE]);
         fixture.submit_transaction(1);
-        let replies = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing].map(build_refusal);
-        fixture.answer_call(&replies[1..]);
+        fixture.answer_call(&[build_refusal(ErrorKind::PredecessorMissing)]);
+        let replies = [ErrorKind::InvalidTransaction; 2].map(build_refusal);
         assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (Vec::new(), 1));
         fixture
     }
@@ -133,7 +133,10 @@ fn only_a_removal_passes_an_invalid_transaction_that_may_be_pending() {
             [(2, None)]
         );
         fixture.answer_call(&[ACCEPTANCE]);
-        assert_eq!(fixture.submit_transaction(3), [(3, Some(0))]);
+        // A resend would execute after the removal.
+        assert_eq!(fixture.submit_transaction(3), [(3, Some(2))]);
+        let replies = [build_refusal(ErrorKind::PredecessorMissing)];
+        assert_eq!(fixture.answer_call(&replies), [(2, None), (3, Some(2))]);
     }
 }
 
@@ -191,4 +194,16 @@ fn predecessor_that_a_node_lacks_is_sent_beyond_max_send_count() {
     }
     assert_eq!((fixture.calls.len(), fixture.submit_transaction(1)), (0, vec![(1, Some(0))]));
     assert_eq!(fixture.answer_call(&[build_refusal(ErrorKind::PredecessorMissing)]), [(0, None), (1, None)]);
+}
+
+#[test]
+fn transaction_that_can_pay_passes_an_invalid_one_which_is_not_resent() {
+    let mut fixture = Fixture::with_invalid_transaction();
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(0))]);
+    let replies = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing].map(build_refusal);
+    assert_eq!(fixture.answer_call(&replies[1..]), [(0, None), (2, Some(0))]);
+    assert_eq!(fixture.answer_call(&replies), [(2, None)]);
+    fixture.answer_call(&[ACCEPTANCE]);
+    let fault = jonquil_client::routing::Fault::Disconnected;
+    assert_eq!(fixture.handle_event(Event::Failed { endpoint: 0, fault }), [(2, None)]);
 }

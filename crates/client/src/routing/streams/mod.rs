@@ -74,10 +74,11 @@ struct Entry {
     refusal_count: usize,
     /// The latest attempt was refused as invalid.
     is_invalid: bool,
+    /// A later transaction must not wait for it while it is invalid: a removal, or one that could pay in the call of
+    /// that attempt, which shows that no deposit makes this one valid.
+    has_valid_successor: bool,
     /// It was signed before an earlier entry of its stream, and may have been admitted without that one.
     is_old_resubmission: bool,
-    /// It is a removal, and was once sent without an invalid earlier entry as its predecessor.
-    has_passed_invalid: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -163,6 +164,11 @@ impl Entry {
     /// Whether every node that got the transaction has answered with a refusal.
     fn is_unaccepted(&self) -> bool {
         !self.may_be_pending && self.open_call_count == 0
+    }
+
+    /// Whether it is invalid and later transactions pass it. It is neither resent nor named as a predecessor.
+    fn is_void(&self) -> bool {
+        self.state == State::Abandoned && self.is_invalid && self.has_valid_successor
     }
 
     fn is_urgent(&self) -> bool {
@@ -262,8 +268,8 @@ impl<C> Streams<C> {
             refusal: None,
             refusal_count: 0,
             is_invalid: false,
+            has_valid_successor: false,
             is_old_resubmission: false,
-            has_passed_invalid: false,
         }
     }
 
@@ -432,7 +438,7 @@ impl<C> Streams<C> {
     }
 
     fn can_send(&self, entry: &Entry) -> bool {
-        entry.send_count < entry.max_send_count
+        entry.send_count < entry.max_send_count && !entry.is_void()
     }
 
     fn get_stream(&mut self, key: StreamKey) -> &mut Stream {

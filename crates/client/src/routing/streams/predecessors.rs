@@ -5,6 +5,7 @@
 //! accepted or committed that predecessor. The client alone could not ensure this: a node may refuse one call and accept
 //! the next, and both answers may be lost.
 
+use foldhash::HashSet;
 use jonquil_exchange::Payload;
 use jonquil_types::{MonotonicTime, PredecessorId, Timestamp, TransactionId};
 
@@ -52,44 +53,51 @@ impl<C> Streams<C> {
 
     /// Returns `attempt` with its predecessor. Call it for each send. A copy goes to another endpoint than its stream.
     pub fn name_predecessor(&mut self, attempt: Attempt, is_copy: bool, now: MonotonicTime) -> Attempt {
-        let (named, has_passed) = self.select_predecessor(&self.entries[&attempt.id], is_copy, now);
+        let (named, passed_ids) = self.select_predecessor(&self.entries[&attempt.id], is_copy, now);
         let predecessor = named.map(|it| Predecessor {
             id: it.transaction.get_id(),
             wire_id: PredecessorId::from_transaction(&it.transaction),
         });
-        if has_passed {
-            self.entries.get_mut(&attempt.id).expect("the transaction is unresolved").has_passed_invalid =
-                true;
+        for id in passed_ids {
+            self.entries.get_mut(&id).expect("the transaction is unresolved").has_valid_successor = true;
         }
         Attempt { predecessor, ..attempt }
     }
 
-    /// Also returns whether `entry` passes an invalid transaction.
+    /// Also returns the invalid transactions that `entry` passes.
     fn select_predecessor<'a>(
         &'a self,
         entry: &'a Entry,
         is_copy: bool,
         now: MonotonicTime,
-    ) -> (Option<&'a Entry>, bool) {
+    ) -> (Option<&'a Entry>, Vec<TransactionId>) {
         let earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev();
-        let (mut named, mut is_settled, mut has_passed) = (None, true, false);
+        let (mut named, mut is_settled, mut passed_ids) = (None, true, Vec::new());
         for earlier in earlier_ids.map(|(_, id)| &self.entries[id]) {
-            if self.has_window_ended(earlier, now) {
+            if self.has_window_ended(earlier, now) || earlier.is_void() {
                 continue;
             } else if entry.can_overtake(earlier, now) {
-                has_passed |= earlier.valid_at <= now;
+                passed_ids.extend((earlier.valid_at <= now).then(|| earlier.transaction.get_id()));
                 continue;
             }
             is_settled &= named.replace(earlier).is_none_or(|it| it.state == State::Accepted && !is_copy);
             // The acceptance of such an entry says nothing about those before it.
-            let is_unchained =
-                earlier.has_passed_invalid || earlier.is_old_resubmission && !entry.is_old_resubmission;
+            let is_unchained = earlier.is_old_resubmission && !entry.is_old_resubmission;
             if !is_unchained || !is_settled {
                 break;
             }
         }
         // Only one can be named. With its own ID, the transaction is refused until the others are accepted.
-        (if is_settled { named } else { Some(entry) }, has_passed)
+        (if is_settled { named } else { Some(entry) }, passed_ids)
+    }
+
+    /// Call it when `attempt` lacks its predecessor. `invalid_ids` has what the same call has refused as invalid.
+    pub(super) fn record_valid_successor(&mut self, attempt: Attempt, invalid_ids: &HashSet<TransactionId>) {
+        let can_pay = self.entries.get(&attempt.id).is_some_and(|entry| !entry.is_removal());
+        let id = attempt.predecessor.map(|it| it.id).filter(|id| can_pay && invalid_ids.contains(id));
+        if let Some(predecessor) = id.and_then(|id| self.entries.get_mut(&id)) {
+            predecessor.has_valid_successor = true;
+        }
     }
 
     /// Whether the predecessor of `attempt` is resolved or has ended, or its own attempt is unanswered or refused. A node that lacks

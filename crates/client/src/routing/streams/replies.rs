@@ -3,6 +3,7 @@
 //! A refused transaction goes to another node only together with its stream. One that no node may hold is reported
 //! instead if a later transaction of the signer has been accepted, since it would then execute out of order.
 
+use foldhash::HashSet;
 use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{MonotonicTime, TransactionId};
@@ -41,6 +42,7 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
+        let mut invalid_ids = HashSet::default();
         for (attempt @ Attempt { id, number, .. }, reply) in call.attempts.into_iter().zip(replies) {
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
@@ -62,9 +64,13 @@ impl<C> Streams<C> {
                     }
                 }
                 Reply::Failed(error) => {
-                    if is_capacity_refusal(error.get_rpc_error().map(|it| it.kind))
-                        && refused_route.replace(key.0) != Some(key.0)
-                    {
+                    let kind = error.get_rpc_error().map(|it| it.kind);
+                    if is_current && !is_copy && kind == Some(ErrorKind::InvalidTransaction) {
+                        invalid_ids.insert(id);
+                    } else if !invalid_ids.is_empty() && kind == Some(ErrorKind::PredecessorMissing) {
+                        self.record_valid_successor(attempt, &invalid_ids);
+                    }
+                    if is_capacity_refusal(kind) && refused_route.replace(key.0) != Some(key.0) {
                         self.record_saturation(call.endpoint, key.0, routes, now);
                     }
                     self.handle_failure(attempt, is_current && !is_copy, error, routes, now);
@@ -118,6 +124,7 @@ impl<C> Streams<C> {
         entry.refusal = Some(Box::new(error.select_informative(earlier)));
         if is_current {
             entry.is_invalid = kind.is_some_and(|kind| kind.get_retry_hint() == RetryHint::Never);
+            entry.has_valid_successor = false;
             let state = if is_blocked {
                 State::Blocked
             } else if lacks_predecessor && entry.refusal_count < self.config.max_refusal_count {
@@ -246,7 +253,8 @@ impl<C> Streams<C> {
                 }
                 _ => must_wait = true,
             }
-            has_abandoned_entry |= entry.state == State::Abandoned && entry.valid_at <= now && !has_ended;
+            has_abandoned_entry |=
+                entry.state == State::Abandoned && entry.valid_at <= now && !has_ended && !entry.is_void();
         }
         if let Some(sequence) = orphaned_sequence {
             // Without one more send, a predecessor would block its signer until its window ends.
