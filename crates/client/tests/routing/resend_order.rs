@@ -207,3 +207,16 @@ fn transaction_that_can_pay_passes_an_invalid_one_which_is_not_resent() {
     let fault = jonquil_client::routing::Fault::Disconnected;
     assert_eq!(fixture.handle_event(Event::Failed { endpoint: 0, fault }), [(2, None)]);
 }
+
+#[test]
+fn overdue_cancel_passes_a_predecessor_whose_copy_is_invalid() {
+    let mut fixture = Fixture::new(&[0]);
+    let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    fixture.submit_transaction(0);
+    fixture.submit_payload(1, &cancel, Duration::ZERO);
+    fixture.answer_call(&[ACCEPTANCE]);
+    fixture.answer_call(&[ACCEPTANCE]);
+    assert_eq!(fixture.advance_time(Duration::from_secs(2)), [(0, None)]);
+    fixture.answer_call(&[build_refusal(ErrorKind::InvalidTransaction)]);
+    assert_eq!(fixture.advance_time(Duration::from_secs(5)), [(1, None)]);
+}

@@ -77,7 +77,8 @@ impl<C> Streams<C> {
             if self.has_window_ended(earlier, now) || earlier.is_void() {
                 continue;
             } else if entry.can_overtake(earlier, now) {
-                passed_ids.extend((earlier.valid_at <= now).then(|| earlier.transaction.get_id()));
+                let is_passed = earlier.valid_at <= now && !entry.is_old_resubmission;
+                passed_ids.extend(is_passed.then(|| earlier.transaction.get_id()));
                 continue;
             }
             is_settled &= named.replace(earlier).is_none_or(|it| it.state == State::Accepted && !is_copy);

@@ -67,6 +67,13 @@ impl<C> Streams<C> {
                     let kind = error.get_rpc_error().map(|it| it.kind);
                     if is_current && !is_copy && kind == Some(ErrorKind::InvalidTransaction) {
                         invalid_ids.insert(id);
+                    } else if is_current
+                        && entry.state == State::Accepted
+                        && kind == Some(ErrorKind::InvalidTransaction)
+                    {
+                        // Its endpoint may have lost it, together with a cancel that would name it in every copy.
+                        (entry.state, entry.is_invalid, entry.has_valid_successor) =
+                            (State::Abandoned, true, false);
                     } else if !invalid_ids.is_empty() && kind == Some(ErrorKind::PredecessorMissing) {
                         self.record_valid_successor(attempt, &invalid_ids);
                     }

@@ -214,7 +214,11 @@ impl<C> Streams<C> {
     pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
         let entry = self.find_entry(attempt).filter(|entry| self.can_send(entry))?;
         // Another node refuses a copy until it has the oldest transaction of the stream.
-        let oldest = &self.entries[self.streams[&entry.get_stream_key()].ids.values().next()?];
+        let entries = self.streams[&entry.get_stream_key()].ids.values().map(|id| &self.entries[id]);
+        let oldest = entries
+            .take_while(|it| it.sequence < entry.sequence)
+            .find(|it| it.state != State::Abandoned)
+            .unwrap_or(entry);
         let overdue_at = entry.valid_at + self.config.resend_timeout;
         Some((entry.route, overdue_at.max(entry.next_copy_at).max(oldest.next_copy_at)))
     }
