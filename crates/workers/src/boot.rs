@@ -25,6 +25,7 @@ use jonquil_types::{
 
 use crate::checkpoint::CheckpointSchedule;
 use crate::headers::HeaderReader;
+use crate::open_checkpoints::OpenCheckpointRegistry;
 use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
@@ -229,6 +230,7 @@ pub fn boot_workers<A: Application>(
     let headers = HeaderReader::new(block_reader.clone(), archive.clone());
     let retention = Retention::new(block_reader.clone(), archive);
     let needed_height = retention.get_needed_height().clone();
+    let open_checkpoints = OpenCheckpointRegistry::default();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
         backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
@@ -241,6 +243,7 @@ pub fn boot_workers<A: Application>(
             checkpoints.clone(),
             change_proofs,
             needed_height,
+            open_checkpoints.clone(),
         ),
         checkpoint: CheckpointWorker::new(
             config.clone(),
@@ -248,6 +251,7 @@ pub fn boot_workers<A: Application>(
             checkpoints,
             block_reader.clone(),
             retention,
+            open_checkpoints,
             history_start,
         ),
         evidence,

@@ -13,6 +13,7 @@ use jonquil_storage::{
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
 
+use crate::open_checkpoints::OpenCheckpointRegistry;
 use crate::retention::Retention;
 use crate::{SharedState, StorageConfig, WorkerError};
 
@@ -57,6 +58,7 @@ pub struct CheckpointWorker {
     checkpoints: CheckpointStore,
     blocks: BlockReader,
     retention: Retention,
+    open_checkpoints: OpenCheckpointRegistry,
     /// First height of the history of the newest checkpoint. It never decreases, because block times increase.
     history_start: Height,
     active: Option<ActiveCheckpoint>,
@@ -70,9 +72,20 @@ impl CheckpointWorker {
         checkpoints: CheckpointStore,
         blocks: BlockReader,
         retention: Retention,
+        open_checkpoints: OpenCheckpointRegistry,
         history_start: Height,
     ) -> Self {
-        Self { config, committed, checkpoints, blocks, retention, history_start, active: None, event: None }
+        Self {
+            config,
+            committed,
+            checkpoints,
+            blocks,
+            retention,
+            open_checkpoints,
+            history_start,
+            active: None,
+            event: None,
+        }
     }
 
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
@@ -138,11 +151,12 @@ impl CheckpointWorker {
 
     fn finish_checkpoint(&mut self, active: ActiveCheckpoint) -> StorageResult<()> {
         let certified = CertifiedHeader::clone(&active.job.certified);
-        let height = certified.header.height;
+        let Header { height, time, .. } = certified.header;
         self.history_start = self.find_history_start(&certified.header)?;
-        self.retention.update_leases(certified.header.time, active.chunk_bytes);
+        self.retention.update_leases(time, active.chunk_bytes);
         let metadata = CheckpointMetadata { certified: Some(certified), history_start: self.history_start };
         self.checkpoints.finish_checkpoint(active.writer, &metadata)?;
+        self.open_checkpoints.expire_leases(time, &self.checkpoints);
         self.event = active.job.restored_history_start.map(|_| Event::RestoreSynced(height));
         tracing::debug!(%height, history_start = %self.history_start, "wrote a checkpoint");
         self.config

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
-use jonquil_storage::{
-    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
-};
+use jonquil_storage::{BlockReader, ChangeProofStore, CheckpointStore, StorageError, StorageResult};
 use jonquil_types::Height;
+use parking_lot::Mutex;
 
 use crate::headers::HeaderReader;
-use crate::open_checkpoints::OpenCheckpoints;
+use crate::open_checkpoints::{OpenCheckpointRegistry, OpenCheckpoints};
 use crate::page::{PageKind, PageServer};
 use crate::retention::NeededHeight;
 
@@ -20,7 +19,8 @@ pub struct ServingWorker {
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
-    open_checkpoints: OpenCheckpoints,
+    open_checkpoints: Arc<Mutex<OpenCheckpoints>>,
+    registry: OpenCheckpointRegistry,
     needed_height: NeededHeight,
     /// Stored checkpoints with a damaged or unreadable chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
@@ -37,6 +37,7 @@ impl ServingWorker {
         checkpoints: CheckpointStore,
         change_proofs: ChangeProofStore,
         needed_height: NeededHeight,
+        registry: OpenCheckpointRegistry,
     ) -> Self {
         Self {
             pages: PageServer::new(blocks.clone()),
@@ -44,7 +45,8 @@ impl ServingWorker {
             headers,
             checkpoints,
             change_proofs,
-            open_checkpoints: OpenCheckpoints::default(),
+            open_checkpoints: registry.add_worker(),
+            registry,
             needed_height,
             damaged_heights: BTreeSet::new(),
         }
@@ -58,6 +60,7 @@ impl ServingWorker {
             self.checkpoints.clone(),
             self.change_proofs.clone(),
             self.needed_height.clone(),
+            self.registry.clone(),
         )
     }
 
@@ -78,6 +81,7 @@ impl ServingWorker {
             SyncRequest::Block(height) => match log_error(self.blocks.read_block(height)).flatten() {
                 Some(certified) => {
                     self.needed_height.record_height(height);
+                    self.open_checkpoints.lock().record_block_read(peer_id, height);
                     SyncResponse::Block(certified)
                 }
                 None => {
@@ -111,15 +115,12 @@ impl ServingWorker {
         }
     }
 
-    fn open_checkpoint(&mut self, height: Height) -> Option<&Checkpoint> {
-        log_error(self.open_checkpoints.open_checkpoint(height, &self.checkpoints))?
-    }
-
     fn build_manifest(&mut self, height: Height) -> Option<SnapshotManifest> {
         if self.damaged_heights.contains(&height) {
             return None;
         }
-        let checkpoint = self.open_checkpoint(height)?;
+        let mut open_checkpoints = self.open_checkpoints.lock();
+        let checkpoint = log_error(open_checkpoints.open_checkpoint(height, &self.checkpoints))??;
         let (metadata, chunk_count) = (checkpoint.get_metadata().clone(), checkpoint.get_chunk_count());
         let first_commit = log_error(self.blocks.read_commit(metadata.get_required_height()))??;
         Some(SnapshotManifest {
@@ -131,10 +132,11 @@ impl ServingWorker {
     }
 
     fn read_chunk(&mut self, peer_id: u64, height: Height, index: u32) -> Option<Vec<u8>> {
-        let result = self.open_checkpoint(height)?.read_chunk(index as usize);
+        let mut open_checkpoints = self.open_checkpoints.lock();
+        let result = log_error(open_checkpoints.open_checkpoint(height, &self.checkpoints))??
+            .read_chunk(index as usize);
+        open_checkpoints.record_chunk_read(peer_id, height);
         self.needed_height.record_height(height + 1);
-        let tip = self.blocks.get_last_height().and_then(|last| log_error(self.blocks.read_commit(last))?);
-        tip.inspect(|tip| self.open_checkpoints.renew_lease(peer_id, height, tip.header.time));
         if result.as_ref().is_err_and(StorageError::is_file_fault)
             && self.checkpoints.list_heights().contains(&height)
         {

@@ -136,3 +136,18 @@ fn headers_of_an_abandoned_branch_are_replaced() {
     node.advance_to(40).unwrap();
     assert_eq!(list_missing_headers(&chain, &mut node, 40), [0; 0]);
 }
+
+#[test]
+fn checkpoint_stays_open_while_its_history_is_read_and_closes_without_a_request() {
+    let chain = Chain::with_spacing(230, 3, Duration::from_secs(1));
+    let mut node = chain.boot_node(&chain.build_disk(50));
+    assert!(node.request_chunk(50, 0).is_some());
+    for height in (55..=150).step_by(5) {
+        node.advance_to(height).unwrap();
+        node.request_block(height / 5).unwrap();
+        node.workers.serving.handle_peer_request(1, SyncRequest::Chunk { height: Height(height), index: 0 });
+    }
+    assert!(node.request_chunk(50, 0).is_some());
+    node.advance_to(230).unwrap();
+    assert!([50, 145, 150].iter().all(|height| node.request_chunk(*height, 0).is_none()));
+}
