@@ -189,6 +189,7 @@ fn rollback_alert_fires_while_the_handshake_has_no_quorum() {
     network.start_nodes([0, 1]);
     network.operators[0].wait_for_metric("vote_log_rolled_back", 1.0);
     network.operators[1].wait_for_metric("vote_log_rolled_back", 0.0);
+    network.operators[..2].iter().for_each(|operator| operator.wait_for_readiness("recovering"));
     assert_eq!(network.operators[1].read_metric("vote_log_rolled_back"), Some(0.0));
     network.start_nodes([2, 3]);
     network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
