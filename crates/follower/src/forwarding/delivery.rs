@@ -29,11 +29,14 @@ pub(super) struct Dispatcher {
     last_attempts: Mutex<HashMap<usize, AttemptEnd>>,
 }
 
+#[derive(Default)]
 pub(super) struct Delivery {
     /// The highest height at which an upstream claims to have refused a transaction.
     pub claimed_height: Height,
     /// For each transaction, the upstream that has or may have accepted it and its answer, or else the refusal.
     pub results: Vec<Result<(usize, Inserted), Refusal>>,
+    /// The refusal of each transaction, by index, that only a silent upstream may have accepted.
+    pub hidden_refusals: HashMap<usize, Refusal>,
 }
 
 /// Says whether the upstream left an attempt unanswered, once its transactions have gone to the next upstream.
@@ -111,7 +114,7 @@ impl Dispatcher {
         order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
         let mut order = order.into_iter();
         let results = vec![Err(Refusal::NodeBehind); transactions.len()];
-        let mut delivery = Delivery { claimed_height: Height(0), results };
+        let mut delivery = Delivery { claimed_height: Height(0), results, ..Delivery::default() };
         let mut next_attempt =
             self.start_attempt(&mut order, &transactions, (0..transactions.len()).collect());
         async move {
@@ -185,7 +188,10 @@ impl Dispatcher {
         let Some(admission) = admission else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
             // They may commit, so a client must not hear that they were refused.
-            indexes.iter().for_each(|index| delivery.results[*index] = Ok((upstream, Inserted::New)));
+            for index in &indexes {
+                let earlier = std::mem::replace(&mut delivery.results[*index], Ok((upstream, Inserted::New)));
+                delivery.hidden_refusals.extend(earlier.err().map(|refusal| (*index, refusal)));
+            }
             return (indexes, 0);
         };
         let (mut open_indexes, mut accepted_count) = (Vec::new(), 0);
@@ -194,6 +200,7 @@ impl Dispatcher {
             let refusal = match verdict {
                 Ok(inserted) => {
                     (*result, accepted_count) = (Ok((upstream, inserted)), accepted_count + 1);
+                    delivery.hidden_refusals.remove(&index);
                     continue;
                 }
                 Err(refusal) => refusal,
@@ -207,6 +214,11 @@ impl Dispatcher {
             if is_plausible && result.as_ref().is_err_and(|earlier| is_superseded(earlier, refusal)) {
                 delivery.claimed_height = delivery.claimed_height.max(admission.height);
                 *result = Err(refusal);
+            } else if is_plausible && result.is_ok() {
+                let hidden = delivery.hidden_refusals.entry(index).or_insert(refusal);
+                if is_superseded(hidden, refusal) {
+                    *hidden = refusal;
+                }
             }
         }
         (open_indexes, accepted_count)
@@ -235,8 +247,11 @@ mod tests {
         held_indexes: &[usize],
     ) -> (Delivery, Vec<usize>) {
         let (indexes, held_indexes) = ((0..results.len()).collect(), held_indexes.iter().copied().collect());
-        let mut delivery =
-            Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); results.len()] };
+        let mut delivery = Delivery {
+            claimed_height: Height(0),
+            results: vec![Err(Refusal::NodeBehind); results.len()],
+            ..Delivery::default()
+        };
         let (dispatcher, admission) =
             (build_forwarder().dispatcher, Admission { height: Height(1), results });
         let open_indexes =
@@ -290,6 +305,16 @@ mod tests {
             &mut delivery,
         );
         assert_eq!(delivery.results, [Err(Refusal::Overloaded)]);
+    }
+
+    #[tokio::test]
+    async fn a_silent_upstream_hides_a_refusal_only_from_the_client() {
+        let (dispatcher, refusal) = (build_forwarder().dispatcher, AdmissionError::InsufficientFee.into());
+        let mut delivery = Delivery { results: vec![Ok((0, Inserted::New)); 2], ..Delivery::default() };
+        let admission = Admission { height: Height(1), results: vec![Err(refusal), Ok(Inserted::New)] };
+        dispatcher.record_attempt(1, vec![0, 1], Some(admission), &HashSet::default(), &mut delivery);
+        assert_eq!(delivery.results, [Ok((0, Inserted::New)), Ok((1, Inserted::New))]);
+        assert_eq!(Vec::from_iter(delivery.hidden_refusals), [(0, refusal)]);
     }
 
     #[tokio::test]

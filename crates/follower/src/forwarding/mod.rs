@@ -384,8 +384,23 @@ impl Forwarder {
         self.deliveries.push(Box::pin(async move { (batch, delivery.await) }));
     }
 
-    fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
+    fn complete_batch(
+        &mut self,
+        batch: Batch,
+        Delivery { claimed_height, results, hidden_refusals }: Delivery,
+    ) {
         self.open_batch_count -= usize::from(!batch.submissions.is_empty());
+        for (index, ((transaction, _), result)) in batch.transactions.iter().zip(&results).enumerate() {
+            match result.as_ref().err().or(hidden_refusals.get(&index)) {
+                Some(refusal) if is_final(refusal) => self.unconfirmed.remove_from_order(
+                    transaction,
+                    batch.named_predecessors[index],
+                    result.is_ok(),
+                ),
+                Some(_) => {}
+                None => self.unconfirmed.record_acceptance(transaction),
+            }
+        }
         let now = Timestamp::read_system_clock();
         let end_delivery = |((item, named_predecessor), result)| {
             self.end_delivery(item, named_predecessor, result, claimed_height, now)
@@ -422,9 +437,6 @@ impl Forwarder {
             }
             // A submitter that names no predecessor does not expect that refusal.
             result = Err(Refusal::Overloaded);
-        }
-        if result.as_ref().is_err_and(is_final) {
-            self.unconfirmed.remove_from_order(&transaction);
         }
         self.unconfirmed.end_delivery(
             &transaction,

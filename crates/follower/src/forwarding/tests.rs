@@ -47,7 +47,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
 
         forwarder.complete_batch(
             first_batch,
-            Delivery { claimed_height: Height(0), results: vec![upstream_result] },
+            Delivery { claimed_height: Height(0), results: vec![upstream_result], ..Delivery::default() },
         );
         while forwarder.replies.next().await.is_some() {}
         replies[..2].iter_mut().for_each(|reply| assert_eq!(reply.try_recv().unwrap().results, [expected]));
@@ -221,4 +221,26 @@ async fn a_false_predecessor_decides_neither_another_submission_nor_a_resend() {
     answer_batch(&mut forwarder, &[Ok(Inserted::AlreadyPending)]).await;
     assert!(forwarder.select_upstream(Some(1)));
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
+}
+
+#[tokio::test]
+async fn a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own() {
+    let mut forwarder = build_forwarder();
+    submit_nonces(&mut forwarder, &[(0, None), (1, Some(0)), (2, Some(1))]);
+    let (batch, _) = forwarder.deliveries.next().await.unwrap();
+    let hidden_refusals =
+        [(1, UNPAID), (2, MISSING)].into_iter().map(|it| (it.0, it.1.unwrap_err())).collect();
+    let results = vec![Ok((0, Inserted::New)); 3];
+    forwarder.complete_batch(batch, Delivery { claimed_height: Height(0), results, hidden_refusals });
+    let (invalid, later) =
+        (sign_transaction(ChainId::default(), 0, 1, Timestamp(1 << 40), b""), sign_current_transaction());
+    let named = Some(PredecessorId::from_transaction(&invalid));
+    assert_eq!(forwarder.unconfirmed.choose_predecessor(&later, named), named);
+    for (upstream, expected) in [(1, Some(0)), (2, Some(1))] {
+        assert!(forwarder.select_upstream(Some(upstream)));
+        assert_eq!(
+            answer_batch(&mut forwarder, &[ACCEPTED; 3]).await,
+            [(0, None), (1, Some(0)), (2, expected)]
+        );
+    }
 }

@@ -215,10 +215,29 @@ impl UnconfirmedSet {
         transactions.into_iter().map(|it| (it.clone(), get_predecessor(&it))).collect()
     }
 
-    /// Stops `transaction`, which the upstreams refuse for good, from holding back its signer's later ones.
-    pub fn remove_from_order(&mut self, transaction: &Transaction) {
-        if let Some(entry) = self.entries.get(&transaction.get_id()) {
-            self.implied_order.remove(&entry.get_order_key());
+    /// Stops `transaction`, which the upstreams refuse for good, from holding back its signer's later ones. Unless it
+    /// is reported as pending, its client learns of the refusal, and decides on the successors that name it.
+    pub fn remove_from_order(
+        &mut self,
+        transaction: &Transaction,
+        named_predecessor: Option<PredecessorId>,
+        is_reported_pending: bool,
+    ) {
+        let Some(entry) = self.entries.get(&transaction.get_id()) else { return };
+        if is_reported_pending || entry.upstream.is_some() {
+            let replacement = self.choose_predecessor(
+                transaction,
+                entry.upstream.map_or(named_predecessor, |_| entry.predecessor),
+            );
+            self.ended_predecessors.record_end(transaction, replacement, self.next_number, true);
+        }
+        self.implied_order.remove(&entry.get_order_key());
+    }
+
+    /// Lets the successors that name `transaction` wait for it again.
+    pub fn record_acceptance(&mut self, transaction: &Transaction) {
+        if self.entries.contains_key(&transaction.get_id()) {
+            self.ended_predecessors.remove_record(transaction);
         }
     }
 
@@ -284,7 +303,7 @@ impl UnconfirmedSet {
             let Some(entry) = self.remove_entry(transaction.get_id()) else { continue };
             entry.upstream.inspect(|upstream| committed_counts[*upstream] += 1);
             if transaction.get_window().expires_at <= self.block_time + SHORT_LIFETIME {
-                self.ended_predecessors.record_end(transaction, None, self.next_number);
+                self.ended_predecessors.record_end(transaction, None, self.next_number, false);
             }
         }
         let is_due = |_: &Deadline, id: &mut TransactionId| {
@@ -300,7 +319,7 @@ impl UnconfirmedSet {
             if entry.transaction.get_window().expires_at <= block.get_header().time {
                 let (transaction, predecessor) = (entry.transaction.clone(), entry.predecessor);
                 let replacement = self.choose_predecessor(&transaction, predecessor);
-                self.ended_predecessors.record_end(&transaction, replacement, self.next_number);
+                self.ended_predecessors.record_end(&transaction, replacement, self.next_number, false);
                 self.remove_entry(id);
                 continue;
             }
