@@ -7,11 +7,10 @@
 **Cause:** Each message above 32 MiB took the one buffer that is [exempt from the memory limits](bug-slow-reader-holds-huge-message.md), although it
 would have fitted within them. That buffer exists for the unbounded blocks of rules version 1.
 
-**Fix:** A message that fits within the limits of a client is charged to it like any other, so that the client with the most memory is closed first.
-With the default limits, only a result above 96 MiB or a notification above 64 MiB takes the exempt buffer. Encoding in parts would not help further,
-since each reader would keep the block in memory.
+**Fix:** Further such messages are charged like smaller ones, up to 96 MiB together with the default limits. Beyond that the answer is still
+`RateLimited`, because [evictions let no reader finish](bug-large-result-readers-evict-each-other.md). [Three slow readers](bug-slow-readers-block-large-results.md)
+can therefore still make others wait.
 
-**Test:** `large_results_that_fit_the_limits_are_charged_and_exclude_no_other` in `crates/rpc/src/memory.rs`.
+**Test:** `large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction` in `crates/rpc/src/memory.rs`.
 
-**Cost:** When such results together exceed `max_buffered_bytes`, a connection is closed, where the call used to get `RateLimited`. Readers of
-messages that do not fit still take turns.
+**Cost:** Those messages take up to half of `max_buffered_bytes`.

@@ -17,8 +17,8 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Memory of the requests on one WebSocket whose responses are not yet sent. The socket is then not read.
 /// It exceeds the largest request.
 pub const INPUT_WINDOW_BYTES: usize = 16 << 20;
-/// The server holds one result or notification at a time that exceeds both this size and what the memory limits can
-/// hold. Another call gets `RateLimited` with the retry delay, and a stream waits.
+/// The server holds one result or notification above this size outside the memory limits, and more within a share of
+/// them. Another call gets `RateLimited` with the retry delay, and a stream waits.
 pub const HUGE_VALUE_BYTES: usize = 32 << 20;
 pub const HUGE_VALUE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection that reads too slowly to receive its huge value within this time is closed when another one needs

@@ -29,8 +29,9 @@ const INITIAL_JSON_CAPACITY: usize = 2048;
 pub struct MemoryPool {
     total: ByteLimit,
     accounts: Mutex<Vec<Weak<MemoryAccount>>>,
-    /// A result above this size does not fit into the limits of a client, and is huge.
-    max_result_bytes: usize,
+    /// The values above `HUGE_VALUE_BYTES` that are charged like smaller ones, because the exempt one exists. Together
+    /// they fit into the limits of one client. A further one is refused, since an eviction would end a read under way.
+    large_values: ByteLimit,
     /// A block of rules version 1 can exceed any sensible limit, so one huge value at a time is exempt from the limits.
     /// This is the time at which the present one was encoded.
     huge_value_time: Mutex<Option<Instant>>,
@@ -75,8 +76,10 @@ struct JsonBuffer {
     pool: Arc<MemoryPool>,
     bytes: Vec<u8>,
     charged_bytes: usize,
-    /// A larger value is huge.
-    max_bytes: usize,
+    /// It exceeds `HUGE_VALUE_BYTES`, and is not the exempt value.
+    is_large: bool,
+    /// Its share of `MemoryPool::large_values`.
+    large_bytes: usize,
     is_huge: bool,
 }
 
@@ -95,7 +98,7 @@ impl ByteLimit {
 impl MemoryPool {
     pub fn new(max_bytes: usize, client_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
-            max_result_bytes: (client_bytes / 4 * 3).min(max_bytes / 2),
+            large_values: ByteLimit::new((client_bytes / 4 * 3).min(max_bytes / 2)),
             total: ByteLimit::new(max_bytes),
             accounts: Mutex::default(),
             huge_value_time: Mutex::default(),
@@ -133,25 +136,15 @@ impl MemoryPool {
         account
     }
 
-    /// Fails with `RateLimited` if `value` is huge and another huge value exists.
+    /// Fails with `RateLimited` if `value` exceeds `HUGE_VALUE_BYTES`, and other such values leave no room for it.
     pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
-        self.encode_with_limit(value, self.max_result_bytes)
-    }
-
-    /// As [`Self::encode_json`], but `value` is also huge if it exceeds both `max_bytes` and `HUGE_VALUE_BYTES`.
-    pub fn encode_with_limit(
-        self: &Arc<Self>,
-        value: &impl Serialize,
-        max_bytes: usize,
-    ) -> Result<Json, RpcError> {
-        let bytes = Vec::with_capacity(INITIAL_JSON_CAPACITY);
-        let max_bytes = max_bytes.min(self.max_result_bytes).max(HUGE_VALUE_BYTES);
+        let (pool, bytes) = (self.clone(), Vec::with_capacity(INITIAL_JSON_CAPACITY));
         let mut buffer =
-            JsonBuffer { pool: self.clone(), bytes, charged_bytes: 0, max_bytes, is_huge: false };
+            JsonBuffer { pool, bytes, charged_bytes: 0, is_large: false, large_bytes: 0, is_huge: false };
         serde_json::to_writer(&mut buffer, value).map_err(|error| {
             ErrorKind::RateLimited.with_message(error).with_retry_after(HUGE_VALUE_RETRY_DELAY)
         })?;
-        if buffer.bytes.len() > HUGE_VALUE_BYTES {
+        if buffer.is_large {
             buffer.bytes.shrink_to_fit();
         }
         if !buffer.is_huge {
@@ -162,18 +155,18 @@ impl MemoryPool {
     }
 
     #[cold]
-    fn admit_huge_value(&self, max_bytes: usize) -> io::Result<()> {
+    fn admit_huge_value(&self) -> bool {
         let mut huge_value_time = self.huge_value_time.lock();
         let Some(time) = *huge_value_time else {
             *huge_value_time = Some(Instant::now());
-            return Ok(());
+            return true;
         };
         if time.elapsed() > HUGE_VALUE_GRACE_PERIOD {
             let accounts = self.accounts.lock();
             let holders = accounts.iter().filter_map(Weak::upgrade);
             holders.filter(|it| it.is_too_slow(time.elapsed())).for_each(|it| it.evict_connection());
         }
-        Err(io::Error::other(format!("another message of over {max_bytes} bytes is being sent")))
+        false
     }
 
     /// Closes connections, of `client` or else of all clients, that together hold `excess_bytes`.
@@ -292,8 +285,7 @@ impl Drop for Charge {
 impl Json {
     /// Returns a bound on the capacity of its buffer, which is what counts toward the total.
     pub fn get_max_charge(&self) -> usize {
-        let size = self.get_size();
-        if size > HUGE_VALUE_BYTES { size } else { INITIAL_JSON_CAPACITY.max(2 * size) }
+        INITIAL_JSON_CAPACITY.max(2 * self.get_size())
     }
 
     pub fn get_size(&self) -> usize {
@@ -309,6 +301,25 @@ impl Json {
     }
 }
 
+impl JsonBuffer {
+    /// `size` exceeds `HUGE_VALUE_BYTES`.
+    fn admit_size(&mut self, size: usize) -> io::Result<()> {
+        if !self.is_large && self.pool.admit_huge_value() {
+            self.is_huge = true;
+            return Ok(());
+        }
+        let ByteLimit { max_bytes, used_bytes } = &self.pool.large_values;
+        let added_bytes = size - std::mem::replace(&mut self.large_bytes, size);
+        self.is_large = true;
+        if used_bytes.fetch_add(added_bytes, Relaxed) + added_bytes > *max_bytes {
+            return Err(io::Error::other(format!(
+                "another message of over {HUGE_VALUE_BYTES} bytes is being sent"
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl io::Write for JsonBuffer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
@@ -316,9 +327,8 @@ impl io::Write for JsonBuffer {
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.bytes.len() + bytes.len() > self.max_bytes && !self.is_huge {
-            self.pool.admit_huge_value(self.max_bytes)?;
-            self.is_huge = true;
+        if self.bytes.len() + bytes.len() > HUGE_VALUE_BYTES && !self.is_huge {
+            self.admit_size(self.bytes.len() + bytes.len())?;
         }
         self.bytes.extend_from_slice(bytes);
         Ok(())
@@ -338,6 +348,7 @@ impl AsRef<[u8]> for JsonBuffer {
 impl Drop for JsonBuffer {
     fn drop(&mut self) {
         self.pool.total.used_bytes.fetch_sub(self.charged_bytes, Relaxed);
+        self.pool.large_values.used_bytes.fetch_sub(self.large_bytes, Relaxed);
         if self.is_huge {
             *self.pool.huge_value_time.lock() = None;
         }
@@ -390,21 +401,20 @@ mod tests {
     }
 
     #[test]
-    fn large_results_that_fit_the_limits_are_charged_and_exclude_no_other() {
+    fn large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction() {
         let limits = crate::RpcLimits::default();
-        let client_bytes = limits.client_buffered_bytes.get();
+        let client = Arc::new(ByteLimit::new(limits.client_buffered_bytes.get()));
         let (pool, text) =
-            (MemoryPool::new(limits.max_buffered_bytes.get(), client_bytes), "a".repeat(70 << 20));
+            (MemoryPool::new(limits.max_buffered_bytes.get(), client.max_bytes), "a".repeat(35 << 20));
         let send_result = || {
-            let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(client_bytes)), 0);
-            let json = pool.encode_json(&text).unwrap();
+            let (mut charge, json) = (charge_connection(&pool, &client, 0), pool.encode_json(&text).ok()?);
             charge.add_json(&json);
-            (charge, json)
+            Some((charge, json))
         };
-        let results = [(); 3].map(|()| send_result());
-        assert!(!results.iter().any(|(charge, _)| is_closed(charge)));
-        let _fourth_result = send_result();
-        assert!(pool.eviction_count.load(Relaxed) > 0);
+        let mut results = Vec::from_iter((0..10).filter_map(|_| send_result()));
+        assert_eq!((results.len(), pool.eviction_count.load(Relaxed)), (3, 0));
+        results.pop();
+        assert!(send_result().is_some());
     }
 
     #[tokio::test(start_paused = true)]

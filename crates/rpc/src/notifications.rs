@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::limits::{
-    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
+    HUGE_VALUE_BYTES, HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
     SHARED_NOTIFICATION_DIVISOR,
 };
 use crate::memory::{Json, MemoryPool};
@@ -79,11 +79,9 @@ impl NotificationSource {
         notification: Option<Notification>,
     ) -> Result<Option<Json>, RpcError> {
         let Some(notification) = notification else { return Ok(None) };
-        // Subscribers share only what the cache can hold, and must otherwise take turns.
-        let max_bytes = self.cache.lock().max_bytes;
-        let json = self.memory.encode_with_limit(&notification, max_bytes)?;
-        // A huge value must end with its delivery, because it excludes all others.
-        if !json.is_huge() {
+        let json = self.memory.encode_json(&notification)?;
+        // A huge value must end with its delivery, because it excludes others.
+        if json.get_size() <= HUGE_VALUE_BYTES {
             self.cache.lock().insert_notification(topic, height, json.clone());
         }
         Ok(Some(json))
