@@ -24,6 +24,7 @@ range by holding the UDP port of the same number, which the kernel releases at e
   read, the rotation committed before that validator had connected, so two of four were down for 8 and 24 ms, and `ChainStalled` was the right answer.
 - The offline recovery and data directory tests found a directory locked that they had released. A process that another test spawns holds a duplicate of
   the descriptor until its `exec`. `lock_is_released_while_another_thread_starts_processes` reproduces that. The lock is now released explicitly, and the tests lock again.
+- For the same reason, the listener that probes a port could outlive the probe: "port is not available". It is now shut down before it is closed.
 - Of 22 runs of the operations tests, 8 or 16 at a time on two busy cores, one failed in `read_balance`. It read from one node, which answered `NodeBehind` for a height
   that another had shown; it now asks again. A failed test prints the `/readyz` and the last log lines of each node.
 - One of those runs failed in `follower_reports_its_health_and_halts`, as do most with eight copies on those cores. The restarted follower then gains 5 to 8 blocks a second,

@@ -191,3 +191,15 @@ fn check_needs_no_secret_key_and_changes_no_file() {
     assert_eq!(report["violations"], serde_json::json!([]));
     assert!(expected_files.contains("votes.log") && list_files() == expected_files);
 }
+
+#[test]
+fn checked_port_is_free_while_another_thread_starts_processes() {
+    let port = support::reserve_port_range(1);
+    let spawner = std::thread::spawn(|| {
+        (0..100).for_each(|_| assert!(std::process::Command::new("true").status().unwrap().success()))
+    });
+    while !spawner.is_finished() {
+        support::ports::check_port(port).unwrap();
+    }
+    spawner.join().unwrap();
+}

@@ -1,7 +1,7 @@
 //! Runs the `jonquil` binary in a temporary directory.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
-mod ports;
+pub mod ports;
 
 use std::path::PathBuf;
 use std::process::{Command, Output};

@@ -4,11 +4,20 @@
 //! ports by binding the UDP port with its first number. `checks/ports.py` follows the same convention.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
 
 const FIRST_PORT: u16 = 10_000;
 const RANGE_SIZE: u16 = 32;
 const RANGE_COUNT: u32 = 500;
+
+/// Fails if `port` is in use.
+pub fn check_port(port: u16) -> std::io::Result<()> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+    // A process that another thread is starting has a duplicate of the descriptor, which would keep listening.
+    let _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
+    Ok(())
+}
 
 /// Returns the first of `count` free ports, which stay reserved until this process exits.
 pub fn reserve_port_range(count: u16) -> u16 {
@@ -17,9 +26,7 @@ pub fn reserve_port_range(count: u16) -> u16 {
         // The process ID spreads the searches, so that a range is not reused as soon as it is released.
         let base_port = FIRST_PORT + ((std::process::id() + offset) % RANGE_COUNT) as u16 * RANGE_SIZE;
         let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, base_port)).ok()?;
-        (base_port..base_port + count)
-            .try_for_each(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(drop))
-            .ok()?;
+        (base_port..base_port + count).try_for_each(check_port).ok()?;
         std::mem::forget(reservation);
         Some(base_port)
     };
