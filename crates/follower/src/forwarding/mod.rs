@@ -473,6 +473,7 @@ impl Forwarder {
     fn add_to_batch(&mut self, (transaction, predecessor): OrderedTransaction, batch: &mut Batch) {
         open_delivery(&mut self.open_deliveries, (transaction.get_id(), predecessor), batch);
         batch.named_predecessors.push(predecessor);
+        self.unconfirmed.join_order(&transaction);
         let predecessor = self.unconfirmed.choose_predecessor(&transaction, predecessor);
         batch.transactions.push((transaction, predecessor));
     }

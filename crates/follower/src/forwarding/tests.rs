@@ -244,3 +244,31 @@ async fn a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_transaction_with_a_repeated_nonce_is_no_predecessor_until_the_first_is_refused() {
+    let mut forwarder = build_forwarder();
+    let sign_item = |(nonce, offset): (u64, u64)| {
+        sign_transaction(ChainId::default(), 0, nonce, Timestamp((1 << 40) + offset), b"")
+    };
+    let transactions = [(0, 0), (1, 1), (1, 2), (2, 3), (2, 4)].map(sign_item).to_vec();
+    let first_holder = PredecessorId::from_transaction(&transactions[1]);
+    let successor_of_conflict = transactions[3].clone();
+    forwarder.queue.queue_submission(
+        SubmissionSource::Client,
+        transactions,
+        Vec::new(),
+        oneshot::channel().0,
+    );
+    let submission = forwarder.submissions.try_recv().unwrap();
+    forwarder.forward_batch(vec![submission]);
+    assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor_of_conflict), Some(first_holder));
+    let conflict = Err(AdmissionError::NonceConflict.into());
+    let items = answer_batch(&mut forwarder, &[ACCEPTED, ACCEPTED, conflict, UNPAID, MISSING]).await;
+    assert_eq!(items, [(0, None), (1, Some(0)), (1, Some(1)), (2, Some(1)), (2, Some(2))]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, Some(1))]);
+    let successor = sign_item((3, 5));
+    forwarder.unconfirmed.begin_delivery(&successor, None, Timestamp(1 << 40));
+    forwarder.unconfirmed.join_order(&successor);
+    assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor).map(|it| it.nonce), Some(2));
+}

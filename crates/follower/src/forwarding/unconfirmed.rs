@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_types::{Address, Backoff, Block, Height, PredecessorId, Timestamp, Transaction, TransactionId};
+use jonquil_types::{
+    Address, Backoff, Block, Height, NonceKey, PredecessorId, Timestamp, Transaction, TransactionId,
+};
 
 use super::ended_predecessors::EndedPredecessors;
 use super::get_charged_size;
@@ -43,6 +45,8 @@ struct Entry {
     predecessor: Option<PredecessorId>,
     /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
+    /// Whether it is in `implied_order`, or waits for the holder of its nonce to leave that.
+    is_ordered: bool,
     is_post_dated: bool,
     /// Whether a block that this set has not seen may include it.
     may_be_committed: bool,
@@ -73,6 +77,8 @@ pub(super) struct UnconfirmedSet {
     /// The entries whose submitters have named no predecessor, by signer and number. Each implies the previous one.
     /// The others are left out, because their submitters may resend their predecessors after them.
     implied_order: BTreeMap<(Address, u64), TransactionId>,
+    /// The entry of `implied_order` that has each nonce.
+    nonce_holders: HashMap<NonceKey, TransactionId>,
     ended_predecessors: EndedPredecessors,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
@@ -100,6 +106,7 @@ impl UnconfirmedSet {
             schedule: BTreeMap::new(),
             implied_order: BTreeMap::new(),
             ended_predecessors: EndedPredecessors::default(),
+            nonce_holders: HashMap::default(),
             next_number: 0,
             byte_counts: [0; 2],
             height: Height(0),
@@ -122,12 +129,12 @@ impl UnconfirmedSet {
         if !self.entries.contains_key(&id) && !self.try_insert_entry(transaction, now) {
             return Tracking::Full;
         }
-        let entry = &self.entries[&id];
+        let entry = self.entries.get_mut(&id).expect("the transaction has an entry");
         if predecessor.is_none()
             && entry.upstream.is_none()
             && transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD
         {
-            self.implied_order.insert(entry.get_order_key(), id);
+            entry.is_ordered = true;
         }
         self.deliveries.insert((id, predecessor));
         Tracking::Started
@@ -146,6 +153,7 @@ impl UnconfirmedSet {
             number: self.next_number,
             predecessor: None,
             upstream: None,
+            is_ordered: false,
             is_post_dated,
             may_be_committed: false,
             resend_count: 0,
@@ -189,6 +197,33 @@ impl UnconfirmedSet {
         }
     }
 
+    /// Call it before each send of `transaction`. One whose nonce an earlier entry has stays out of the order. Behind a
+    /// missing predecessor a validator shows no conflict, so each retry would find only one.
+    pub fn join_order(&mut self, transaction: &Transaction) {
+        if let Some(entry) = self.entries.get(&transaction.get_id())
+            && entry.is_ordered
+            && self.find_nonce_holder(transaction).is_none()
+        {
+            self.implied_order.insert(entry.get_order_key(), transaction.get_id());
+            self.nonce_holders.insert(transaction.get_nonce_key(), transaction.get_id());
+        }
+    }
+
+    fn find_nonce_holder(&self, transaction: &Transaction) -> Option<&Transaction> {
+        let holder = &self.entries[self.nonce_holders.get(&transaction.get_nonce_key())?].transaction;
+        (holder.get_window().expires_at > self.block_time).then_some(holder)
+    }
+
+    fn leave_order(&mut self, id: TransactionId) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.is_ordered = false;
+        self.implied_order.remove(&entry.get_order_key());
+        let nonce_key = entry.transaction.get_nonce_key();
+        if self.nonce_holders.get(&nonce_key) == Some(&id) {
+            self.nonce_holders.remove(&nonce_key);
+        }
+    }
+
     /// Returns the predecessor to send with `transaction`, whose submitter has named `named_predecessor`.
     pub fn choose_predecessor(
         &self,
@@ -202,7 +237,11 @@ impl UnconfirmedSet {
 
     /// Returns the predecessor of `transaction` for a submitter that has named none.
     pub fn find_implied_predecessor(&self, transaction: &Transaction) -> Option<PredecessorId> {
-        let (signer, number) = self.entries.get(&transaction.get_id())?.get_order_key();
+        let (signer, number) =
+            self.entries.get(&transaction.get_id()).filter(|it| it.is_ordered)?.get_order_key();
+        if let Some(holder) = self.find_nonce_holder(transaction).filter(|holder| *holder != transaction) {
+            return Some(PredecessorId::from_transaction(holder));
+        }
         let mut ids = self.implied_order.range((signer, 0)..=(signer, number)).rev().map(|item| item.1);
         ids.next().filter(|id| **id == transaction.get_id())?;
         let mut earlier = ids.map(|id| &self.entries[id].transaction);
@@ -231,7 +270,7 @@ impl UnconfirmedSet {
             );
             self.ended_predecessors.record_end(transaction, replacement, self.next_number, true);
         }
-        self.implied_order.remove(&entry.get_order_key());
+        self.leave_order(transaction.get_id());
     }
 
     /// Lets the successors that name `transaction` wait for it again.
@@ -283,8 +322,8 @@ impl UnconfirmedSet {
     }
 
     fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
+        self.leave_order(id);
         let entry = self.entries.remove(&id)?;
-        self.implied_order.remove(&entry.get_order_key());
         self.byte_counts[usize::from(entry.is_post_dated)] -= get_charged_size(&entry.transaction);
         entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
         Some(entry)
