@@ -8,8 +8,8 @@ true block, or another last block.
 **Cause.** It checked only the certificate, and the height and time of the epoch's end.
 
 **Fix.** The library follows parent IDs down from the first block of the successors, which also exposes a forged last block as `ConflictingCertificates`. It takes
-a result from the certificate that the block `W` heights later includes. `Expired` needs those links at any distance. Other answers need them within 4,096
-heights or 5 minutes of the end, which covers every transaction that was under way at the change.
+a result from the certificate that the block `W` heights later includes. `Expired` needs those links at any distance. Other answers need them in the last 64
+heights. A range of 4,096 [broke ordinary reads](bug-retired-links-exceed-rate-limit.md).
 
 **Tests.** `retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance`, `retired_quorum_cannot_confirm_with_a_false_block_or_result`,
 `stream_takes_only_the_true_blocks_of_a_retired_quorum` and `forged_last_block_of_a_retired_quorum_conflicts_with_its_successor`.

@@ -5,15 +5,13 @@
 //! That costs a header for each height in between, so only a proof of absence requires it at any distance.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use jonquil_types::{BlockId, CertificateError, Hash, Header, Height, Timestamp};
 
 use crate::VerificationError;
 
-/// A block needs links if its height or its time is this close to the last retired block.
-const LINKED_HEIGHT_COUNT: u64 = 4096;
-const LINKED_DURATION: Duration = Duration::from_secs(300);
+/// A read needs links this close to the last retired block. Further down they would overload nodes, or cross their gaps.
+const LINKED_HEIGHT_COUNT: u64 = 64;
 /// 40 MB. A proof of absence from further down fails.
 pub(crate) const MAX_LINK_COUNT: u64 = 1 << 20;
 
@@ -70,9 +68,7 @@ impl Ancestry {
 
     /// Whether a read of the block with `header` needs links.
     pub fn covers_header(&self, header: &Header) -> bool {
-        header.height <= self.last_height
-            && (header.height + LINKED_HEIGHT_COUNT > self.last_height
-                || self.links[0].1 - header.time <= LINKED_DURATION)
+        header.height <= self.last_height && header.height + LINKED_HEIGHT_COUNT > self.last_height
     }
 
     /// Returns the height of the next link, unless the links prove or refute `block`.

@@ -15,7 +15,7 @@ use crate::endpoint::Endpoint;
 use crate::verification::decode_header;
 use crate::{ClientError, VerificationError};
 
-const CONCURRENT_HEADER_COUNT: usize = 128;
+const CONCURRENT_HEADER_COUNT: usize = 64;
 const CONCURRENT_BLOCK_COUNT: usize = 16;
 /// A stream that delivers every height fetches this many results ahead.
 const PREFETCHED_RESULT_COUNT: u64 = 32;
