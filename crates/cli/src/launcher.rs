@@ -4,7 +4,8 @@
 //! the number of nodes.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
 use std::sync::Arc;
@@ -191,8 +192,10 @@ impl Localnet {
         )?;
         // Without this check, the readiness probe and the load could reach another program.
         for port in layout.list_ports() {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
                 .with_context(|| format!("port {port} is not available; choose another --base-port"))?;
+            // A process that another thread is starting has a duplicate of the descriptor, which would keep listening.
+            let _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
         }
         let (genesis, accounts) = match resumed {
             Some(genesis) => {
