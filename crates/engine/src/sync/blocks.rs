@@ -31,7 +31,7 @@ pub(super) struct BlockSync {
     pruned_peers: BTreeSet<ValidatorIndex>,
     /// When the first of `pruned_peers` answered.
     pruned_at: MonotonicTime,
-    /// What is left of the lag that the last restore caused. Another restore would cause it again.
+    /// The lag that the last restore caused, until the node is near the tip. Another restore would cause it again.
     restore_lag: u64,
 }
 
@@ -150,9 +150,11 @@ impl BlockSync {
         context: &Context,
     ) -> bool {
         let lag = get_lag(pipeline, context);
-        self.restore_lag = self.restore_lag.min(lag);
-        let has_too_many =
-            lag - self.restore_lag > context.config.sync.get_snapshot_threshold(context.block_interval);
+        let threshold = context.config.sync.get_snapshot_threshold(context.block_interval);
+        if lag <= threshold {
+            self.restore_lag = 0;
+        }
+        let has_too_many = lag.saturating_sub(self.restore_lag) > threshold;
         context.role != Role::Archive
             && (has_too_many || self.is_next_block_pruned(downloader, pipeline, context))
     }

@@ -232,6 +232,26 @@ fn lag_that_a_restore_causes_starts_no_other() {
 }
 
 #[test]
+fn pause_of_the_block_sync_after_a_slow_restore_starts_no_other() {
+    let chain = Chain::new(4, 700, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    network.transfer_time = Duration::from_millis(50);
+    let mut pause_heights = None;
+    for height in 300..=700 {
+        if network.get_height() > 310 {
+            pause_heights.get_or_insert(height..height + 30);
+        }
+        let is_paused = pause_heights.as_ref().is_some_and(|heights| heights.contains(&height));
+        network.run_interval(chain.get_block(height), |_, request| {
+            (!is_paused || !is_block_request(request, |_| true))
+                .then(|| chain.answer_request(request, height / 10 * 10, 280))
+        });
+    }
+    assert_eq!(network.manifests.len(), 1);
+    assert!(network.get_height() >= 695, "height {}", network.get_height());
+}
+
+#[test]
 fn history_is_fetched_before_retention_deletes_it() {
     let network = restore_slowly(true);
     assert_eq!((network.abort_count, network.get_height()), (0, 700));
