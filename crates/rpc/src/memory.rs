@@ -400,8 +400,8 @@ mod tests {
         assert!(is_closed(&charges[0]));
     }
 
-    #[test]
-    fn large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction() {
+    #[tokio::test(start_paused = true)]
+    async fn large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction() {
         let limits = crate::RpcLimits::default();
         let client = Arc::new(ByteLimit::new(limits.client_buffered_bytes.get()));
         let (pool, text) =
