@@ -18,5 +18,5 @@ heights. A range of 4,096 [broke ordinary reads](bug-retired-links-exceed-rate-l
 height, which is 32 million for a month of 80 ms blocks, so it rests on its certificate. Both need a change of the block format: the last results in the
 next epoch's first block, and an accumulator of block IDs in each header. Neither would cover the epochs that have already ended.
 
-**Cost.** None until an epoch is retired. Then the first such answer in a process fetches the headers in between, and each height one more whole block. Without
-a node that has those headers, an expiry is `Unknown`.
+**Cost.** None until an epoch is retired. Then the first such answer in a process fetches the headers in between, and each height one more whole block. If no
+reachable endpoint has those headers, the certificate suffices, also for an expiry: a gap must not make true blocks unreadable.

@@ -8,6 +8,7 @@ gap could no longer be confirmed (`retired-gap-hides-confirmations`).
 **Cause.** Each process fetched one header per height for a read within 4,096 heights of the end, and no RPC method serves headers in bulk or of pruned blocks.
 
 **Fix.** That part is undone: a read needs links only in the last 64 heights. An expiry still needs them at any distance, with half as many requests in flight.
+Where no endpoint has the links, the certificate suffices.
 
 **Test.** `old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks`.
 

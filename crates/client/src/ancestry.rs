@@ -32,6 +32,8 @@ pub(crate) struct Ancestry {
     parent_id: BlockId,
     /// The first link is from a change proof, which the retired keys could have forged. Their successors have named it.
     pub is_confirmed: bool,
+    /// No endpoint had the links to this height. Up to it, a certificate has to suffice.
+    pub unlinkable_height: Height,
     results: BTreeMap<Height, LinkedResult>,
 }
 
@@ -50,6 +52,7 @@ impl Ancestry {
             links: vec![(last.compute_id(), last.time)],
             parent_id: last.parent_id,
             is_confirmed: false,
+            unlinkable_height: Height(0),
             results: BTreeMap::new(),
         }
     }
@@ -68,7 +71,8 @@ impl Ancestry {
 
     /// Whether a read of the block with `header` needs links.
     pub fn covers_header(&self, header: &Header) -> bool {
-        header.height <= self.last_height && header.height + LINKED_HEIGHT_COUNT > self.last_height
+        (self.unlinkable_height + 1..=self.last_height).contains(&header.height)
+            && header.height + LINKED_HEIGHT_COUNT > self.last_height
     }
 
     /// Returns the height of the next link, unless the links prove or refute `block`.

@@ -48,13 +48,25 @@ impl Endpoint {
             let mut result = self.fetch_all_links(&blocks).await;
             // A node with an old block may lack later ones, and a node that has those may lack the old one.
             let mut others = (0..self.context.endpoints.len()).filter(|index| *index != self.index);
+            let mut may_exist = false;
             while result.as_ref().is_err_and(is_missing_block)
                 && let Some(index) = others.next()
             {
-                if self.context.get_endpoint(index).fetch_all_links(&blocks).await.is_ok() {
-                    return Ok(());
+                match self.context.get_endpoint(index).fetch_all_links(&blocks).await {
+                    Ok(()) => return Ok(()),
+                    Err(error) if error.is_fork() => return Err(error),
+                    Err(error) => {
+                        may_exist |=
+                            !is_missing_block(&error) && !matches!(error, ClientError::Unreachable { .. })
+                    }
                 }
                 result = self.fetch_all_links(&blocks).await;
+            }
+            // Otherwise a gap would make true blocks unreadable for good.
+            if result.as_ref().is_err_and(is_missing_block) && !may_exist {
+                let height = blocks.iter().map(|block| block.height).max().unwrap_or_default();
+                self.update_ancestry(None, |it| it.unlinkable_height = it.unlinkable_height.max(height));
+                return Ok(());
             }
             result
         };

@@ -290,15 +290,21 @@ impl Verifier {
         }
     }
 
-    /// Checks the header and the IDs, if any, of a `height` up to [`Self::get_retired_height`] by its links alone.
+    /// Checks the header and the IDs, if any, of a `height` up to [`Self::get_retired_height`] by its links, if they exist.
     pub(crate) fn verify_retired_block(
         &self,
         height: Height,
         detail: BlockDetail,
         result: BlockResult,
     ) -> Result<(Timestamp, Vec<TransactionId>), VerificationError> {
-        let CertifiedHeader { header, .. } = decode_header(height, &result.certified_header)?;
-        self.check_ancestry(&header, None)?;
+        let certified = decode_header(height, &result.certified_header)?;
+        let header = certified.header.clone();
+        let is_unlinkable = self.ancestry.read().as_ref().is_some_and(|it| height <= it.unlinkable_height);
+        if is_unlinkable {
+            self.verify_header(certified)?;
+        } else {
+            self.check_ancestry(&header, None)?;
+        }
         let ids = result.transaction_ids.unwrap_or_default();
         if detail == BlockDetail::TransactionIds {
             check_transaction_ids(&header, &ids)?;

@@ -220,3 +220,16 @@ fn overdue_cancel_passes_a_predecessor_whose_copy_is_invalid() {
     fixture.answer_call(&[build_refusal(ErrorKind::InvalidTransaction)]);
     assert_eq!(fixture.advance_time(Duration::from_secs(5)), [(1, None)]);
 }
+
+#[test]
+fn burst_with_swapped_windows_or_a_repeated_nonce_is_one_chain() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_transaction(0);
+    fixture.submit_payload(9, b"", Duration::from_millis(2));
+    let window = build_default_window(fixture.now.wall + Duration::from_millis(1));
+    let swapped = Transaction::sign_externally(PublicKey([7; 32]), 1, window, b"", |_| Signature([0; 64]));
+    fixture.handle_event(Event::Resubmitted { route: fixture.route, transaction: swapped.unwrap() });
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(1))]);
+    fixture.submit_payload(0, b"other", Duration::ZERO);
+    assert_eq!(fixture.submit_transaction(3), [(3, Some(2))]);
+}

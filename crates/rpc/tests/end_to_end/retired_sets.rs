@@ -254,14 +254,19 @@ async fn links_come_from_several_nodes_if_none_has_them_all() {
 
 #[tokio::test]
 async fn old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks() {
-    let retired = RetiredChain::new(100).await;
-    let stopped = retired.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
-    let client = retired.chain.build_client(&[stopped.get_endpoint()]).with_min_height(Height(0));
-    client.get_verifier().add_change_proof(&retired.proof).unwrap();
-    wait_until(async || {
-        matches!(client.get_transaction(retired.payment.get_id()).await, Ok(TransactionLookup::Confirmed(_)))
-    })
-    .await;
+    for last_height in [10, 100] {
+        let retired = RetiredChain::new(last_height).await;
+        let stopped = retired.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
+        let client = retired.chain.build_client(&[stopped.get_endpoint()]).with_min_height(Height(0));
+        client.get_verifier().add_change_proof(&retired.proof).unwrap();
+        wait_until(async || {
+            matches!(
+                client.get_transaction(retired.payment.get_id()).await,
+                Ok(TransactionLookup::Confirmed(_))
+            )
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

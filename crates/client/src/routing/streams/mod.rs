@@ -10,7 +10,7 @@ mod sending;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use jonquil_exchange::classify_payload;
 use jonquil_types::{
     Address, Backoff, MonotonicTime, Now, Priority, Timestamp, TokenBucket, Transaction, TransactionId,
@@ -79,6 +79,8 @@ struct Entry {
     has_valid_successor: bool,
     /// It was signed before an earlier entry of its stream, and may have been admitted without that one.
     is_old_resubmission: bool,
+    /// An earlier entry of its stream had its nonce. That one takes its position in the order.
+    is_duplicate: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,6 +125,8 @@ struct Stream {
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
     moved_at: MonotonicTime,
+    has_moved: bool,
+    first_valid_from: Option<Timestamp>,
     resume_delay: Backoff,
     submission_budget: TokenBucket<MonotonicTime>,
 }
@@ -131,6 +135,8 @@ pub(super) struct Streams<C> {
     config: ClientConfig,
     entries: HashMap<TransactionId, Entry>,
     streams: HashMap<StreamKey, Stream>,
+    /// The nonces of the entries that are no duplicates.
+    nonces: HashSet<(StreamKey, u64)>,
     outboxes: Vec<Outbox>,
     flush_times: FlushTimes,
     expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
@@ -144,6 +150,8 @@ pub(super) struct Streams<C> {
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
+    /// The highest `valid_from` of a resolved transaction. A later one is no resubmission of what this client has sent.
+    resolved_valid_from: Timestamp,
     /// The highest verified time of a block.
     block_time: Timestamp,
     /// The source of sequences and attempt numbers.
@@ -187,6 +195,8 @@ impl Stream {
             mode: Mode::Open,
             tried: Vec::new(),
             moved_at: now,
+            has_moved: false,
+            first_valid_from: None,
             resume_delay: RESUME_DELAY,
             submission_budget: TokenBucket::new(now),
         }
@@ -220,6 +230,7 @@ impl<C> Streams<C> {
             config: config.clone(),
             entries: HashMap::default(),
             streams: HashMap::default(),
+            nonces: HashSet::default(),
             outboxes: endpoint_names.iter().map(|name| Outbox::new(name)).collect(),
             flush_times: FlushTimes::default(),
             expiry_times: BTreeMap::new(),
@@ -229,6 +240,7 @@ impl<C> Streams<C> {
             paced_keys: BTreeSet::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
+            resolved_valid_from: Timestamp(0),
             block_time: Timestamp(0),
             last_number: 0,
         }
@@ -270,6 +282,7 @@ impl<C> Streams<C> {
             is_invalid: false,
             has_valid_successor: false,
             is_old_resubmission: false,
+            is_duplicate: false,
         }
     }
 
@@ -291,9 +304,15 @@ impl<C> Streams<C> {
             routes.is_overloaded(route, now) && !entry.is_urgent() && self.yield_to_resends(key, routes, now);
         let stream = self.streams.entry(key).or_insert_with(|| Stream::new(active, now));
         stream.ids.insert(entry.sequence, id);
+        entry.is_duplicate = !self.nonces.insert((key, entry.transaction.get_nonce()));
         if entry.valid_at <= now {
             let valid_from = entry.transaction.get_window().valid_from;
-            entry.is_old_resubmission = may_be_repeated && valid_from < stream.latest_valid_from;
+            // Parallel signers submit slightly out of order too, and each old resubmission costs a round trip.
+            let may_be_old = stream.has_moved
+                || valid_from
+                    <= self.resolved_valid_from.max(*stream.first_valid_from.get_or_insert(valid_from));
+            entry.is_old_resubmission =
+                may_be_repeated && may_be_old && valid_from < stream.latest_valid_from;
             stream.latest_valid_from = stream.latest_valid_from.max(valid_from);
         }
         entry.has_priority = stream.charge_submission(now) && entry.is_urgent();
@@ -357,6 +376,13 @@ impl<C> Streams<C> {
         let key = entry.get_stream_key();
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
         stream.ids.remove(&entry.sequence);
+        if entry.valid_at <= now {
+            self.resolved_valid_from =
+                self.resolved_valid_from.max(entry.transaction.get_window().valid_from);
+        }
+        if !entry.is_duplicate {
+            self.nonces.remove(&(key, entry.transaction.get_nonce()));
+        }
         stream.in_flight_count -= usize::from(entry.state == State::InFlight);
         if matches!(resolution, Resolution::Confirmed(_)) {
             stream.record_acceptance(&entry);
@@ -422,7 +448,7 @@ impl<C> Streams<C> {
     fn move_stream(&mut self, key: StreamKey, endpoint: EndpointIndex, now: MonotonicTime) {
         let stream = self.get_stream(key);
         stream.tried.push(stream.endpoint);
-        stream.accepted_sequence = 0;
+        (stream.accepted_sequence, stream.has_moved) = (0, true);
         (stream.endpoint, stream.mode, stream.moved_at) = (endpoint, Mode::Open, now);
         for id in Vec::from_iter(stream.ids.values().copied()) {
             if self.can_send(&self.entries[&id]) {

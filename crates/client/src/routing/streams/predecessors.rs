@@ -74,7 +74,7 @@ impl<C> Streams<C> {
         let earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev();
         let (mut named, mut is_settled, mut passed_ids) = (None, true, Vec::new());
         for earlier in earlier_ids.map(|(_, id)| &self.entries[id]) {
-            if self.has_window_ended(earlier, now) || earlier.is_void() {
+            if self.has_window_ended(earlier, now) || earlier.is_void() || earlier.is_duplicate {
                 continue;
             } else if entry.can_overtake(earlier, now) {
                 let is_passed = earlier.valid_at <= now && !entry.is_old_resubmission;

@@ -260,8 +260,11 @@ impl<C> Streams<C> {
                 }
                 _ => must_wait = true,
             }
-            has_abandoned_entry |=
-                entry.state == State::Abandoned && entry.valid_at <= now && !has_ended && !entry.is_void();
+            has_abandoned_entry |= entry.state == State::Abandoned
+                && entry.valid_at <= now
+                && !has_ended
+                && !entry.is_void()
+                && !entry.is_duplicate;
         }
         if let Some(sequence) = orphaned_sequence {
             // Without one more send, a predecessor would block its signer until its window ends.
