@@ -18,6 +18,21 @@ pub(super) fn build_forwarder() -> Forwarder {
     )
 }
 
+impl Forwarder {
+    /// Sends one submission as a batch of its own.
+    fn forward_transactions(
+        &mut self,
+        source: SubmissionSource,
+        transactions: Vec<Transaction>,
+        predecessors: Vec<Option<PredecessorId>>,
+        reply: oneshot::Sender<Admission>,
+    ) {
+        self.queue.queue_submission(source, transactions, predecessors, reply);
+        let submission = self.submissions.try_recv().unwrap();
+        self.forward_batch(vec![submission]);
+    }
+}
+
 fn sign_current_transaction() -> Transaction {
     sign_transaction(ChainId::default(), 0, 0, Timestamp::read_system_clock(), b"")
 }
@@ -32,9 +47,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         let (mut batches, mut replies) = (Vec::new(), Vec::new());
         for source in [SubmissionSource::Client, SubmissionSource::Client, SubmissionSource::Feed] {
             let (sender, receiver) = oneshot::channel();
-            forwarder.queue.queue_submission(source, vec![transaction.clone()], Vec::new(), sender);
-            let submission = forwarder.submissions.try_recv().unwrap();
-            forwarder.forward_batch(vec![submission]);
+            forwarder.forward_transactions(source, vec![transaction.clone()], Vec::new(), sender);
             batches.push(forwarder.deliveries.next().await.unwrap());
             replies.push(receiver);
         }
@@ -59,14 +72,7 @@ async fn a_duplicate_from_the_feed_shares_the_result_of_a_first_attempt() {
     let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
     let (sender, mut receiver) = oneshot::channel();
     for sender in [oneshot::channel().0, sender] {
-        forwarder.queue.queue_submission(
-            SubmissionSource::Feed,
-            vec![transaction.clone()],
-            Vec::new(),
-            sender,
-        );
-        let submission = forwarder.submissions.try_recv().unwrap();
-        forwarder.forward_batch(vec![submission]);
+        forwarder.forward_transactions(SubmissionSource::Feed, vec![transaction.clone()], Vec::new(), sender);
     }
     while let Some((batch, mut delivery)) = forwarder.deliveries.next().await {
         delivery.results.fill(Ok((0, Inserted::New)));
@@ -102,14 +108,7 @@ async fn new_batches_go_to_another_upstream_only_after_the_open_ones() {
     let mut forwarder = build_forwarder();
     assert!(forwarder.select_upstream(Some(0)));
     let transactions = vec![sign_current_transaction()];
-    forwarder.queue.queue_submission(
-        SubmissionSource::Client,
-        transactions,
-        Vec::new(),
-        oneshot::channel().0,
-    );
-    let submission = forwarder.submissions.try_recv().unwrap();
-    forwarder.forward_batch(vec![submission]);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions, Vec::new(), oneshot::channel().0);
     assert!(forwarder.select_upstream(Some(0)) && !forwarder.select_upstream(Some(1)));
     let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
     forwarder.complete_batch(batch, delivery);
@@ -123,9 +122,7 @@ fn submit_nonces(forwarder: &mut Forwarder, items: &[(u64, Option<u64>)]) -> one
     let (transactions, predecessors) =
         items.iter().map(|item| (sign_nonce(item), item.1.map(PredecessorId::from_nonce))).unzip();
     let (sender, receiver) = oneshot::channel();
-    forwarder.queue.queue_submission(SubmissionSource::Client, transactions, predecessors, sender);
-    let submission = forwarder.submissions.try_recv().unwrap();
-    forwarder.forward_batch(vec![submission]);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions, predecessors, sender);
     receiver
 }
 
@@ -254,14 +251,7 @@ async fn a_transaction_with_a_repeated_nonce_is_no_predecessor_until_the_first_i
     let transactions = [(0, 0), (1, 1), (1, 2), (2, 3), (2, 4)].map(sign_item).to_vec();
     let first_holder = PredecessorId::from_transaction(&transactions[1]);
     let successor_of_conflict = transactions[3].clone();
-    forwarder.queue.queue_submission(
-        SubmissionSource::Client,
-        transactions,
-        Vec::new(),
-        oneshot::channel().0,
-    );
-    let submission = forwarder.submissions.try_recv().unwrap();
-    forwarder.forward_batch(vec![submission]);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions, Vec::new(), oneshot::channel().0);
     assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor_of_conflict), Some(first_holder));
     let conflict = Err(AdmissionError::NonceConflict.into());
     let items = answer_batch(&mut forwarder, &[ACCEPTED, ACCEPTED, conflict, UNPAID, MISSING]).await;
