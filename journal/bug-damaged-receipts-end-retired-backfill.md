@@ -9,7 +9,7 @@
 **Fix:** The headers of the missing heights, which survive damage to a body and pruning, now link that block to the stored one above. `recover blocks` does the same.
 A block that stays unconfirmed makes the pass skip to the next height that can be linked, without excluding the sender, and keeps the backfill pending.
 
-**Test:** `block_of_a_single_holder_is_confirmed_only_by_the_headers_below_a_stored_one` in `crates/engine/tests/sync`, and
+**Test:** `block_of_a_single_holder_is_checked_against_the_headers_of_any_peer` in `crates/engine/tests/sync`, and
 `import_links_the_blocks_below_a_damaged_one_through_its_header` in `crates/workers/tests`.
 
-**Cost:** One request per 512 missing heights. If no holder has one of those headers, the blocks below still need `f + 1` holders.
+**Cost:** One request per 512 missing heights.

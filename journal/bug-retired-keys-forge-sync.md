@@ -15,9 +15,10 @@ later blocks include. For what no block names, the peers are asked. A result mis
 
 **Limit:** Nothing on the chain names the results of the last `W - 1` heights below an epoch's end. If every connected peer that has one lies, the backfill or a restore accepts
 it; requiring `f + 1` would lose those receipts whenever a whole set is replaced. The certificates of those heights in a snapshot's history are not checked. Closing this needs the first blocks of an epoch to include
-these certificates, which changes the validity rules.
+these certificates, which changes the validity rules. A block below a gap whose headers no connected peer has is likewise
+[accepted unless a peer has another](bug-retired-gap-ends-backfill.md). The ignored test `forged_decision_that_no_other_peer_can_contradict_is_rejected` shows the limit.
 
 **Test:** `crates/engine/tests/sync/retired_keys.rs`, `crates/workers/tests/workers/retired_keys.rs`, and `checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch` in `crates/types/tests`.
 
-**Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A block of such an
-epoch below a height that no peer has is fetched only if `f + 1` validators have it or [headers link it](bug-damaged-receipts-end-retired-backfill.md); until then `/readyz` waits for its holder.
+**Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A peer that ignores those requests adds 10 s to each,
+unless `f + 1` others agree.

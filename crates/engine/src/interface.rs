@@ -125,7 +125,7 @@ pub enum PageVerdict {
     Invalid,
     /// The worker holds the rest of the page until `BackfillJob::ResumePage`.
     Unproven(UnprovenDecision),
-    /// Nothing proves the block of the target, although the sender may be honest. The next height that can be proven
+    /// The block of the target is in dispute, although the sender may be honest. The next height that can be proven
     /// is at most `next_height`.
     Unconfirmed {
         next_height: Height,
@@ -147,6 +147,12 @@ impl UnprovenDecision {
     /// Returns the height from which headers are needed, downward, to prove the block.
     pub fn get_needed_height(&self) -> Option<Height> {
         self.anchor.map(|(height, _)| height).filter(|height| *height > self.height)
+    }
+
+    /// Whether the headers have led to another block.
+    pub fn is_block_refuted(&self) -> bool {
+        self.anchor
+            .is_some_and(|(height, block_id)| height == self.height && block_id != self.decision.block_id)
     }
 
     /// Takes unverified headers in descending order, and returns whether the anchor has moved.

@@ -83,8 +83,9 @@ fn copy_pages(
                 .is_some_and(|height| unproven.follow_ancestors(&headers.read_ancestors(height)))
             {
             }
-            // No peer can be asked about a result.
-            report = worker.handle_job(BackfillJob::ResumePage { is_confirmed: unproven.is_block_proven })?;
+            // No peer can be asked, and the source may have the only copy.
+            report =
+                worker.handle_job(BackfillJob::ResumePage { is_confirmed: !unproven.is_block_refuted() })?;
         }
         if let Some(PageVerdict::Unconfirmed { next_height }) = report.verdict {
             report = worker.handle_job(BackfillJob::Seek(next_height))?;

@@ -31,7 +31,7 @@ pub(super) struct BlockSync {
     pruned_peers: BTreeSet<ValidatorIndex>,
     /// When the first of `pruned_peers` answered.
     pruned_at: MonotonicTime,
-    /// The lag that the last restore caused, until the node is near the tip. Another restore would cause it again.
+    /// The lag that the last restore caused; it shrinks only near the tip. Another restore would cause it again.
     restore_lag: u64,
 }
 
@@ -152,7 +152,7 @@ impl BlockSync {
         let lag = get_lag(pipeline, context);
         let threshold = context.config.sync.get_snapshot_threshold(context.block_interval);
         if lag <= threshold {
-            self.restore_lag = 0;
+            self.restore_lag = self.restore_lag.min(lag);
         }
         let has_too_many = lag.saturating_sub(self.restore_lag) > threshold;
         context.role != Role::Archive

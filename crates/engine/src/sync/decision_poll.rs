@@ -19,7 +19,7 @@ pub(super) struct DecisionPoll {
     next_request_at: MonotonicTime,
     /// Whether each peer has the same decision; `None` if it does not know.
     answers: BTreeMap<ValidatorIndex, Option<bool>>,
-    /// Set once too few peers have confirmed a block: those of them that may still link it to the anchor.
+    /// Set once too few peers have confirmed a block: the peers that may still link it to the anchor.
     link_sources: Option<Vec<ValidatorIndex>>,
 }
 
@@ -65,18 +65,21 @@ impl DecisionPoll {
             // The answers so far may concern only the block.
             *self = Self::new(self.subject, now);
         } else {
-            (self.link_sources, self.started_at, self.next_request_at) =
-                (Some(self.list_supporters()), now, now);
+            self.start_link_step(now);
         }
+    }
+
+    fn start_link_step(&mut self, now: MonotonicTime) {
+        (self.link_sources, self.started_at, self.next_request_at) =
+            (Some(self.answers.keys().copied().collect()), now, now);
     }
 
     fn list_supporters(&self) -> Vec<ValidatorIndex> {
         self.answers.iter().filter(|(_, answer)| **answer == Some(true)).map(|(peer, _)| *peer).collect()
     }
 
-    /// Sends the due requests, and returns whether the decision is accepted once that is known. A block needs an honest
-    /// peer or a chain of headers. A result is also accepted if no peer has another, because after a change only removed
-    /// validators may have it.
+    /// Sends the due requests, and returns whether the decision is accepted once that is known. Without an honest supporter,
+    /// it is accepted unless a peer or a chain of headers contradicts it, because a single peer may have the only copy.
     pub(super) fn advance_poll(&mut self, extra_delay: Duration, context: &mut Context) -> Option<bool> {
         let (now, supporters) = (context.now.monotonic, self.list_supporters());
         if context.has_honest_member(supporters.iter().copied()) {
@@ -90,16 +93,15 @@ impl DecisionPoll {
         let has_ended = awaited_peers.is_empty() || now - self.started_at >= POLL_TIMEOUT + 2 * extra_delay;
         let request = match (&self.link_sources, self.subject.get_needed_height()) {
             (None, _) if !has_ended => SyncRequest::Headers(self.subject.height),
-            (None, _) if self.subject.is_block_proven => {
-                let is_contradicted = self.answers.values().any(|answer| *answer == Some(false));
-                return Some(!supporters.is_empty() && !is_contradicted);
-            }
-            (None, _) => {
-                (self.link_sources, self.started_at, self.next_request_at) = (Some(supporters), now, now);
+            (None, Some(_)) if !self.subject.is_block_proven => {
+                self.start_link_step(now);
                 return self.advance_poll(extra_delay, context);
             }
             (Some(_), Some(height)) if !has_ended => SyncRequest::Ancestors(height),
-            (Some(_), _) => return Some(false),
+            _ => {
+                let is_contradicted = self.answers.values().any(|answer| *answer == Some(false));
+                return Some(!supporters.is_empty() && !is_contradicted && !self.subject.is_block_refuted());
+            }
         };
         if self.next_request_at <= now {
             self.next_request_at = now + REQUEST_TIMEOUT + extra_delay;

@@ -123,9 +123,10 @@ fn conflicting_header_halts_the_node_only_if_an_honest_peer_has_it() {
 }
 
 #[test]
-fn unproven_page_needs_an_honest_peer_or_for_a_result_no_contradiction() {
+fn unproven_page_needs_an_honest_peer_or_no_contradiction() {
     for (is_block_proven, answers, expected) in [
-        (false, [Some(true), None, None], false),
+        (false, [Some(true), None, None], true),
+        (false, [Some(true), None, Some(false)], false),
         (false, [Some(true), Some(false), Some(true)], true),
         (true, [Some(true), None, None], true),
         (true, [Some(true), None, Some(false)], false),
@@ -163,7 +164,7 @@ fn unproven_page_needs_an_honest_peer_or_for_a_result_no_contradiction() {
 }
 
 #[test]
-fn block_of_a_single_holder_is_confirmed_only_by_the_headers_below_a_stored_one() {
+fn block_of_a_single_holder_is_checked_against_the_headers_of_any_peer() {
     for is_planted in [false, true] {
         let ((chain, mut network), height) = (start_network(199, 1000), Height(100));
         let branch = chain.build_branch(if is_planted { 99 } else { 150 }, 150);
@@ -179,7 +180,7 @@ fn block_of_a_single_holder_is_confirmed_only_by_the_headers_below_a_stored_one(
         run_network(&chain, &mut network, |peer, request| {
             Some(match (peer, request) {
                 (1, SyncRequest::Headers(_)) => answer_headers(branch.get_block(height.0)),
-                (1, SyncRequest::Ancestors(height)) => {
+                (2, SyncRequest::Ancestors(height)) => {
                     let get_header = |offset| chain.get_block(height.0 - offset).block.get_header().clone();
                     SyncResponse::Ancestors { height, headers: (0..20).map(get_header).collect() }
                 }
@@ -189,4 +190,25 @@ fn block_of_a_single_holder_is_confirmed_only_by_the_headers_below_a_stored_one(
         let is_expected = |job: &BackfillJob| matches!(job, BackfillJob::ResumePage { is_confirmed } if *is_confirmed != is_planted);
         assert!(network.backfill_jobs.iter().any(is_expected), "{:?}", network.backfill_jobs);
     }
+}
+
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+fn forged_decision_that_no_other_peer_can_contradict_is_rejected() {
+    let ((chain, mut network), height) = (start_network(199, 1000), Height(198));
+    let forged = chain.certify_result(height, build_false_result());
+    let decision = forged.certificate.get_decision().unwrap();
+    let unproven = UnprovenDecision { height, decision, is_block_proven: true, anchor: None };
+    network.queue_event(Event::BackfillJobFinished(BackfillReport {
+        target_height: height,
+        missing_height: height,
+        missing_count: 1,
+        verdict: Some(PageVerdict::Unproven(unproven)),
+    }));
+    run_network(&chain, &mut network, |peer, request| {
+        let is_forged = peer == 1 && request == SyncRequest::Headers(height);
+        Some(if is_forged { answer_headers(forged.clone()) } else { deny_request(request, 1) })
+    });
+    let is_rejection = |job: &BackfillJob| matches!(job, BackfillJob::ResumePage { is_confirmed: false });
+    assert!(network.backfill_jobs.iter().any(is_rejection));
 }

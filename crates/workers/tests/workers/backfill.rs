@@ -44,6 +44,10 @@ fn start_pass(node: &mut Node) -> TestResult<u64> {
 }
 
 fn backfill_from(node: &mut Node, peer: &mut Node) -> TestResult {
+    backfill_with_trusted_height(node, peer, Height(0))
+}
+
+fn backfill_with_trusted_height(node: &mut Node, peer: &mut Node, trusted_height: Height) -> TestResult {
     let mut height = start_pass(node)?;
     while height > 0 {
         let job = match peer
@@ -55,7 +59,8 @@ fn backfill_from(node: &mut Node, peer: &mut Node) -> TestResult {
             _ => BackfillJob::StorePage(request_page(peer, height)),
         };
         let (mut next_height, mut verdict) = run_job(node, job)?;
-        while matches!(verdict, Some(PageVerdict::Unproven(_))) {
+        while let Some(PageVerdict::Unproven(unproven)) = verdict {
+            assert!(unproven.height < trusted_height, "no epoch of these chains is retired");
             (next_height, verdict) = run_job(node, BackfillJob::ResumePage { is_confirmed: true })?;
         }
         let is_before_gap = !peer.workers.block_reader.is_available(Height(next_height));
@@ -434,7 +439,7 @@ fn block_below_the_trusted_height_never_rests_on_its_certificate_alone() {
     for (limit, expected_target) in [(20, 20), (19, 0)] {
         assert_eq!(run_job(&mut node, BackfillJob::Seek(Height(limit))).unwrap().0, expected_target);
     }
-    backfill_from(&mut node, &mut peer).unwrap();
+    backfill_with_trusted_height(&mut node, &mut peer, Height(20)).unwrap();
     assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
 }
 

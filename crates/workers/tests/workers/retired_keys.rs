@@ -111,8 +111,8 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
     run_job(&mut node, BackfillJob::Seek(Height(0)));
     drop(node);
 
-    // An import has no peers to ask.
-    for (source, expected_count) in [(chain.build_disk(10), 0), (peer_disk, LAST_HEIGHT)] {
+    // The first source has no header of the gap, and may have the only copies.
+    for (source, expected_count) in [(chain.build_disk(10), 10), (peer_disk, LAST_HEIGHT - 10)] {
         let report =
             import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
                 .unwrap();
