@@ -13,7 +13,7 @@ It keeps at most twice the size of a checkpoint in this way. That suffices for a
 its restore are smaller than the checkpoint. Storing them on the restoring node instead would have needed as much memory, or a way to execute blocks from the log.
 
 One of seven runs then still failed on a loaded machine: the follower stopped 110 blocks after its restore while its link stayed full, as in a second restore. The allowance for the lag of
-the first shrank with each block, so a short pause or a late certificate exceeded `snapshot_threshold`. It now stays until the node is within that threshold. The test reproduces this; the run itself was not traced.
+the first shrank with each block, so a short pause or a late certificate exceeded `snapshot_threshold`. It now shrinks only within that threshold; dropping it there at once made a fluctuating lag start a restore. The test reproduces this; the run itself was not traced.
 
 **Test:** `pause_of_the_block_sync_after_a_slow_restore_starts_no_other` in `crates/engine/tests/sync`, and `blocks_after_a_checkpoint_stay_while_a_peer_reads_it_and_them` and `peer_that_never_finishes_holds_blocks_of_twice_the_size_of_a_checkpoint` in `crates/workers/tests`.
 

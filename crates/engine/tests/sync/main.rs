@@ -252,6 +252,21 @@ fn pause_of_the_block_sync_after_a_slow_restore_starts_no_other() {
 }
 
 #[test]
+fn lag_that_falls_slowly_through_the_threshold_starts_no_other_restore() {
+    let chain = Chain::new(4, 900, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    for height in 300..=900 {
+        network.transfer_time = Duration::from_millis(if network.count_restores() == 0 { 50 } else { 150 });
+        // The certificates arrive in bursts, so the lag rises and falls.
+        network.run_interval(chain.get_block(height / 5 * 5), |_, request| {
+            Some(chain.answer_request(request, height / 10 * 10, 280))
+        });
+    }
+    assert_eq!(network.manifests.len(), 1);
+    assert!(network.get_height() >= 890, "height {}", network.get_height());
+}
+
+#[test]
 fn history_is_fetched_before_retention_deletes_it() {
     let network = restore_slowly(true);
     assert_eq!((network.abort_count, network.get_height()), (0, 700));
