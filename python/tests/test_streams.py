@@ -5,6 +5,7 @@ import asyncio
 import itertools
 import operator
 import pickle
+import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -155,6 +156,8 @@ def test_polls_without_waiting_receive_the_blocks_between_them(client: Client) -
 
 
 def test_interrupt_after_the_builtin_next_loses_no_block(client: Client) -> None:
+    # A shell's background job starts with SIGINT ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     stream, heights = client.subscribe_blocks(from_height=1), []
     for _ in range(20):
         # The selector raises the signal after the stream has returned, and runs no Python code.
