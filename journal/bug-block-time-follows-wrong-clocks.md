@@ -15,3 +15,5 @@ stay open until the clocks catch up, and a payment could execute an hour after i
 
 **Test.** `block_time_returns_after_a_lasting_forward_step_of_all_clocks` in `crates/chaos/src/simulator/clock_tests.rs` is ignored and
 fails: 45 s after a step of an hour has ended, the block time is 3,555 s ahead.
+
+**Cost.** None, since nothing was changed.

@@ -11,3 +11,5 @@ The three promises exclude each other: a full state creates no entry for a new a
 with the validity window would bound the state, but the history would then lose those transactions again.
 
 **Test.** `checks/known_issues/history-omits-sender-at-state-limit`.
+
+**Cost.** None, since nothing was changed.

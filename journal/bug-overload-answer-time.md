@@ -10,6 +10,8 @@ scenario at five times the capacity has not been measured again.
 
 **Test.** `wait_before_the_engine_counts_toward_the_timeout`.
 
+**Cost.** A call that has already waited in the server is refused sooner.
+
 ## The overload tests on several nodes
 
 `crates/chaos/tests/prediction.rs` has them again, with the production engine and client. At five times the capacity the goodput is within 85 to 105% of that in a mild overload.

@@ -8,3 +8,5 @@
 What a client accepts once it has the proof is [another bug](bug-retired-keys-forge-unlinked-block.md).
 
 **Test.** `checks/known_issues/retired-keys-forge-history`.
+
+**Cost.** None, since nothing was changed.

@@ -10,3 +10,5 @@ reproduces it.
 **Tried:** Admitting every result, and closing the largest holders, [let no reader finish](bug-large-result-readers-evict-each-other.md).
 
 **Possible fix, not tried:** Keep only a window of each result, and encode it again from the block log for the next window.
+
+**Cost.** None, since nothing was changed.

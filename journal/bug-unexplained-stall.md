@@ -10,3 +10,5 @@ longest gaps of 925, 618 and 475 ms.
 
 **Why it cannot be fixed.** Neither record names a defect, and the second did not recur. That run was on a heavily loaded machine,
 which `measure` does not model.
+
+**Cost.** None, since nothing was changed.

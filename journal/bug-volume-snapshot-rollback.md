@@ -11,3 +11,5 @@ counts itself in the handshake.
 **Why it stays open.** Its disk and its peers' answers are those of a restart with `f` validators down, which must need no
 operator. A fix needs a counter outside the volume, such as a TPM or a remote signer. Each such rollback counts toward `f`, so the
 fork needs more than `f` faults.
+
+**Cost.** None, since nothing was changed.
