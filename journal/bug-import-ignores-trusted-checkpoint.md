@@ -6,9 +6,8 @@
 
 **Cause:** It ran the backfill without the height of `follower.trusted_checkpoint`.
 
-**Fix:** It loads and checks that checkpoint as the follower does. The backfill's worker, which it runs, also skips such blocks of a set that its
-change proofs show to be retired.
+**Fix:** It loads and checks that checkpoint as the follower does. Without a checkpoint, such a block [rests on its certificate](bug-retired-gap-ends-backfill.md).
 
-**Test:** `import_takes_no_block_of_a_retired_set_on_its_certificate_alone` in `crates/cli/tests/operations`.
+**Test:** `import_takes_an_unlinked_block_of_a_retired_set_only_without_a_trusted_checkpoint` in `crates/cli/tests/operations`.
 
 **Cost:** Below the checkpoint, the command imports only blocks that a stored header names.
