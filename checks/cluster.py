@@ -23,6 +23,8 @@ OWN_MARKETS = (32, 33)
 LOAD_SELLER_COUNT = 3256
 """The load's market makers and traders are the first accounts."""
 FRAME_HEADER_BYTES = 12
+# In a segment's frame, the byte 3 and the segment's tag precede the kind.
+KIND_OFFSET = FRAME_HEADER_BYTES + 9
 RECEIPTS_KIND = 1
 
 
@@ -235,9 +237,9 @@ class Cluster(Network):
         """Damages the first receipts frame (docs/storage.md), which a start does not read."""
         path = min((self.get_data_directory(node) / "blocks").glob("*.log"))
         content, offset = bytearray(path.read_bytes()), FRAME_HEADER_BYTES
-        while content[offset + FRAME_HEADER_BYTES] != RECEIPTS_KIND:
+        while content[offset + KIND_OFFSET] != RECEIPTS_KIND:
             offset += FRAME_HEADER_BYTES + int.from_bytes(content[offset : offset + 4], "little")
-        content[offset + FRAME_HEADER_BYTES + 1] ^= 0xFF
+        content[offset + KIND_OFFSET + 1] ^= 0xFF
         path.write_bytes(content)
 
     def exhaust_disk(self, node: int) -> None:
