@@ -14,5 +14,5 @@ once per own proposal and within the work limits of those blocks.
 
 **Test:** `searches_for_removals_share_one_limit_per_height_and_spare_funded_payers` in `crates/exchange/tests/funding.rs`.
 
-**Cost:** While others use up the shared limit, a node refuses the cancel-all of a payer without a balance if over 64 orders of other markets precede
+**Cost:** While others use up the shared limit and [its reserve](bug-shared-search-limit-blocks-cancel-all.md), a node refuses the cancel-all of a payer without a balance if over 64 orders of other markets precede
 its first order. `from_order_id`, a cancel by ID and a cancel-all of every market are not affected.

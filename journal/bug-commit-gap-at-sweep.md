@@ -8,3 +8,5 @@ validators and 80 ms blocks it was 303 ms, and 413 ms with `contention_factor=1.
 costs suffice for 432 ms; the measured 571 ms remain unexplained.
 
 **Why it stays open.** A lower match limit would end the documented sweep of 50,000. The alternative is faster matching.
+
+**Cost.** None, since nothing was changed.

@@ -11,3 +11,5 @@ itself.
 
 **Cost.** In a stall or a halt, a lookup that finds nothing is `ChainStalled`. For the 2 s until a node notices its isolation, `unknown` holds only up
 to the `height` in the answer.
+
+**Superseded.** A [read barrier](bug-denial-before-partition-is-noticed.md) has replaced the test of the block's age, and closed those 2 s.

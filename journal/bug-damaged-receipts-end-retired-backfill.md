@@ -13,3 +13,5 @@ A block that stays unconfirmed makes the pass skip to the next height that can b
 `import_links_the_blocks_below_a_damaged_one_through_its_header` in `crates/workers/tests`.
 
 **Cost:** One request per 512 missing heights.
+
+**Superseded in part.** A block that no peer can link is now [accepted unless one contradicts it](bug-retired-gap-ends-backfill.md).

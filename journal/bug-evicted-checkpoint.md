@@ -12,3 +12,5 @@
 
 **Cost:** Up to three deleted checkpoints per serving worker occupy the disk, instead of one. Three colluding peers can take those slots first, so that a later restore from
 that node must end within two checkpoint intervals.
+
+**Successors.** A lease is also [renewed during the history](bug-checkpoint-closed-during-history.md), and [expires without a request](bug-deleted-checkpoints-stay-open.md).

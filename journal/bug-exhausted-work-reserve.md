@@ -10,3 +10,5 @@ not depend on the steps.
 **Why it stays open.** A block's work is bounded and the number of accounts is not, so any division can be exhausted. A fee per
 step would make that costly, but not impossible, and changes the execution rules. A cancel by ID is never stopped, and
 `nextOrderId` lets a cancel-all continue.
+
+**Cost.** None, since nothing was changed.

@@ -3,7 +3,7 @@
 **Found** by a model tester of the RPC fixes: with 200 unpayable transactions a second, a client refused up to half of its 4,000 funded ones with
 `QueueFull`.
 
-**Cause.** The fee hold, which now lasts at least 500 ms, delays the answer to a whole call. The library took any answer later than 300 ms for a full
+**Cause.** The fee hold, which then lasted at least 500 ms, delays the answer to a whole call. The library took any answer later than 300 ms for a full
 socket, and shrank its window.
 
 **Fix.** A confirmation that precedes the answer of its call shows that the node reads its socket. The library then allows answers 1 s, unless the

@@ -12,5 +12,5 @@ last part from that peer took, also between validators.
 **Test:** `large_frame_times_out_only_below_the_minimum_rate` in `crates/follower/src/wire.rs`;
 `backfill_ends_on_a_link_that_needs_longer_than_the_timeout_for_each_page` in `crates/engine/tests/backfill.rs`.
 
-**Cost:** A peer that answers late on purpose can hold up a pass for 160 s, if no faster one has the height. Certificates still wait behind a page on the
-one connection, so such a follower is `stalled` during each page.
+**Cost:** A peer that answers late on purpose can hold up a pass for 160 s, if no faster one has the height. Certificates then waited behind a page on the
+one connection, which was [another bug](bug-follower-unhealthy-during-backfill.md).

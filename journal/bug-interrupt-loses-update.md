@@ -12,3 +12,5 @@ function returns.
 **Test:** `test_interrupt_at_any_point_loses_no_block` in `python/tests/test_streams.py`.
 
 **Cost:** None. An interrupt in the caller's own code, after the return, is the caller's to handle.
+
+**Successor.** The built-in `next` [needed another fix](bug-next-loses-update-on-interrupt.md).

@@ -7,7 +7,7 @@
 **Fix.** A query's range has as many proofs as it needs, all of one height, and the verifier demands the next while one is incomplete. The library's assumption is
 then true. Raising the constant lost: it also limits the number of assets, and an earlier client might still have cut the list silently, whereas it rejects further proofs.
 
-**Cost.** The state lock is held for the whole list. For 250,000 orders that is 19 to 25 ms for the proof alone, as the library asks, and 93 to 101 ms with the values
+**Cost.** Until [the list was proven in parts](bug-open-orders-delay-blocks.md), the state lock was held for all of it. For 250,000 orders that took 19 to 25 ms for the proof alone, as the library asks, and 93 to 101 ms with the values
 (three runs in one process, on a loaded machine). The proof has 19 MB.
 
 **Test.** `all_open_orders_are_proven_beyond_the_entries_of_one_range_proof` in `crates/exchange/tests/extremes.rs`.

@@ -7,3 +7,5 @@
 **Fix.** It is exempt. It costs the node no more than its refusal did.
 
 **Test.** `an_unsubscribe_is_not_rate_limited` in `crates/rpc/tests/end_to_end/rate_limits.rs`.
+
+**Cost.** None.

@@ -12,3 +12,5 @@ was reachable but stalled or faulty, that evidence counts for 3 s.
 **Test:** `idle_client_asks_each_suspended_endpoint_before_it_reports_a_refusal` in `crates/client/tests/routing/main.rs`.
 
 **Cost:** While all endpoints are unreachable, a refusal may wait for their connection attempts.
+
+**Successor.** The first form of this fix [moved a signer to a dead endpoint](bug-refusal-moves-signer-to-dead-endpoint.md).

@@ -15,7 +15,7 @@ has committed. After 4 s a held batch is discarded, never released. A dropped ba
 **Tests.** `no_timeout_releases_a_batch_before_a_pending_predecessor`, `one_pull_recovers_all_batches_of_an_outage_in_order` and
 `gossip_behind_a_dropped_batch_serves_only_reconstruction_until_that_arrives_or_commits`. The tests with dropping relays and with 5% loss now allow no reordering.
 
-**Cost.** The validator messages have version 3, and a batch has 4 more bytes. After a loss, the receiver proposes nothing newer of that origin for 400 ms plus a
+**Cost.** The validator messages have a new version, and a batch has 4 more bytes. After a loss, the receiver proposes nothing newer of that origin for 400 ms plus a
 round trip. With 100 validators and a third of the relays dropping, the time until a receiver may propose a transaction has a median of 587 ms and a p99 of 945 ms,
 until those relays are suspended.
 

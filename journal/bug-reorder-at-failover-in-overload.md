@@ -9,7 +9,7 @@ late, it executes second. That happened within one resend, across its calls, wit
 
 **Invariant.** No node is sent a transaction that it could admit before an earlier one of its signer that may still execute.
 
-**Fix.** Each send names the nonce of the signer's previous unresolved transaction, and a node admits it only after that one. Otherwise it answers
+**Fix.** Each send names the nonce, and [now also `expires_at`](bug-used-nonce-predecessor-reorders.md), of the signer's previous unresolved transaction, and a node admits it only after that one. Otherwise it answers
 `PredecessorMissing`, and the library resends the stream or reports that refusal. The holds after a move are gone. A fix in the client alone needs one transaction in
 flight per signer, which takes seconds for a market maker after a failover.
 

@@ -16,3 +16,5 @@ signer's later submissions in it.
 **Tests.** `resends_of_another_origins_transactions_are_published_once_before_a_new_one` and `timeout_also_refuses_the_later_submissions_of_the_signer`.
 
 **Cost.** A failover repeats the gossip of the pending transactions. In an overload, a cancel is refused if an earlier submission of its signer has waited 600 ms.
+
+**Successor.** A failover in an overload still reordered a signer, until each send [named its predecessor](bug-reorder-at-failover-in-overload.md).

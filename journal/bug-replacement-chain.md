@@ -24,3 +24,5 @@ A cancel inside an aborted batch still removes no resting order. Its receipt say
 **Tests.** `chain_with_failed_links_leaves_no_order_in_any_execution_order` and `chains_that_share_ids_leave_no_order_in_any_execution_order` in
 `crates/exchange/tests/voiding.rs` try every order and every combination of failures. The reference model runs each case under both rules, and
 `results_of_rules_version_2_are_pinned` has a digest that was computed before the change.
+
+**Superseded in part.** [Rules version 4](bug-cancel-misses-aliased-order.md) gives an order one alias for each signer, and lets a cancel-all match them.

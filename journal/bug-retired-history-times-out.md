@@ -14,3 +14,5 @@ Links that the node lacks come from the other endpoints.
 `links_come_from_several_nodes_if_none_has_them_all`.
 
 **Cost.** A slow node can hold such a read for up to two minutes, and an expiry for 10 ms per height. Each process fetches the links again.
+
+**Superseded in part.** A read now [needs links only in the last 64 heights](bug-retired-links-exceed-rate-limit.md).

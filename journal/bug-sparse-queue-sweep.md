@@ -7,3 +7,5 @@
 **Fix.** It iterates whenever fewer than half of the probes hit. That changes reads only, so no result or rules version.
 
 **Test.** `read_of_a_sparse_queue_returns_an_entry_for_every_two_probes` in `crates/exchange/src/prefetch.rs`.
+
+**Cost.** No result changes. The time of a sweep was not recorded.

@@ -7,3 +7,5 @@
 **Fix.** That of the [unpaid predecessor](bug-unpaid-predecessor-refuses-requotes.md), which also names the tests and the cost.
 
 **Test.** `checks/reproductions/used-nonce-predecessor-blocks-signer`.
+
+**Cost.** That of the unpaid predecessor.

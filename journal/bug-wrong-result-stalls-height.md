@@ -15,3 +15,5 @@ fault beyond the model, would not help 4, 7 or 100 validators, and was not built
 
 **Test.** `chain_continues_after_the_repair_of_two_wrong_validators` in `crates/chaos/src/simulator/wrong_result_tests.rs` is ignored and
 fails with a stall. The same script passes with one wrong validator of four.
+
+**Cost.** None, since nothing was changed.

@@ -9,6 +9,9 @@ third of the validators faulty and any one RPC node lying or stale, does it cove
 "Cluster" means that the fault was reproduced with the previous build on a `localnet`. "Test" means that the named test fails with
 the fix disabled. The rest was found by reading. Omissions from an account's history were fixed separately, by certified links.
 
+Several caveats under "Open" and "Not faults" were later found to be bugs, such as the reordering of a signer and the blocks that a start dropped. The
+`bug-*.md` files and the README's known issues supersede those verdicts.
+
 ## Faults
 
 | Caveat | What it covered | Fix | Evidence |
