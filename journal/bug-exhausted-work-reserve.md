@@ -11,4 +11,6 @@ not depend on the steps.
 step would make that costly, but not impossible, and changes the execution rules. A cancel by ID is never stopped, and
 `nextOrderId` lets a cancel-all continue.
 
+**Test.** `checks/known_issues/exhausted-work-reserve`.
+
 **Cost.** None, since nothing was changed.

@@ -7,6 +7,8 @@ none has. A run of 18 s with windows of 10 s had 838.
 **Cause.** Probably [overtaken transactions](bug-overtaken-transaction-not-resent.md), which the client could not resend without breaking their signer's order. It was
 not traced: the script has none since the client names [predecessors](bug-reorder-at-failover-in-overload.md) and resends them.
 
+**Fix.** None of its own.
+
 **Test.** That of the overtaken transactions, and `checks/reproductions/expiries-after-failure-in-overload`.
 
 **Cost.** None beyond that of the predecessors.

@@ -9,4 +9,6 @@ transfers cost the index 2,497 kB of writes after a history of 100,000, and 104 
 **Why it stays open.** An index that is partitioned by height would bound the cost. That is a new format, and a lookup by ID would
 have to search several partitions.
 
+**Test.** `checks/known_issues/index-compaction-rewrites-history`.
+
 **Cost.** None, since nothing was changed.

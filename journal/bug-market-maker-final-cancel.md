@@ -4,6 +4,8 @@
 
 **Symptom.** After Ctrl-C during a refusal, its orders stayed open until the cancel deadline.
 
+**Cause.** It submitted that cancel only once.
+
 **Fix.** It repeats the cancel for 30 s.
 
 **Test.** `test_final_cancel_is_repeated_after_a_refusal`.

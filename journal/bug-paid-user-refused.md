@@ -9,7 +9,7 @@ cases.
 **Fix.** A final refusal needs both 500 ms on the monotonic clock and a newer block. Without the newer block the answer is `NodeBehind`. A node that
 lags more than 500 ms and whose clock is as far behind could still not tell: that takes a round trip to a quorum, and so a new validator message.
 
-**Test.** `neither_a_slow_clock_nor_a_count_of_old_blocks_makes_a_refusal_for_the_fee_final` in `crates/rpc/tests/end_to_end/fee_hold.rs`.
+**Test.** Now `a_refusal_for_the_fee_is_final_only_after_a_read_barrier` in `crates/rpc/tests/end_to_end/fee_hold.rs`.
 
 **Cost.** Every refusal for the fee takes at least 500 ms. A node whose clock is over 1 s ahead answers `NodeBehind` instead.
 

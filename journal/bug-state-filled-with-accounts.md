@@ -8,4 +8,6 @@ account sends 1 unit to as many new addresses. Another user's order then fails w
 **Why it stays open.** Deleting empty balances would not help, because these hold 1 unit. A deposit or a minimum balance per entry
 would fix it, and is a new economic rule. Validators can raise `fee` or `max_state_entries` by a parameter change.
 
+**Test.** `checks/known_issues/state-filled-with-accounts`.
+
 **Cost.** None, since nothing was changed.

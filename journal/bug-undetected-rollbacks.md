@@ -2,7 +2,7 @@
 
 Found by a model's review of the documented limits. The simulator had shown a second vote after one of them.
 
-A node can detect a rollback by itself only if something that it can read differs from a history in which the rollback did not happen. In that other history it
+**Cause.** A node can detect a rollback by itself only if something that it can read differs from a history in which the rollback did not happen. In that other history it
 restarts with `f` validators down, and must resume without an operator.
 
 | Kind | Now | Reason |

@@ -11,4 +11,6 @@ longest gaps of 925, 618 and 475 ms.
 **Why it cannot be fixed.** Neither record names a defect, and the second did not recur. That run was on a heavily loaded machine,
 which `measure` does not model.
 
+**Test.** None, since neither was reproduced.
+
 **Cost.** None, since nothing was changed.

@@ -12,4 +12,6 @@ counts itself in the handshake.
 operator. A fix needs a counter outside the volume, such as a TPM or a remote signer. Each such rollback counts toward `f`, so the
 fork needs more than `f` faults.
 
+**Test.** `checks/known_issues/volume-snapshot-rollback`.
+
 **Cost.** None, since nothing was changed.
