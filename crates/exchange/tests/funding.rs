@@ -265,3 +265,24 @@ fn grant_counts_as_changed_in_an_ancestor_and_anywhere_in_the_block() {
     let verdicts = Exchange::find_changed_grants(&[(&parent, &Exchange::sum_debits(&parent, FEE))], &block);
     assert_eq!(verdicts, [true, true, false, false]);
 }
+
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "the searches of other payers hid the order")]
+fn searches_of_many_payers_leave_a_share_to_the_others() {
+    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 10_000_000)]), ScanCounts::default());
+    let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
+    let last_order =
+        Operation::Place { market: 1, order_id: u64::MAX, side, price: 1, quantity: 1, time_in_force };
+    let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 0 };
+    for key_index in 0..40 {
+        let orders = (0..1000).map(|order_id| build_order(order_id, Side::Buy, 1, 1));
+        spend_whole_balance(&mut chain, key_index, orders.chain([last_order.clone()]).collect());
+    }
+    assert!(has_own_removal(&chain, 0, cancel_all.clone(), &mut ScanCounts::default()));
+    for key_index in [1; 150].into_iter().chain(2..40) {
+        has_own_removal(&chain, key_index, cancel_all.clone(), &mut scan_counts);
+    }
+    let has_removal = has_own_removal(&chain, 0, cancel_all, &mut scan_counts);
+    assert!(has_removal, "the searches of other payers hid the order");
+}

@@ -150,3 +150,15 @@ fn removal_without_a_free_balance_pays_from_its_hold_or_is_prepaid() {
         assert_eq!(chain.state.get_root(), root);
     }
 }
+
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "the cancel of another signer voided the order")]
+fn cancel_in_a_full_state_voids_no_order_of_another_signer() {
+    let mut chain = build_full_chain();
+    chain.commit_timed(98, 10, build_cancel(1));
+    chain.commit_timed(1, 0, CANCEL_ALL);
+    assert_eq!(chain.commit_operations([(1, build_transfer(99, 0))]), [Receipt::EMPTY_SUCCESS]);
+    let receipt = chain.commit_timed(99, 9, build_order(1, Side::Buy, 1, 1));
+    assert_ne!(receipt, WorkLimit.into(), "the cancel of another signer voided the order");
+}

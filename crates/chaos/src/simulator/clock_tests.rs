@@ -71,6 +71,7 @@ fn brief_backward_step_of_all_clocks_only_pauses_the_block_time() {
 
 #[test]
 #[ignore = "known issue: the block time follows a quorum's wrong clocks, and cannot decrease"]
+#[should_panic(expected = "the block time is off by")]
 fn block_time_returns_after_a_lasting_forward_step_of_all_clocks() {
     assert_script_result(None, |simulation| {
         simulation.set_clock_offsets(HOUR.as_micros() as i64);
