@@ -31,6 +31,13 @@ range by holding the UDP port of the same number, which the kernel releases at e
   fewer than the chain, and stays `recovering`. The cause is not found. Answering several sync requests per blocking task of the feed gave 4 failures of 16 instead of 15 of 24, at
   another load, and was not kept.
 
+## Cores per black-box scenario
+
+CI once went from four cores per scenario to six, after a validator had needed 48 s for its first vote, against a limit of 45 s. All nine scenarios ran again with four
+each, on cores that other work had brought to a load average of 150. Eight passed. In `disks`, the validator with damaged checkpoints voted after 47.6 s, and its log has the cause:
+it executed 645 blocks with 8.0 s of CPU time in 42 s, and waited 51 ms for downloads and none for the disk. With a fifth of a core it gained only 6 blocks a second on the chain.
+One stream replay of that scenario also [timed out](tests-under-cpu-load.md). CI runs the scenarios alone, so it is back at four cores.
+
 ## Limits of tests that were raised on purpose
 
 | Test | Limit | Reason |

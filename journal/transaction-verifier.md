@@ -15,7 +15,8 @@ a target needs it and a differential fuzz run finds no disagreement.
 With `zebra` a burst waits in the verification queue, and the block that includes it is repaired instead of rebuilt.
 
 The fuzz target compared the two on 74,433 inputs, singly and in batches of up to 300, with small-order, mixed-order and
-non-canonical cases: no disagreement. It ran only the AVX-512 IFMA backend.
+non-canonical cases: no disagreement. It ran only the AVX-512 IFMA backend. `crates/types/tests/signatures` gives each library the ZIP-215 cases
+directly, and passes on that backend too, so the default stays. A disagreement would make `zebra` the default.
 
 **Decision.** `commonware` is the default for transactions. Votes, proposals and certificates stay on `zebra`, and a
 failed batch is verified again singly by `zebra`, so only it ever rejects a signature. The cost is about 75 more
