@@ -1,23 +1,23 @@
 //! One WebSocket connection to one node.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jonquil_api::coalescing::{FlushHandle, wrap_stream};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, RpcError};
-use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
+use jsonrpsee::client_transport::ws::{Url, WsHandshakeError, WsTransportClientBuilder};
 use jsonrpsee::core::client::{
     self as json_rpc, ClientT, Subscription, SubscriptionClientT, TransportSenderT,
 };
 use jsonrpsee::core::traits::ToRpcParams;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::TOO_MANY_SUBSCRIPTIONS_CODE;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -37,6 +37,9 @@ const BULK_TIMEOUT_FACTOR: u32 = 8;
 /// A large message is arriving while the connection receives `MIN_TRANSFER_BYTES` in each such interval.
 pub(crate) const TRANSFER_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const MIN_TRANSFER_BYTES: u64 = 512 << 10;
+
+/// This much of the response to a handshake is kept, which covers a node's refusal with its body.
+const MAX_REFUSAL_BYTES: usize = 1024;
 
 /// Large answers have a connection of their own, so that they delay no submission, confirmation or probe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,8 +103,13 @@ impl Connection {
     ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
         stream.set_nodelay(true)?;
         let received_bytes = Arc::new(AtomicU64::new(0));
-        let counter = received_bytes.clone();
-        let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        // The transport reports only the status code of a refusal.
+        let first_bytes = Arc::new(OnceLock::new());
+        let (counter, recorder) = (received_bytes.clone(), first_bytes.clone());
+        let count_bytes = move |bytes: &[u8]| {
+            counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            recorder.get_or_init(|| bytes[..bytes.len().min(MAX_REFUSAL_BYTES)].to_vec());
+        };
         let stream = wrap_stream(stream);
         let flush_handle = stream.writer().get_flush_handle();
         let stream = InspectReader::new(stream, count_bytes);
@@ -112,7 +120,13 @@ impl Connection {
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
             .build_with_stream(url, stream)
-            .await?;
+            .await
+            .map_err(|error| match error {
+                WsHandshakeError::Rejected { status_code: 429 } => {
+                    parse_refusal(first_bytes.get().map_or(&[], Vec::as_slice)).into()
+                }
+                error => ConnectError::from(error),
+            })?;
         let request_timeout = config.request_timeout;
         let client = json_rpc::Client::builder()
             .request_timeout(TRANSPORT_TIMEOUT)
@@ -206,6 +220,18 @@ impl Connection {
             error => ClientError::NoResponse { endpoint, reason: error.to_string() },
         }
     }
+}
+
+/// `response` is the start of one with HTTP status 429. That of a proxy has no JSON-RPC body.
+fn parse_refusal(response: &[u8]) -> RpcError {
+    #[derive(Deserialize)]
+    struct Body {
+        error: RpcError,
+    }
+    let text = String::from_utf8_lossy(response);
+    let body = text.split_once("\r\n\r\n").and_then(|(_, body)| serde_json::from_str::<Body>(body).ok());
+    let error = body.map(|body| body.error).filter(|error| error.kind == ErrorKind::RateLimited);
+    error.unwrap_or_else(|| ErrorKind::RateLimited.with_message("the response has no JSON-RPC body"))
 }
 
 fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {

@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
-use jonquil_api::ConfirmationBatch;
 use jonquil_api::locks::Mutex;
+use jonquil_api::{ConfirmationBatch, RpcError};
 use jonquil_dial::HostDialer;
 use jsonrpsee::client_transport::ws::Url;
 use jsonrpsee::core::client::Subscription;
@@ -119,9 +119,11 @@ impl Connector {
             .unwrap_or_else(|_| Err(format!("no handshake within {:?}", config.connect_timeout).into()))
         };
         let result = self.dialer.dial_host(config.connect_timeout, handshake).await;
-        result.map_err(|reason| ClientError::Unreachable {
-            endpoint: self.name.clone(),
-            reason: reason.to_string(),
+        result.map_err(|reason| match reason.downcast::<RpcError>() {
+            Ok(error) => ClientError::ConnectionRefused { endpoint: self.name.clone(), error: *error },
+            Err(reason) => {
+                ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() }
+            }
         })
     }
 }

@@ -15,6 +15,9 @@ pub enum ClientError {
     /// The request was not sent.
     #[error("cannot connect to {endpoint}: {reason}")]
     Unreachable { endpoint: String, reason: String },
+    /// The node answered the handshake with HTTP 429, so `error` is `RateLimited`. The request was not sent.
+    #[error("{endpoint} refused the connection with HTTP status 429: {error}")]
+    ConnectionRefused { endpoint: String, error: RpcError },
     /// The request was not sent.
     #[error("too many submissions are waiting to be sent to {endpoint}")]
     QueueFull { endpoint: String },
@@ -47,9 +50,14 @@ impl ClientError {
     /// Returns the error that a node answered with, if any.
     pub fn get_rpc_error(&self) -> Option<&RpcError> {
         match self {
-            Self::Rpc { error, .. } => Some(error),
+            Self::Rpc { error, .. } | Self::ConnectionRefused { error, .. } => Some(error),
             _ => None,
         }
+    }
+
+    /// Whether no connection was opened. Such an error says nothing about the request.
+    pub(crate) fn is_connection_failure(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::ConnectionRefused { .. })
     }
 
     /// Whether two blocks are certified at one height, which failover must not hide.
@@ -61,7 +69,7 @@ impl ClientError {
     pub(crate) fn select_informative(self, earlier: Option<Self>) -> Self {
         let get_rank = |error: &Self| match error {
             Self::Unreachable { .. } | Self::QueueFull { .. } => 0,
-            Self::NoResponse { .. } => 1,
+            Self::NoResponse { .. } | Self::ConnectionRefused { .. } => 1,
             Self::Verification { .. } => 2,
             Self::Rpc { error, .. }
                 if matches!(error.kind, ErrorKind::NodeBehind | ErrorKind::ChainStalled) =>

@@ -57,7 +57,7 @@ impl ReadAttempts<'_> {
         match error.get_rpc_error().map(|error| error.kind) {
             // The only node with an old block may be anywhere in the list.
             Some(ErrorKind::HistoryPruned) => {}
-            None if matches!(error, ClientError::Unreachable { .. }) => {}
+            _ if error.is_connection_failure() => {}
             None if matches!(error, ClientError::QueueFull { .. }) => self.answer_count += 1,
             None | Some(ErrorKind::NodeBehind | ErrorKind::ChainStalled | ErrorKind::InternalError) => {
                 self.fault_count += 1

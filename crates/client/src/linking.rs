@@ -135,6 +135,7 @@ impl Endpoint {
                     let header = decode_header(height, &result.certified_header);
                     return Ok((header.map_err(|error| self.reject_answer(error))?, result));
                 }
+                Err(error) if error.is_connection_failure() => return Err(error),
                 Err(error) => sleep(error.get_rpc_error().and_then(|it| it.retry_after).ok_or(error)?).await,
             }
         }

@@ -53,7 +53,7 @@ impl ToPython for ClientError {
                 ("ConflictingCertificatesError", endpoint)
             }
             Self::Verification { endpoint, .. } => ("VerificationError", endpoint),
-            Self::Rpc { endpoint, error } => {
+            Self::Rpc { endpoint, error } | Self::ConnectionRefused { endpoint, error } => {
                 let (name, retry) = (format!("{:?}", error.kind), error.kind.get_retry_hint().to_python(py)?);
                 let retry_after = error.retry_after.map(|delay| delay.as_secs_f64());
                 let arguments = (message, endpoint, name, error.kind.get_code(), retry, retry_after);

@@ -43,7 +43,9 @@ impl Fault {
     /// Returns `None` for an error that concerns the request or the load, and not the node.
     pub(super) fn from_error(error: &ClientError) -> Option<Self> {
         match error {
-            ClientError::Unreachable { .. } | ClientError::NoResponse { .. } => Some(Self::Unresponsive),
+            ClientError::Unreachable { .. }
+            | ClientError::ConnectionRefused { .. }
+            | ClientError::NoResponse { .. } => Some(Self::Unresponsive),
             ClientError::Verification { .. } => Some(Self::InvalidAnswer),
             ClientError::Rpc { error, .. } => {
                 matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind).then_some(Self::Stalled)

@@ -71,6 +71,7 @@ async fn connections_and_subscriptions_are_limited_until_one_ends() {
     assert_rate_limited(&body["error"], "client_connections");
     let error = chain.build_client(std::slice::from_ref(&endpoint)).get_status().await.unwrap_err();
     assert!(error.to_string().contains("429"), "{error}");
+    assert_rate_limited(&json!(error.get_rpc_error()), "client_connections");
 
     let subscription = first.call_method("subscribeBlocks", json!({})).await["result"].take();
     assert_rate_limited(
@@ -82,6 +83,24 @@ async fn connections_and_subscriptions_are_limited_until_one_ends() {
     drop(second);
     wait_until(async || first.call_method("subscribeBlocks", json!({})).await.get("result").is_some()).await;
     wait_until(async || chain.build_client(std::slice::from_ref(&endpoint)).get_status().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn endpoints_at_their_connection_limit_use_up_no_attempt_of_a_read_or_a_submission() {
+    let (chain, limited_node) =
+        start_limited_node(|limits| limits.client_connections = NonZeroU32::new(1)).await;
+    let _connection = RawConnection::connect_to(&limited_node.get_endpoint()).await;
+    chain.limits.lock().client_connections = None;
+    let node = chain.start_node().await;
+    let mut endpoints =
+        Vec::from_iter((0..8).map(|index| format!("{}/{index}", limited_node.get_endpoint())));
+    endpoints.push(node.get_endpoint());
+    chain.build_client(&endpoints).get_status().await.unwrap();
+    let (client, transaction) = (chain.build_client(&endpoints), chain.sign_transfer(1));
+    tokio::select! {
+        outcome = client.submit_transaction(transaction) => panic!("expected no outcome before a commit, found {outcome:?}"),
+        () = wait_until(async || !node.backend.submitted_ids.lock().is_empty()) => {}
+    }
 }
 
 /// Returns the response to a call that follows enough others in its batch to use up the request rate.
