@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ancestry::Ancestry;
-use crate::id_lists::get_prefix;
+use crate::id_lists::{get_prefix, is_pruned};
 use crate::routing::Router;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
@@ -37,6 +37,8 @@ struct Request {
     deadline: Instant,
     /// No block up to this height includes the transaction.
     absent_height: Height,
+    /// The scans that have failed with `HistoryPruned`.
+    pruned_count: u32,
     /// `Unknown` with the last error, until it is verified.
     outcome: Outcome,
     reply: oneshot::Sender<Outcome>,
@@ -66,6 +68,7 @@ impl Client {
             transaction: transaction.clone(),
             deadline: Instant::now() + self.context.config.expiry_timeout,
             absent_height: Height(0),
+            pruned_count: 0,
             outcome: outcome.clone(),
             reply,
         });
@@ -138,10 +141,12 @@ impl Client {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for request in requests.iter_mut().filter(|request| request.absent_height < latest.get_height()) {
             let valid_from = request.transaction.get_window().valid_from;
-            groups.entry(u128::from(valid_from.0) / GROUP_DURATION.as_micros()).or_default().push(request);
+            // The search below gaps takes many calls, so a request gets only one, after the scans of the others.
+            let key = (request.pruned_count == 1, u128::from(valid_from.0) / GROUP_DURATION.as_micros());
+            groups.entry(key).or_default().push(request);
         }
-        for group in groups.into_values() {
-            self.scan_group(group, epoch, &latest).await;
+        for ((searches_gaps, _), group) in groups {
+            self.scan_group(group, epoch, &latest, searches_gaps).await;
         }
     }
 
@@ -156,7 +161,13 @@ impl Client {
         }
     }
 
-    async fn scan_group(&self, mut group: Vec<&mut Request>, epoch: Epoch, latest: &VerifiedHeader) {
+    async fn scan_group(
+        &self,
+        mut group: Vec<&mut Request>,
+        epoch: Epoch,
+        latest: &VerifiedHeader,
+        searches_gaps: bool,
+    ) {
         let (verifier, prefixes) =
             (self.get_verifier(), group.iter().map(|it| get_prefix(&it.transaction.get_id())).collect());
         let window =
@@ -165,7 +176,10 @@ impl Client {
                 expires_at: left.expires_at.max(right.expires_at),
             });
         let mut lookups = Vec::new();
-        match self.find_listings(&prefixes, window.expect("no group is empty"), latest.get_height()).await {
+        match self
+            .find_listings(&prefixes, window.expect("no group is empty"), latest.get_height(), searches_gaps)
+            .await
+        {
             // A change proof may have voided `latest` or a list.
             Ok(_) if verifier.get_epoch() != epoch => {}
             Ok(listings) => {
@@ -180,7 +194,10 @@ impl Client {
                 }
             }
             Err(error) => {
-                group.iter_mut().for_each(|request| request.outcome = Outcome::Unknown(error.clone()));
+                for request in &mut group {
+                    request.outcome = Outcome::Unknown(error.clone());
+                    request.pruned_count += u32::from(is_pruned(&error));
+                }
                 // A node that lacks the start of the window may have the block that includes the transaction.
                 lookups.extend(
                     group.into_iter().take(CONCURRENT_LOOKUP_COUNT).map(|it| self.look_up_receipt(it, None)),

@@ -3,13 +3,13 @@
 //! Block times increase with the height. So the blocks that may include a transaction are those from
 //! the first with `time >= valid_from` to the last before the first with `time >= expires_at`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_api::locks::Mutex;
-use jonquil_api::{BlockDetail, GetBlockParameters, methods};
+use jonquil_api::{BlockDetail, ErrorKind, GetBlockParameters, methods};
 use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
 
 use crate::{Client, ClientError};
@@ -41,6 +41,26 @@ pub(crate) fn get_prefix(id: &TransactionId) -> Prefix {
     u64::from_le_bytes(id.0.as_chunks().0[0])
 }
 
+pub(crate) fn is_pruned(error: &ClientError) -> bool {
+    error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::HistoryPruned)
+}
+
+/// Returns an untried height between `lower`, which is readable or 0, and `upper`, whose parent is unreadable. Nothing
+/// tells a gap from the start of the history, so the distance from `upper` grows by a quarter each time.
+fn select_height_below_gap(
+    lower: Height,
+    upper: Height,
+    unreadable_heights: &BTreeSet<Height>,
+) -> Option<Height> {
+    let ceiling = *unreadable_heights.range(lower..upper).next()?;
+    if lower > Height(0) && lower + 1 < ceiling {
+        return Some(lower + (ceiling.0 - lower.0) / 2);
+    }
+    let distances = std::iter::successors(Some(2u64), |distance| distance.checked_add(distance.div_ceil(4)));
+    let heights = distances.map(|distance| upper - distance).take_while(|height| *height > lower);
+    heights.chain([lower + 1]).find(|height| !unreadable_heights.contains(height))
+}
+
 impl IdListCache {
     fn get_list(&self, key: (Epoch, Height)) -> Option<PrefixList> {
         self.0.lock().lists.get(&key).cloned()
@@ -64,16 +84,18 @@ impl IdListCache {
 }
 
 impl Client {
-    /// Returns the height of each of `prefixes` that a block of `window` lists, up to `latest_height`.
+    /// Returns the height of each of `prefixes` that a block of `window` lists, up to `latest_height`. With
+    /// `searches_gaps`, it also finds a window below a gap of the stored blocks, at the cost of up to some 50 calls.
     pub(crate) async fn find_listings(
         &self,
         prefixes: &HashSet<Prefix>,
         window: ValidityWindow,
         latest_height: Height,
+        searches_gaps: bool,
     ) -> Result<HashMap<Prefix, Height>, ClientError> {
         let epoch = self.get_verifier().get_epoch();
-        let end = self.find_first_height(window.expires_at, latest_height + 1).await?;
-        let start = self.find_first_height(window.valid_from, end).await?;
+        let end = self.find_first_height(window.expires_at, latest_height + 1, searches_gaps).await?;
+        let start = self.find_first_height(window.valid_from, end, searches_gaps).await?;
         let downloads = stream::iter(start.0..end.0).map(|height| self.fetch_id_list(epoch, Height(height)));
         let (mut lists, mut listings) = (downloads.buffered(CONCURRENT_DOWNLOAD_COUNT), HashMap::default());
         while listings.len() < prefixes.len()
@@ -127,22 +149,37 @@ impl Client {
 
     /// Returns the first height below `upper` whose block time is at least `time`, or else `upper`. The steps
     /// double backwards, so that little old history is read. They may still pass the oldest readable header, so the
-    /// search continues above an unreadable one, and fails only if the result depends on it.
-    async fn find_first_height(&self, time: Timestamp, mut upper: Height) -> Result<Height, ClientError> {
+    /// search continues above an unreadable one. If the result is not there, only `searches_gaps` avoids an error.
+    async fn find_first_height(
+        &self,
+        time: Timestamp,
+        mut upper: Height,
+        searches_gaps: bool,
+    ) -> Result<Height, ClientError> {
         let first_height = self.get_verifier().get_history().get_committees()[0].first_height;
-        let (mut lower, mut step, mut lower_error) = (Height(0), 1u64, None);
+        let (mut lower, mut step, mut unreadable_heights, mut last_error) =
+            (Height(0), 1u64, BTreeSet::new(), None);
         while lower + 1 < upper {
-            let height = upper - step.min((upper.0 - lower.0) / 2);
+            let floor =
+                unreadable_heights.range(..upper).next_back().map_or(lower, |height| lower.max(*height));
             // A header below a trusted checkpoint fails verification, which would suspend each endpoint.
-            let height = height.max(first_height.min(upper - 1));
+            let height = match last_error.clone().filter(|_| floor + 1 == upper) {
+                None => (upper - step.min((upper.0 - floor.0) / 2)).max(first_height.min(upper - 1)),
+                Some(error) => select_height_below_gap(lower, upper, &unreadable_heights)
+                    .filter(|height| searches_gaps && *height >= first_height && is_pruned(&error))
+                    .ok_or(error)?,
+            };
             match self.fetch_listing(height, BlockDetail::Header).await {
                 Ok((block_time, _)) if block_time >= time => (upper, step) = (height, step.saturating_mul(2)),
-                Ok(_) => (lower, lower_error) = (height, None),
-                Err(error @ ClientError::Rpc { .. }) => (lower, lower_error) = (height, Some(error)),
+                Ok(_) => lower = height,
+                Err(error @ ClientError::Rpc { .. }) => {
+                    unreadable_heights.insert(height);
+                    last_error = Some(error);
+                }
                 Err(error) => return Err(error),
             }
         }
-        lower_error.map_or(Ok(upper), Err)
+        Ok(upper)
     }
 }
 

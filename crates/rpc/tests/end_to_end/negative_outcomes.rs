@@ -99,6 +99,37 @@ async fn expiry_is_verified_if_the_stored_blocks_begin_just_before_the_window() 
 }
 
 #[tokio::test]
+async fn expiry_is_verified_if_the_window_lies_below_a_gap() {
+    // The window has the heights 101 to 110, and needs the headers of 100 and 111.
+    for (first_height, gap, is_provable) in [
+        (1, 112..400, true),
+        (100, 200..300, true),
+        (60, 150..409, true),
+        (1, 111..400, false),
+        (1, 105..106, false),
+    ] {
+        // The clients of one chain share their caches.
+        let (chain, expires_at) = (Chain::new(4), Timestamp::read_system_clock() - Duration::from_secs(1));
+        let transaction = chain.sign_expiring_transfer(1, expires_at);
+        let valid_from = transaction.get_window().valid_from;
+        for time in (valid_from.0 - 100..valid_from.0 + 10).chain(expires_at.0..expires_at.0 + 300) {
+            chain.set_block_time(Some(Timestamp(time)));
+            chain.commit_block(Vec::new());
+        }
+        let node = chain.start_node().await;
+        node.backend
+            .block_log
+            .lock()
+            .retain(|height, _| height.0 >= first_height && !gap.contains(&height.0));
+        let expiry_timeout = Duration::from_secs(if is_provable { 30 } else { 1 });
+        let config = ClientConfig { expiry_timeout, ..Default::default() };
+        let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
+        let outcome = client.resolve_transaction(&transaction).await;
+        assert_eq!(outcome == Outcome::Expired, is_provable, "gap {gap:?}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_full_header_cache_rejects_no_confirmation_of_an_old_block() {
     let chain = Chain::new(1);
     let now = Timestamp::read_system_clock();
