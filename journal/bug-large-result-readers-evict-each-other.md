@@ -11,4 +11,4 @@ reader that was under way.
 
 **Test:** `large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction` in `crates/rpc/src/memory.rs`.
 
-**Cost:** [Several slow readers](bug-slow-readers-block-large-results.md) can make others wait.
+**Cost:** [Several slow readers](bug-slow-readers-block-large-results.md) could make others wait, until such results were sent in windows.

@@ -7,9 +7,9 @@
 **Cause:** Each message above 32 MiB took the one buffer that is [exempt from the memory limits](bug-slow-reader-holds-huge-message.md), although it
 would have fitted within them. That buffer exists for the unbounded blocks of rules version 1.
 
-**Fix:** Further such messages are charged like smaller ones, up to 96 MiB together with the default limits. Beyond that the answer is still
-`RateLimited`, because [evictions let no reader finish](bug-large-result-readers-evict-each-other.md). [Three slow readers](bug-slow-readers-block-large-results.md)
-can therefore still make others wait.
+**Fix:** Further such messages are charged like smaller ones, up to 96 MiB together with the default limits. Admitting more fails,
+because [evictions let no reader finish](bug-large-result-readers-evict-each-other.md). Further results are
+[sent in windows](bug-slow-readers-block-large-results.md).
 
 **Test:** `large_results_are_sent_together_while_they_fit_and_then_refused_without_an_eviction` in `crates/rpc/src/memory.rs`.
 

@@ -1,14 +1,16 @@
-# Three slow readers block the results above 32 MiB
+# Three slow readers blocked the results above 32 MiB
 
-**Found by:** A model developer, as the rest of [the bug with one reader](bug-slow-reader-blocks-large-results.md). `slow-readers-block-large-results`
-reproduces it.
+**Found by:** A model developer, as the rest of [the bug with one reader](bug-slow-reader-blocks-large-results.md).
 
-**Symptom:** While three clients read a block of 35 MB at just the minimum rate, another gets `RateLimited` for up to 60 s.
+**Symptom:** While three clients read a block of 35 MB at just the minimum rate, another got `RateLimited` for up to 60 s. Subscribers of such a notification
+waited for each other in the same way.
 
-**Cause:** Each reader keeps its whole result in memory, and the memory for such results is bounded.
+**Cause:** Each reader kept its whole result in memory, and the memory for such results is bounded.
 
-**Tried:** Admitting every result, and closing the largest holders, [let no reader finish](bug-large-result-readers-evict-each-other.md).
+**Fix:** A block, a history page or a notification that finds no room is sent in at most 16 windows of at least 4 MiB. For each, the node encodes the value again from the
+block log, and compares its size and checksum. A reader so holds one window, and waits for no other reader.
 
-**Possible fix, not tried:** Keep only a window of each result, and encode it again from the block log for the next window.
+**Test:** `a_large_result_is_sent_while_another_uses_up_the_memory` in `crates/rpc/tests/end_to_end/huge_blocks.rs`.
 
-**Cost.** None, since nothing was changed.
+**Cost:** Such a value is encoded up to 18 times, on one thread of low priority: 17 simultaneous readers of 35 MB needed 19 s on a busy machine. If its block is deleted or
+replaced meanwhile, the connection is closed.

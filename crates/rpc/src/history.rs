@@ -1,7 +1,7 @@
 //! `getBlock`, and `getAccountHistory`, which follows the account's links from block to block and needs no index.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use jonquil_api::limits::MAX_HISTORY_LIMIT;
 use jonquil_api::{
@@ -14,7 +14,7 @@ use jonquil_types::Height;
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::connection::Connection;
 use crate::limits::{HISTORY_PAGE_TIMEOUT, MAX_HISTORY_PAGE_BYTES};
-use crate::memory::{Json, MemoryPool};
+use crate::memory::Json;
 use crate::service::Service;
 
 pub async fn get_block(
@@ -32,18 +32,21 @@ pub async fn get_block(
     let height = height.map_or_else(|| service.tip.check_recency().map(|()| latest_height), Ok)?;
     let (is_header_known, has_outcomes) =
         (known_heights.contains(&height), connection.get_options().has_outcomes);
-    let encode_result = move |memory: &Arc<MemoryPool>, mut result: BlockResult| {
+    let omit_known_header = move |mut result: BlockResult| {
         result.certified_header.take_if(|_| is_header_known);
-        memory.encode_json(&result)
+        result
+    };
+    let read_result = move |blocks: &BlockStore| {
+        blocks.read_block_result(height, detail, has_outcomes).map(omit_known_header)
     };
     let read = wait_for_block_log(|| {
-        let memory = service.memory.clone();
-        service.blocks.read_disk(move |blocks| {
-            encode_result(&memory, blocks.read_block_result(height, detail, has_outcomes)?)
-        })
+        let (memory, store) = (service.memory.clone(), service.blocks.clone());
+        service
+            .blocks
+            .read_disk(move |blocks| Ok(memory.encode_stored_json(&read_result(blocks)?, store, read_result)))
     });
     match (detail, service.blocks.get_cached_block(height).map(|block| block.summary.clone())) {
-        (BlockDetail::Header, Some(summary)) => encode_result(&service.memory, summary),
+        (BlockDetail::Header, Some(summary)) => service.memory.encode_json(&omit_known_header(summary)),
         (BlockDetail::Header, None) => read.await,
         _ => connection.run_bulk_read(read).await,
     }
@@ -77,8 +80,16 @@ pub async fn get_account_history(
         return service.memory.encode_json(&page);
     }
     let read = wait_for_block_log(|| {
-        let (parameters, page, memory) = (parameters.clone(), page.clone(), service.memory.clone());
-        service.blocks.read_disk(move |blocks| memory.encode_json(&fill_page(blocks, &parameters, page)?))
+        let (parameters, empty_page) = (parameters.clone(), page.clone());
+        let (memory, store) = (service.memory.clone(), service.blocks.clone());
+        service.blocks.read_disk(move |blocks| {
+            let page = fill_page(blocks, &parameters, empty_page.clone(), usize::MAX, HISTORY_PAGE_TIMEOUT)?;
+            let batch_count = page.batches.len();
+            let read_again = move |blocks: &BlockStore| {
+                fill_page(blocks, &parameters, empty_page.clone(), batch_count, Duration::MAX)
+            };
+            Ok(memory.encode_stored_json(&page, store, read_again))
+        })
     });
     connection.run_bulk_read(read).await
 }
@@ -88,6 +99,8 @@ fn fill_page(
     blocks: &BlockStore,
     parameters: &GetAccountHistoryParameters,
     mut page: HistoryResult,
+    max_batch_count: usize,
+    timeout: Duration,
 ) -> Result<HistoryResult, RpcError> {
     let GetAccountHistoryParameters { address, proof_only, ref known_heights, .. } = *parameters;
     let (started_at, mut byte_count) = (Instant::now(), 0);
@@ -112,7 +125,8 @@ fn fill_page(
         byte_count += indexes.iter().map(|&index| block.get_entry_size(index)).sum::<usize>();
         if remaining_count == 0
             || byte_count > MAX_HISTORY_PAGE_BYTES
-            || started_at.elapsed() > HISTORY_PAGE_TIMEOUT
+            || page.batches.len() == max_batch_count
+            || started_at.elapsed() > timeout
         {
             break;
         }

@@ -34,6 +34,7 @@ mod tip;
 mod topics;
 mod transport;
 mod validators;
+mod windowed_json;
 
 pub use backend::*;
 pub use feed::Feed;

@@ -18,7 +18,7 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// It exceeds the largest request.
 pub const INPUT_WINDOW_BYTES: usize = 16 << 20;
 /// The server holds one result or notification above this size outside the memory limits, and more within a share of
-/// them. Another call gets `RateLimited` with the retry delay, and a stream waits.
+/// them. A further one is sent in windows if it comes from stored blocks, or else gets `RateLimited` with the retry delay.
 pub const HUGE_VALUE_BYTES: usize = 32 << 20;
 pub const HUGE_VALUE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection that reads too slowly to receive its huge value within this time is closed when another one needs

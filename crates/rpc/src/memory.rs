@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_GRACE_PERIOD, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT};
+use crate::windowed_json::WindowedJson;
 
 /// An eviction frees this fraction of the limit, because it visits every connection.
 const EVICTION_DIVISOR: usize = 16;
@@ -65,11 +66,14 @@ pub struct Charge {
     huge_value_count: usize,
 }
 
-/// An encoded value that counts toward the total until its last clone is dropped.
 #[derive(Clone)]
-pub struct Json {
-    bytes: Bytes,
-    is_huge: bool,
+pub enum Json {
+    /// An encoded value that counts toward the total until its last clone is dropped.
+    Buffered {
+        bytes: Bytes,
+        is_huge: bool,
+    },
+    Windowed(Arc<WindowedJson>),
 }
 
 struct JsonBuffer {
@@ -138,6 +142,11 @@ impl MemoryPool {
 
     /// Fails with `RateLimited` if `value` exceeds `HUGE_VALUE_BYTES`, and other such values leave no room for it.
     pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
+        self.try_encode_json(value).inspect_err(|_| self.evict_slow_holders())
+    }
+
+    /// As [`Self::encode_json`], but closes no connection to make room for a retry.
+    pub fn try_encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
         let (pool, bytes) = (self.clone(), Vec::with_capacity(INITIAL_JSON_CAPACITY));
         let mut buffer =
             JsonBuffer { pool, bytes, charged_bytes: 0, is_large: false, large_bytes: 0, is_huge: false };
@@ -151,22 +160,26 @@ impl MemoryPool {
             buffer.charged_bytes = buffer.bytes.capacity();
             self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
         }
-        Ok(Json { is_huge: buffer.is_huge, bytes: Bytes::from_owner(buffer) })
+        Ok(Json::Buffered { is_huge: buffer.is_huge, bytes: Bytes::from_owner(buffer) })
     }
 
     #[cold]
     fn admit_huge_value(&self) -> bool {
         let mut huge_value_time = self.huge_value_time.lock();
-        let Some(time) = *huge_value_time else {
-            *huge_value_time = Some(Instant::now());
-            return true;
-        };
+        let is_free = huge_value_time.is_none();
+        huge_value_time.get_or_insert_with(Instant::now);
+        is_free
+    }
+
+    #[cold]
+    fn evict_slow_holders(&self) {
+        let huge_value_time = self.huge_value_time.lock();
+        let Some(time) = *huge_value_time else { return };
         if time.elapsed() > HUGE_VALUE_GRACE_PERIOD {
             let accounts = self.accounts.lock();
             let holders = accounts.iter().filter_map(Weak::upgrade);
             holders.filter(|it| it.is_too_slow(time.elapsed())).for_each(|it| it.evict_connection());
         }
-        false
     }
 
     /// Closes connections, of `client` or else of all clients, that together hold `excess_bytes`.
@@ -253,6 +266,10 @@ impl MemoryAccount {
 }
 
 impl Charge {
+    pub fn get_account(&self) -> &Arc<MemoryAccount> {
+        &self.account
+    }
+
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.owned_bytes += byte_count;
         self.account.pool.total.used_bytes.fetch_add(byte_count, Relaxed);
@@ -260,7 +277,8 @@ impl Charge {
     }
 
     pub fn add_json(&mut self, json: &Json) {
-        if json.is_huge() {
+        let Json::Buffered { is_huge, .. } = json else { return };
+        if *is_huge {
             self.huge_value_count += 1;
             self.account.huge_value_bytes.store(json.get_size(), Relaxed);
             self.account.sent_bytes.store(0, Relaxed);
@@ -289,15 +307,10 @@ impl Json {
     }
 
     pub fn get_size(&self) -> usize {
-        self.bytes.len()
-    }
-
-    pub fn is_huge(&self) -> bool {
-        self.is_huge
-    }
-
-    pub fn into_bytes(self) -> Bytes {
-        self.bytes
+        match self {
+            Self::Buffered { bytes, .. } => bytes.len(),
+            Self::Windowed(json) => json.get_size(),
+        }
     }
 }
 

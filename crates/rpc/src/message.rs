@@ -1,10 +1,12 @@
 //! Buffers whose memory is charged to a connection: one for each direction.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::memory::{Charge, Json};
+use crate::memory::{Charge, Json, MemoryAccount};
 
 /// A request that is being received. It is charged as its bytes arrive, whatever length it announces.
 pub struct InputBuffer {
@@ -14,7 +16,7 @@ pub struct InputBuffer {
 
 /// A response or a notification. It refers to encoded values, so that connections share them.
 pub struct Message {
-    parts: SmallVec<[Bytes; 3]>,
+    parts: SmallVec<[Json; 3]>,
     charge: Charge,
     /// The room that its request takes in the input window of a WebSocket.
     pub window_permit: Option<OwnedSemaphorePermit>,
@@ -47,19 +49,23 @@ impl Message {
     pub fn push_bytes(&mut self, bytes: impl Into<Bytes>) {
         let bytes = bytes.into();
         self.charge.add_bytes(bytes.len());
-        self.parts.push(bytes);
+        self.parts.push(Json::Buffered { bytes, is_huge: false });
     }
 
     pub fn push_json(&mut self, json: Json) {
         self.charge.add_json(&json);
-        self.parts.push(json.into_bytes());
+        self.parts.push(json);
     }
 
-    pub fn get_parts(&self) -> &[Bytes] {
+    pub fn get_parts(&self) -> &[Json] {
         &self.parts
     }
 
+    pub fn get_account(&self) -> Arc<MemoryAccount> {
+        self.charge.get_account().clone()
+    }
+
     pub fn get_size(&self) -> usize {
-        self.parts.iter().map(Bytes::len).sum()
+        self.parts.iter().map(Json::get_size).sum()
     }
 }

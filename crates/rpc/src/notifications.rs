@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use jonquil_api::{ErrorKind, Notification, RpcError};
+use jonquil_api::{Notification, RpcError};
 use jonquil_types::Height;
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::limits::{
-    HUGE_VALUE_BYTES, HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
+    HUGE_VALUE_BYTES, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
     SHARED_NOTIFICATION_DIVISOR,
 };
 use crate::memory::{Json, MemoryPool};
@@ -49,23 +48,20 @@ impl NotificationSource {
         if let Some(block) = self.blocks.get_cached_block(height)
             && topic.estimate_size(&block) <= MAX_INLINE_NOTIFICATION_BYTES
         {
-            return self.encode_notification(topic, height, topic.build_notification(&block));
+            return Ok(self.encode_notification(topic, height, topic.build_notification(&block)));
         }
         let read = || {
             let source = self.clone();
             // Another subscriber may have encoded it during the wait for the disk thread.
             self.blocks.read_replay(move |blocks| match source.get_cached(topic, height) {
                 Some(json) => Ok(Some(json)),
-                None => source.encode_notification(topic, height, topic.read_notification(blocks, height)?),
+                None => {
+                    Ok(source.encode_notification(topic, height, topic.read_notification(blocks, height)?))
+                }
             })
         };
-        loop {
-            // Boxed, so that its state does not enlarge the future of every subscriber.
-            match Box::pin(wait_for_block_log(read)).await {
-                Err(error) if error.kind == ErrorKind::RateLimited => sleep(HUGE_VALUE_RETRY_DELAY).await,
-                result => return result,
-            }
-        }
+        // Boxed, so that its state does not enlarge the future of every subscriber.
+        Box::pin(wait_for_block_log(read)).await
     }
 
     fn get_cached(&self, topic: Topic, height: Height) -> Option<Json> {
@@ -77,14 +73,15 @@ impl NotificationSource {
         topic: Topic,
         height: Height,
         notification: Option<Notification>,
-    ) -> Result<Option<Json>, RpcError> {
-        let Some(notification) = notification else { return Ok(None) };
-        let json = self.memory.encode_json(&notification)?;
+    ) -> Option<Json> {
+        notification.as_ref()?;
+        let read_again = move |blocks: &BlockStore| topic.read_notification(blocks, height);
+        let json = self.memory.encode_stored_json(&notification, self.blocks.clone(), read_again);
         // A huge value must end with its delivery, because it excludes others.
         if json.get_size() <= HUGE_VALUE_BYTES {
             self.cache.lock().insert_notification(topic, height, json.clone());
         }
-        Ok(Some(json))
+        Some(json)
     }
 }
 

@@ -40,6 +40,7 @@ pub struct BlockStore {
     /// The queues are indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
     disk_queues: [DiskQueue; 2],
     replay_lock: tokio::sync::Mutex<()>,
+    window_lock: tokio::sync::Mutex<()>,
     search_progress: SearchProgress,
 }
 
@@ -81,6 +82,7 @@ impl BlockStore {
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             }),
             replay_lock: tokio::sync::Mutex::default(),
+            window_lock: tokio::sync::Mutex::default(),
             search_progress: SearchProgress::default(),
         }
     }
@@ -149,6 +151,16 @@ impl BlockStore {
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         let _guard = self.replay_lock.lock().await;
+        self.run_read(&self.disk_queues[Priority::Normal as usize], read).await
+    }
+
+    /// As [`Self::read_replay`], for the windows of large values. They take turns among themselves, so that any number
+    /// of them delays a stream or a call by one read.
+    pub async fn read_window<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let _guard = self.window_lock.lock().await;
         self.run_read(&self.disk_queues[Priority::Normal as usize], read).await
     }
 

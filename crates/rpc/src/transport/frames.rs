@@ -4,6 +4,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::BufMut;
+use futures_util::{StreamExt, TryStreamExt};
 use jonquil_api::limits::MAX_REQUEST_BYTES;
 use smallvec::SmallVec;
 use soketto::Parsing;
@@ -11,6 +12,7 @@ use soketto::base::{Codec, Header, OpCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::Connection;
+use crate::memory::Json;
 use crate::message::InputBuffer;
 use crate::outbox::{Frame, Priority};
 use crate::request::{CallError, Request, Transport};
@@ -119,9 +121,26 @@ pub async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), frames: &[Fram
     let (headers, mut slices): (Vec<_>, _) = (frames.iter().map(encode_header).collect(), Vec::new());
     for (header, frame) in headers.iter().zip(frames) {
         slices.push(IoSlice::new(header));
-        slices.extend(frame.message.get_parts().iter().map(|part| IoSlice::new(part)));
+        for part in frame.message.get_parts() {
+            match part {
+                Json::Buffered { bytes, .. } => slices.push(IoSlice::new(bytes)),
+                Json::Windowed(json) => {
+                    write_slices(writer, &mut std::mem::take(&mut slices)).await?;
+                    let mut windows = json.clone().stream_windows(frame.message.get_account()).boxed();
+                    while let Some(window) = windows.try_next().await? {
+                        writer.write_all(&window).await?;
+                    }
+                }
+            }
+        }
     }
-    let mut unsent = &mut slices[..];
+    write_slices(writer, &mut slices).await
+}
+
+async fn write_slices(
+    writer: &mut (impl AsyncWrite + Unpin),
+    mut unsent: &mut [IoSlice<'_>],
+) -> io::Result<()> {
     while !unsent.is_empty() {
         match writer.write_vectored(unsent).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),

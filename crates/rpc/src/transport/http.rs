@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::limits::{MAX_HEADER_BYTES, TRANSFER_TIMEOUT};
+use crate::memory::Json;
 use crate::message::{InputBuffer, Message};
 use crate::request::{CallError, INVALID_REQUEST, Request, Transport};
 use crate::service::Service;
@@ -31,11 +32,14 @@ type HttpResponse = hyper::Response<StreamBody<BoxStream<'static, io::Result<Fra
 type Refusal = (StatusCode, CallError);
 
 /// Keeps the whole message charged until the socket has taken this part of it.
-struct MessagePart(Arc<Message>, usize);
+struct MessagePart {
+    bytes: Bytes,
+    _message: Arc<Message>,
+}
 
 impl AsRef<[u8]> for MessagePart {
     fn as_ref(&self) -> &[u8] {
-        &self.0.get_parts()[self.1]
+        &self.bytes
     }
 }
 
@@ -128,9 +132,15 @@ async fn read_request(mut body: Incoming, connection: &Connection) -> Result<Req
 fn build_response(status: StatusCode, message: Message) -> HttpResponse {
     let (byte_count, part_count, message) =
         (message.get_size(), message.get_parts().len(), Arc::new(message));
-    let build_frame = move |index| Ok(Frame::data(Bytes::from_owner(MessagePart(message.clone(), index))));
-    let mut response =
-        HttpResponse::new(StreamBody::new(stream::iter((0..part_count).map(build_frame)).boxed()));
+    let stream_part = move |index: usize| match message.get_parts()[index].clone() {
+        Json::Buffered { bytes, .. } => {
+            stream::iter([Ok(Bytes::from_owner(MessagePart { bytes, _message: message.clone() }))])
+                .left_stream()
+        }
+        Json::Windowed(json) => json.stream_windows(message.get_account()).boxed().right_stream(),
+    };
+    let frames = stream::iter(0..part_count).flat_map(stream_part).map_ok(Frame::data);
+    let mut response = HttpResponse::new(StreamBody::new(frames.boxed()));
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json; charset=utf-8"));
     response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());

@@ -5,13 +5,22 @@ use std::time::Duration;
 use jonquil_client::{BlockDetail, Client, ClientConfig};
 use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
 use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
+use serde_json::json;
+use serde_json::value::RawValue;
 
 use crate::mock_chain::*;
+use crate::protocol::post_request;
 
 const BATCH_COUNT: u64 = 4700;
 const FILL_COUNT: usize = 100 * BATCH_COUNT as usize;
 
-fn sign_batches(chain: &Chain, account: u64, side: Side, valid_from: Timestamp) -> Vec<Transaction> {
+fn sign_batches(
+    chain: &Chain,
+    account: u64,
+    side: Side,
+    valid_from: Timestamp,
+    batch_count: u64,
+) -> Vec<Transaction> {
     let (signer, time_in_force) = (chain.build_signer(account), TimeInForce::Gtc);
     let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(1) };
     let build_order =
@@ -22,7 +31,7 @@ fn sign_batches(chain: &Chain, account: u64, side: Side, valid_from: Timestamp) 
             .sign_payload(&Operation::Batch { mode: BatchMode::PerItem, items }.into(), index, window)
             .unwrap()
     };
-    (0..BATCH_COUNT).map(sign_batch).collect()
+    (0..batch_count).map(sign_batch).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,8 +40,8 @@ async fn a_block_above_the_memory_limits_is_read_and_streamed_with_proofs() {
     chain.limits.lock().max_buffered_bytes = (48 << 20).try_into().unwrap();
     *chain.rules_version.lock() = RulesVersion::V1;
     chain.set_block_time(Some(time));
-    chain.commit_block(sign_batches(&chain, 1, Side::Buy, time));
-    let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time));
+    chain.commit_block(sign_batches(&chain, 1, Side::Buy, time, BATCH_COUNT));
+    let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time, BATCH_COUNT));
     let node = chain.start_node().await;
     let timeout = Duration::from_secs(60);
     let config = ClientConfig { request_timeout: timeout, resend_timeout: timeout, ..Default::default() };
@@ -47,4 +56,23 @@ async fn a_block_above_the_memory_limits_is_read_and_streamed_with_proofs() {
         (trades.unwrap().value.len(), entries.unwrap().value.len()),
         (FILL_COUNT, BATCH_COUNT as usize)
     );
+}
+
+/// The first result of the batch is unsent while the second is encoded, like that of a slow reader.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
+    let (chain, time) = (Chain::new(4), Timestamp::read_system_clock());
+    chain.limits.lock().max_buffered_bytes = (48 << 20).try_into().unwrap();
+    *chain.rules_version.lock() = RulesVersion::V1;
+    chain.set_block_time(Some(time));
+    chain.commit_block(sign_batches(&chain, 1, Side::Buy, time, 1000));
+    let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time, 1000));
+    let node = chain.start_node().await;
+    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}});
+    let request = json!([call, call]).to_string();
+    let response = post_request(&node.get_endpoint(), &request, request.len()).await;
+    let [first, second]: [&RawValue; 2] =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
+    assert!(first.get() == second.get(), "the second response starts with {:.200}", second.get());
 }
