@@ -42,7 +42,10 @@ class ExpiryTimeoutError(JonquilError):
 
 
 class VerificationError(JonquilError):
-    """An answer failed verification: the node is faulty, or the genesis file is of another chain."""
+    """An answer failed verification: the node is faulty, or the genesis file is of another chain.
+
+    It is also raised for damaged transaction bytes, whose original may have executed.
+    """
 
     retry: RetryHint = "otherNode"
 
@@ -64,7 +67,7 @@ class ChainStalledError(RpcError):
 
 
 class NodeBehindError(RpcError):
-    """The node has not reached the highest height that this client has verified."""
+    """The node lacks a required height, is syncing or rebuilding its index, or failed its read barrier."""
 
 
 class MempoolFullError(RpcError):
@@ -80,7 +83,10 @@ class HistoryPrunedError(RpcError):
 
 
 class InvalidTransactionError(RpcError):
-    """The signature, the payload or the validity window of the transaction is invalid."""
+    """The signature, the payload or the validity window is invalid, the nonce is used, or the fee is unpaid.
+
+    This does not show that the transaction has never executed.
+    """
 
 
 class SlowSubscriberError(RpcError):
@@ -113,7 +119,7 @@ class SubmissionError(JonquilError):
 
 
 class TransactionExpiredError(SubmissionError):
-    """Verified: it is in no block and never will be. Only after this error is it safe to sign again."""
+    """Verified: it is in no block and never will be. No other error makes it safe to sign again."""
 
     retry: RetryHint = "never"
 

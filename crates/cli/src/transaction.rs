@@ -117,7 +117,7 @@ pub enum TransactionCommand {
         /// [default: all markets]
         #[arg(long)]
         market: Option<MarketId>,
-        /// Keep the orders with a lower ID
+        /// Keep the orders whose ID and alias are lower
         #[arg(long, value_name = "ID", default_value_t = 0)]
         from_order_id: OrderId,
         #[command(flatten)]
@@ -375,6 +375,15 @@ async fn submit_transaction<F: Future<Output = Outcome>>(
                 Some(reason) => bail!("the transaction is confirmed, but it failed: {reason}"),
                 None if receipt.is_incomplete() => {
                     bail!("the transaction is confirmed, but a limit of the block stopped it early")
+                }
+                None if receipt
+                    .get_results()
+                    .iter()
+                    .any(|it| it.get_failure_reason().is_some() || it.is_incomplete()) =>
+                {
+                    bail!(
+                        "the batch is confirmed, but an item failed or was stopped early; the other items have executed"
+                    )
                 }
                 None => return Ok(()),
             }

@@ -76,9 +76,14 @@ fn trade_key_sends_batches_until_it_is_revoked() {
     write_items(json!([build_bid(0, "1"), {"op": "cancel", "market": 0, "orderId": "9"}, build_bid(1, "2")]));
     workspace.assert_failure(&format!("tx batch items.json --mode all_or_nothing {bot}"), "no open order");
     assert_eq!(get_balance(workspace, "500")["held"], "0");
-    let results = workspace.run_json(&format!("tx batch items.json {bot}"))["receipt"]["results"].clone();
+    let output = workspace.run_command(&format!("tx batch items.json {bot} --json"));
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("an item failed"));
+    let results = serde_json::from_slice::<Value>(&output.stdout).unwrap()["receipt"]["results"].take();
     assert_eq!([&results[1]["reason"], &results[2]["restingQuantity"]], ["order_not_found", "2"]);
     assert_eq!(workspace.run_json(&format!("tx cancel-all --market 1 {bot}"))["receipt"]["orderCount"], 1);
+
+    write_items(json!([{"op": "cancel_all", "market": 1}]));
+    workspace.run_json(&format!("tx batch items.json {bot}"));
 
     let withheld = workspace.run_json(&format!("tx cancel-all {bot} --sign-only"))["transaction"].clone();
     workspace.run_json(&format!("tx revoke-key {owner}"));
