@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, NodePhase};
+use jonquil_types::{Height, MonotonicTime, NodePhase};
 
 use super::upstreams::Upstreams;
 use crate::context::Context;
@@ -19,11 +19,14 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct PhaseTracker {
     started_at: MonotonicTime,
     phase: NodePhase,
+    /// The most upstreams that were synchronized at once, and the target height at that time. A follower on busy cores
+    /// may never reach the present target, since that rises with each block.
+    recovery_target: (usize, Height),
 }
 
 impl PhaseTracker {
     pub(super) fn new(started_at: MonotonicTime) -> Self {
-        Self { started_at, phase: NodePhase::Recovering }
+        Self { started_at, phase: NodePhase::Recovering, recovery_target: (0, Height(0)) }
     }
 
     pub(super) fn get_phase(&self) -> NodePhase {
@@ -46,10 +49,17 @@ impl PhaseTracker {
         let has_heard_enough = is_fresh
             || synchronized_count == context.peers.get_member_count()
             || now.monotonic - self.started_at >= START_TIMEOUT;
-        let is_caught_up = synchronized_count > 0 && has_heard_enough && height >= target_height;
+        if has_heard_enough && synchronized_count > self.recovery_target.0 {
+            self.recovery_target = (synchronized_count, target_height);
+        }
+        let is_lagging = target_height > height + compute_max_active_lag(context.block_interval);
+        let is_caught_up = synchronized_count > 0
+            && has_heard_enough
+            && !is_lagging
+            && height >= target_height.min(self.recovery_target.1);
         self.phase = if self.phase == NodePhase::Recovering && !is_caught_up {
             NodePhase::Recovering
-        } else if target_height > height + compute_max_active_lag(context.block_interval) {
+        } else if is_lagging {
             NodePhase::Syncing
         } else if context.config.is_above_halt_height(height + 1) {
             NodePhase::Halted

@@ -86,6 +86,23 @@ fn follower_is_stalled_while_no_upstream_accepts_submissions() {
 }
 
 #[test]
+fn follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown() {
+    let chain = Chain::new(20, 100);
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[Honest], 1000));
+    for (height, expected_phase) in
+        [(10, NodePhase::Recovering), (11, NodePhase::Recovering), (12, NodePhase::Active)]
+    {
+        source.advance_to(height).unwrap();
+        simulation
+            .queue_message(ValidatorIndex(0), Message::Certificate(chain.get_block(height + 2).certificate));
+        simulation.run_for(&mut source, Duration::from_secs(1));
+        let status = simulation.follower.get_status();
+        assert_eq!((status.height, status.phase), (Height(height), expected_phase));
+    }
+}
+
+#[test]
 fn only_ancestors_of_the_trusted_height_are_accepted_below_it() {
     let chain = Chain::new(100, 100);
     // The history of the checkpoint at height 40 spans the trusted height 38, and that checkpoint precedes height 42.
