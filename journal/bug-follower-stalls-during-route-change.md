@@ -1,11 +1,16 @@
-# A follower is briefly `stalled` while its neighbour changes its route
+# A follower was briefly `stalled` while its neighbour changed its route
 
-**Found by** a model tester of the followers.
+**Found by:** A model tester of the followers.
 
-**Symptom.** Three followers list their neighbours, and the outer two also a validator each. When its validator is killed, the first answers `ChainStalled`
-for 0.1 to 0.5 s, although the middle one has a live route. In 3 runs of `follower-stalls-during-route-change`, 10 to 32 of 200 payments, sent 10 ms apart, were refused.
+**Symptom:** Three followers listed their neighbours, and the outer two also a validator each. When its validator was killed, the first answered `ChainStalled`
+for 0.1 to 0.5 s, although the middle one had a live route.
 
-**Cause.** A follower announces only its shortest route, and [an upstream whose route has the own ID counts as `stalled`](bug-followers-keep-each-other-active.md).
-Phases and routes travel with the heartbeats, every 250 ms. The middle follower needs one to learn of the failure, and another to announce its other route.
+**Cause:** A follower announced only its shortest route, and [an upstream whose route has the own ID counts as `stalled`](bug-followers-keep-each-other-active.md).
+The other route came two heartbeats later.
 
-**Why it stays open.** It ends by itself, and the refusal can be retried. Sending each change at once would shorten it to a round trip, and has not been tried.
+**Fix:** A follower announces the eight shortest routes through each upstream, so its neighbour has the other one before the failure. A change is sent within 20 ms.
+An upstream whose shortest route has the own ID still gets submissions last, because it would send them back. The messages of the feed are unchanged.
+
+**Test:** `follower_announces_the_route_through_each_upstream` in `crates/cli/tests/followers/routes.rs`.
+
+**Cost:** Up to 64 small messages at each change of the routes.

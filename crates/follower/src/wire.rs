@@ -27,6 +27,10 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection is closed if in this time neither a frame ends nor `MIN_PROGRESS_BYTES` of it are transferred.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
+/// A reader counts its timeouts in these intervals, so that a pause of its own process adds only one.
+const READ_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer that sends no byte for this long is reported as silent.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The first frame in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,8 +75,8 @@ pub enum Reply {
         bytes: Vec<u8>,
         is_last: bool,
     },
-    /// The random IDs of the followers from the sender to an active validator, for the heartbeats that follow. It is
-    /// empty at first, and always for a validator.
+    /// The random IDs of the followers from the sender to an active validator. The routes between two heartbeats replace
+    /// all earlier ones, and the last is the shortest. A validator sends none.
     Route(Vec<u64>),
 }
 
@@ -113,10 +117,27 @@ pub async fn open_connection(
 
 impl<Stream: AsyncRead + Unpin> FrameReader<Stream> {
     pub async fn read_message<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let frame = loop {
+        self.read_monitored_message(|| ()).await
+    }
+
+    /// Calls `report_silence` repeatedly while no byte has arrived for `SILENCE_TIMEOUT`.
+    pub(crate) async fn read_monitored_message<T: BorshDeserialize>(
+        &mut self,
+        report_silence: impl Fn(),
+    ) -> Result<T> {
+        let mut silent_time = Duration::ZERO;
+        let frame = 'frame: loop {
             let min_bytes = self.0.read_buffer().len() + MIN_PROGRESS_BYTES;
-            if let Ok(frame) = timeout(PROGRESS_TIMEOUT, self.0.next()).await {
-                break frame;
+            for _ in 0..PROGRESS_TIMEOUT.as_millis() / READ_CHECK_INTERVAL.as_millis() {
+                let byte_count = self.0.read_buffer().len();
+                if let Ok(frame) = timeout(READ_CHECK_INTERVAL, self.0.next()).await {
+                    break 'frame frame;
+                }
+                let is_silent = self.0.read_buffer().len() == byte_count;
+                silent_time = if is_silent { silent_time + READ_CHECK_INTERVAL } else { Duration::ZERO };
+                if silent_time >= SILENCE_TIMEOUT {
+                    report_silence();
+                }
             }
             anyhow::ensure!(
                 self.0.read_buffer().len() >= min_bytes,
@@ -169,6 +190,22 @@ mod tests {
             }
         });
         (FrameWriter(sender), FrameReader(FramedRead::new(receiver, LengthDelimitedCodec::new())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_is_reported_only_while_no_byte_arrives() {
+        let (silence_times, (mut writer, mut reader)) =
+            (std::cell::RefCell::new(Vec::new()), open_link(20_000));
+        let (message, report_silence) =
+            (vec![7u8; 1 << 20], || silence_times.borrow_mut().push(Instant::now()));
+        let (written, read) = tokio::join!(
+            writer.write_message(&message),
+            reader.read_monitored_message::<Vec<u8>>(report_silence)
+        );
+        assert!(written.is_ok() && read.is_ok() && silence_times.borrow().is_empty());
+        let started_at = Instant::now();
+        assert!(reader.read_monitored_message::<Vec<u8>>(report_silence).await.is_err());
+        assert_eq!(silence_times.borrow().first(), Some(&(started_at + SILENCE_TIMEOUT)));
     }
 
     #[tokio::test(start_paused = true)]

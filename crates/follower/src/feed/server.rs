@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
+use futures_util::future::OptionFuture;
+use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
@@ -34,6 +35,8 @@ const RESPONSE_OVERHEAD_BYTES: usize = 8 << 10;
 const MIN_RESPONSES_PER_SECOND: u64 = 4000;
 /// Sync responses are sent without a pause until they are this far ahead of the limit.
 const SYNC_BURST: Duration = Duration::from_millis(50);
+/// The turn of a follower at the sync limit ends with the response that takes it to this cost.
+const MAX_TURN_BYTES: usize = 256 << 10;
 /// Requests that are read from one connection per second, after a burst of one second's worth.
 const MAX_REQUESTS_PER_SECOND: u32 = 10_000;
 /// Transaction bytes that are read from one connection per second, after the same burst.
@@ -41,6 +44,8 @@ const MAX_SUBMITTED_BYTES_PER_SECOND: u64 = 64_000_000;
 /// A read probe counts as this much of a second of requests, since its proof has a signature of most validators.
 const READ_PROBE_COST: Duration = Duration::from_millis(2);
 const REQUEST_BURST: Duration = Duration::from_secs(1);
+/// A change of the routes causes a heartbeat, at most this often.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -50,7 +55,7 @@ pub struct FeedServer {
     publisher: Publisher,
     /// Set on a follower.
     upstreams: OnceLock<Arc<Upstreams>>,
-    /// The lock is fair, and a connection has one request at it, so followers take turns.
+    /// The lock is fair, and a connection has one turn at it, so followers take turns.
     sync_budget: Arc<Mutex<TokenBucket<Instant>>>,
     worker: parking_lot::Mutex<ServingWorker>,
     connection_permits: Arc<Semaphore>,
@@ -191,16 +196,22 @@ impl FeedServer {
     ) -> Result<()> {
         let peer_id = self.next_peer_id.fetch_add(1, Relaxed);
         let rate = self.config.sync_bytes_per_second.get();
-        while let Some(request) = requests.recv().await {
-            // Reserved first, so that a follower that does not read never holds the budget.
-            let slot = frames.reserve().await?;
+        let mut queue = Vec::new();
+        while !queue.is_empty() || requests.recv_many(&mut queue, MAX_PENDING_SYNC_REQUESTS).await > 0 {
+            // Awaited first, so that a follower that does not read is not charged for further responses.
+            drop(frames.reserve().await?);
             let server = self.clone();
-            let encode_response = move || {
+            let encode_response = move |request| {
                 let frame = server.encode_response(peer_id, request);
                 let cost_bytes = server.worker.lock().take_cost_bytes(frame.len());
                 (frame, cost_bytes + compute_overhead_bytes(rate))
             };
-            slot.send(run_charged_read(&self.sync_budget, rate, encode_response).await?);
+            let responses =
+                run_charged_reads(&self.sync_budget, rate, queue.clone(), encode_response).await?;
+            queue.drain(..responses.len());
+            for frame in responses {
+                frames.send(frame).await?;
+            }
         }
         Ok(())
     }
@@ -235,7 +246,9 @@ impl FeedServer {
         if let Some(tip) = tip {
             writer.write_message(&Reply::Commit(tip.certificate)).await?;
         }
-        let (mut heartbeats, mut sent_route) = (interval(HEARTBEAT_INTERVAL), Vec::new());
+        let (mut heartbeats, mut sent_routes) = (interval(HEARTBEAT_INTERVAL), Vec::new());
+        let mut route_changes = self.upstreams.get().map(|upstreams| upstreams.watch_routes());
+        let mut last_heartbeat_at = Instant::now();
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let frame = tokio::select! {
@@ -253,14 +266,21 @@ impl FeedServer {
                     }
                 },
                 Some(frame) = frames.recv() => frame,
+                Some(Ok(())) = OptionFuture::from(route_changes.as_mut().map(watch::Receiver::changed)) => {
+                    heartbeats.reset_at(last_heartbeat_at + MIN_HEARTBEAT_INTERVAL);
+                    continue;
+                }
                 _ = heartbeats.tick() => {
+                    last_heartbeat_at = Instant::now();
                     let mut phase = backend.get_phase();
-                    match self.upstreams.get().map(|upstreams| upstreams.find_route()) {
+                    match self.upstreams.get().map(|upstreams| upstreams.list_routes()) {
                         // The phase of a follower trails that of its upstreams.
-                        Some(None) if phase == NodePhase::Active => phase = NodePhase::Stalled,
-                        Some(Some(route)) if route != sent_route => {
-                            writer.write_message(&Reply::Route(route.clone())).await?;
-                            sent_route = route;
+                        Some(routes) if routes.is_empty() && phase == NodePhase::Active => phase = NodePhase::Stalled,
+                        Some(routes) if !routes.is_empty() && routes != sent_routes => {
+                            for route in routes.iter().rev() {
+                                writer.write_message(&Reply::Route(route.clone())).await?;
+                            }
+                            sent_routes = routes;
                         }
                         _ => {}
                     }
@@ -277,21 +297,33 @@ fn compute_overhead_bytes(rate: u64) -> usize {
     (RESPONSE_OVERHEAD_BYTES as u64).min(rate.div_ceil(MIN_RESPONSES_PER_SECOND)) as usize
 }
 
-/// Runs `read`, which may block and also returns its cost in bytes, within the `rate` of `budget`. Once it has
-/// started, it holds and charges the budget even if its connection closes.
-async fn run_charged_read(
+/// One turn at `budget`: returns the responses to the first of `requests` and to those that follow within
+/// `MAX_TURN_BYTES` and `rate`. `read` may block, and also returns its cost in bytes. Once it has started, the turn
+/// holds and charges the budget even if its connection closes.
+///
+/// A turn waits twice for the scheduler, so on busy cores one per request would limit all followers together to a few
+/// dozen blocks a second.
+async fn run_charged_reads(
     budget: &Arc<Mutex<TokenBucket<Instant>>>,
     rate: u64,
-    read: impl FnOnce() -> (Bytes, usize) + Send + 'static,
-) -> Result<Bytes> {
+    requests: Vec<SyncRequest>,
+    read: impl Fn(SyncRequest) -> (Bytes, usize) + Send + 'static,
+) -> Result<Vec<Bytes>> {
     let mut budget = budget.clone().lock_owned().await;
     if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(SYNC_BURST) {
         sleep(pause).await;
     }
     let task = tokio::task::spawn_blocking(move || {
-        let (frame, cost_bytes) = read();
-        budget.add_bytes(cost_bytes, rate, Instant::now());
-        frame
+        let (mut frames, mut turn_bytes) = (Vec::new(), 0);
+        for (frame, cost_bytes) in requests.into_iter().map(read) {
+            frames.push(frame);
+            turn_bytes += cost_bytes;
+            budget.add_bytes(cost_bytes, rate, Instant::now());
+            if turn_bytes >= MAX_TURN_BYTES || budget.get_debt(Instant::now()) > SYNC_BURST {
+                break;
+            }
+        }
+        frames
     });
     Ok(task.await?)
 }
@@ -390,14 +422,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_turn_answers_the_queued_requests_within_its_limits() {
+        for (rate, cost_bytes, expected_count) in
+            [(u64::MAX, 10_000, 16), (u64::MAX, MAX_TURN_BYTES / 2, 2), (1, 10_000, 1)]
+        {
+            let (budget, requests) =
+                (Arc::new(Mutex::new(TokenBucket::new(Instant::now()))), vec![SyncRequest::Manifest; 16]);
+            let frames =
+                run_charged_reads(&budget, rate, requests, move |_| (Bytes::new(), cost_bytes)).await;
+            assert_eq!(frames.unwrap().len(), expected_count);
+        }
+    }
+
+    #[tokio::test]
     async fn an_abandoned_read_holds_and_charges_the_budget() {
         let budget = Arc::new(Mutex::new(TokenBucket::new(Instant::now())));
         let (end_signal, receiver) = std::sync::mpsc::channel::<()>();
-        let read = move || {
+        let read = move |_| {
             _ = receiver.recv();
             (Bytes::new(), 1_000_000)
         };
-        assert!(run_charged_read(&budget, 1, read).now_or_never().is_none());
+        assert!(run_charged_reads(&budget, 1, vec![SyncRequest::Manifest], read).now_or_never().is_none());
         assert!(budget.try_lock().is_err());
         drop(end_signal);
         assert!(budget.lock().await.get_debt(Instant::now()) > Duration::from_secs(3600));

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
+use self::routes::RouteSet;
 pub use self::verification::check_trusted_checkpoint;
 use crate::wire::OrderedTransaction;
 use crate::{ReadBarrier, ReadProbe};
@@ -40,6 +41,7 @@ pub struct Upstreams {
     events: mpsc::Sender<FollowerEvent>,
     /// Identifies this process in the routes of its upstreams.
     follower_id: u64,
+    route_changes: watch::Sender<()>,
     read_barrier: Arc<ReadBarrier>,
     committed_height: watch::Sender<Height>,
     invalid_message_count: AtomicU64,
@@ -57,8 +59,8 @@ struct UpstreamState {
     commands: Option<mpsc::Sender<Command>>,
     /// The phase that the upstream claims, unless it is active only through this node.
     phase: NodePhase,
-    /// The route that came with `phase`.
-    route: Vec<u64>,
+    /// The routes that came with `phase`.
+    route_set: RouteSet,
     /// Height of the highest verified certificate that the upstream has sent in this session.
     height: Height,
     /// Epoch of the validators that signed that certificate.
@@ -105,6 +107,7 @@ impl Upstreams {
             genesis_interval,
             events,
             follower_id: rand::random(),
+            route_changes: watch::Sender::default(),
             read_barrier: Arc::default(),
             committed_height: watch::Sender::default(),
             invalid_message_count: 0.into(),
@@ -138,14 +141,15 @@ impl Upstreams {
         ranks.into_iter().map(|(_, index)| index).collect()
     }
 
-    /// Returns the connected upstreams, first those that are active, up to date and not suspended.
+    /// Returns the connected upstreams, first those that are active, up to date, not downstream and not suspended.
     pub(crate) fn list_preferred(&self) -> Vec<usize> {
         // An upstream below this height is used only as the last resort.
         let block_interval =
             self.verifier.get_history().get_latest().get_block_interval(self.genesis_interval);
         let min_height = self.get_highest_height() - compute_max_active_lag(block_interval);
         self.rank_upstreams(|state| {
-            (state.phase != NodePhase::Active || state.height < min_height, state.get_suspension())
+            let is_inactive = state.phase != NodePhase::Active || state.height < min_height;
+            (is_inactive, !is_inactive && state.route_set.is_downstream, state.get_suspension())
         })
     }
 

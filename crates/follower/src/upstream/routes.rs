@@ -1,26 +1,95 @@
-//! The route from a follower to an active validator. Followers that list each other would otherwise take each other's
+//! The routes from a follower to an active validator. Followers that list each other would otherwise take each other's
 //! phase for proof of one.
 
-use jonquil_types::NodePhase;
+use jonquil_engine::FollowerEvent;
+use jonquil_types::{NodePhase, ValidatorIndex};
+use tokio::sync::watch;
 
 use super::Upstreams;
 
 /// A route of this length counts as none.
-pub(super) const MAX_ROUTE_LENGTH: usize = 64;
+const MAX_ROUTE_LENGTH: usize = 64;
+/// Only the shortest routes of an upstream are kept. The limit is per upstream, so that none displaces another's.
+const MAX_ROUTE_COUNT: usize = 8;
 
-impl Upstreams {
-    /// Returns the phase that counts for an upstream that claims `phase` and has sent `route`.
-    pub(super) fn check_phase(&self, phase: NodePhase, route: &[u64]) -> NodePhase {
-        let is_usable = route.len() < MAX_ROUTE_LENGTH && !route.contains(&self.follower_id);
-        if phase == NodePhase::Active && !is_usable { NodePhase::Stalled } else { phase }
+/// The IDs of the followers on the way to an active validator.
+pub(crate) type Route = Vec<u64>;
+
+/// The routes that one upstream has announced together.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct RouteSet {
+    /// The routes without the own ID, shortest first.
+    routes: Vec<Route>,
+    /// Whether the upstream's shortest route has the own ID, so that it would send transactions back to this node.
+    pub is_downstream: bool,
+}
+
+impl RouteSet {
+    /// Returns the set of an upstream that has announced no route.
+    pub fn for_validator() -> Self {
+        Self { routes: vec![Route::new()], is_downstream: false }
     }
 
-    /// Returns the IDs of the followers on the shortest route from this one, if an upstream is active.
-    pub(crate) fn find_route(&self) -> Option<Vec<u64>> {
-        let routes = self.members.iter().filter_map(|member| {
-            let state = member.state.lock();
-            (state.phase == NodePhase::Active).then(|| state.route.clone())
-        });
-        Some([vec![self.follower_id], routes.min_by_key(Vec::len)?].concat())
+    /// The upstream's shortest route is inserted last.
+    pub fn insert_route(&mut self, route: Route, follower_id: u64) {
+        self.is_downstream = route.contains(&follower_id);
+        if !self.is_downstream && route.len() < MAX_ROUTE_LENGTH {
+            self.routes.insert(self.routes.partition_point(|other| other.len() < route.len()), route);
+            self.routes.truncate(MAX_ROUTE_COUNT);
+        }
+    }
+}
+
+impl Upstreams {
+    /// Records that upstream `index` claims `phase` and has `route_set`.
+    pub(super) fn record_heartbeat(&self, index: usize, phase: NodePhase, route_set: &RouteSet) {
+        let is_usable = phase != NodePhase::Active || !route_set.routes.is_empty();
+        let phase = if is_usable { phase } else { NodePhase::Stalled };
+        let mut state = self.members[index].state.lock();
+        if state.phase != phase || state.route_set != *route_set {
+            (state.phase, state.route_set) = (phase, route_set.clone());
+            self.route_changes.send_replace(());
+        }
+        _ = self.events.try_send(FollowerEvent::Heartbeat(ValidatorIndex(index as u16), phase));
+    }
+
+    /// Until its next heartbeat, upstream `index` no longer counts as active.
+    pub(super) fn record_silence(&self, index: usize) {
+        if self.members[index].state.lock().phase == NodePhase::Active {
+            self.record_heartbeat(index, NodePhase::Stalled, &RouteSet::default());
+        }
+    }
+
+    /// Returns the routes from this follower through its active upstreams, shortest first. A downstream follower whose
+    /// own route fails then already has the others.
+    pub(crate) fn list_routes(&self) -> Vec<Route> {
+        let mut routes = Vec::new();
+        for state in self.members.iter().map(|member| member.state.lock()) {
+            if state.phase == NodePhase::Active {
+                routes
+                    .extend(state.route_set.routes.iter().map(|it| [&[self.follower_id], &it[..]].concat()));
+            }
+        }
+        routes.sort_by_key(Vec::len);
+        routes
+    }
+
+    /// The receiver is notified when the result of [`Self::list_routes`] may have changed.
+    pub(crate) fn watch_routes(&self) -> watch::Receiver<()> {
+        self.route_changes.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_shortest_routes_without_the_own_id_are_kept() {
+        let (follower_id, mut route_set) = (0, RouteSet::default());
+        for route in (1..=MAX_ROUTE_LENGTH).rev().map(|length| vec![1; length]).chain([vec![follower_id]]) {
+            route_set.insert_route(route, follower_id);
+        }
+        assert!(route_set.is_downstream && route_set.routes.iter().map(Vec::len).eq(1..=MAX_ROUTE_COUNT));
     }
 }

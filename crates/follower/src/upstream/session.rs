@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::pushes::{Push, PushQueue};
 use super::read_proofs::{MAX_QUEUED_PROOFS, queue_read_proof};
-use super::routes::MAX_ROUTE_LENGTH;
+use super::routes::RouteSet;
 use super::{Command, UpstreamState, Upstreams};
 use crate::ReadProof;
 use crate::wire::{
@@ -69,6 +69,7 @@ impl Upstreams {
                     UpstreamState { suspended_until: state.suspended_until, ..Default::default() };
                 std::mem::replace(&mut *state, disconnected).commands.is_some()
             };
+            self.route_changes.send_replace(());
             self.send_event(Event::PeerDisconnected(ValidatorIndex(index as u16))).await;
             let message = format!("{error:#}");
             if was_connected || message != last_message {
@@ -120,16 +121,16 @@ impl Upstreams {
         fragment_count: &watch::Sender<u64>,
     ) -> Result<()> {
         let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
-        let mut route = Vec::new();
+        let (mut route_set, mut next_route_set) = (RouteSet::for_validator(), None);
         loop {
-            match reader.read_message().await? {
+            match reader.read_monitored_message(|| self.record_silence(index)).await? {
                 Reply::Heartbeat(phase) => {
-                    let (phase, mut state) =
-                        (self.check_phase(phase, &route), self.members[index].state.lock());
-                    (state.phase, state.route) = (phase, route.clone());
-                    _ = self.events.try_send(FollowerEvent::Heartbeat(ValidatorIndex(index as u16), phase));
+                    route_set = next_route_set.take().unwrap_or(route_set);
+                    self.record_heartbeat(index, phase, &route_set);
                 }
-                Reply::Route(ids) => route = ids.into_iter().take(MAX_ROUTE_LENGTH).collect(),
+                Reply::Route(route) => {
+                    next_route_set.get_or_insert_with(RouteSet::default).insert_route(route, self.follower_id)
+                }
                 Reply::PageFragment { bytes, is_last } => {
                     open_requests.lock().insert_fragment(&bytes, is_last).context(Rejection)?;
                     fragment_count.send_modify(|count| *count += 1);
