@@ -64,7 +64,7 @@ pub struct Progress {
     pub round: Round,
     /// Round of the highest prevote certificate at `height`.
     pub valid_round: Option<Round>,
-    /// Whether `height` is above the sender's halt height, so that it votes no more.
+    /// Whether the sender signs no vote at `height`, because of its halt height or a rollback of its vote log.
     pub is_halted: bool,
 }
 

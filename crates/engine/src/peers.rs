@@ -174,7 +174,7 @@ impl Peers {
         self.reachable_count
     }
 
-    /// Counts the reachable validators that claim to have reached their halt height.
+    /// Counts the reachable validators that claim to sign no vote at their next height.
     pub(crate) fn count_halted(&self) -> usize {
         let peers = self.get_reachable().iter().zip(&self.peers);
         peers.filter(|(is_reachable, peer)| **is_reachable && peer.progress.is_halted).count()
@@ -261,6 +261,8 @@ impl Peers {
         if height > peer.progress.height {
             peer.progress = Progress { epoch: peer.progress.epoch, height, ..Progress::default() };
         }
+        // A validator that votes sends no heartbeats.
+        peer.progress.is_halted &= vote.height < peer.progress.height;
         if vote.height == peer.progress.height {
             peer.progress.round = peer.progress.round.max(vote.round);
         }

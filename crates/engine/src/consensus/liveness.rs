@@ -82,7 +82,9 @@ impl Consensus {
             self.iter_heights().take_while(|state| state.machine.get_commit_certificate().is_some()).count();
         let height = (self.current.height + decided_count as u64).max(context.get_proven_height() + 1);
         let epoch = context.get_committee().epoch;
-        let (machine, is_halted) = (&self.current.machine, context.config.is_above_halt_height(height));
+        let (machine, state) = (&self.current.machine, self.signer.get_state());
+        let is_halted =
+            context.config.is_above_halt_height(height) || state.is_rolled_back || height <= state.vote_bound;
         if height == self.current.height {
             Progress {
                 epoch,

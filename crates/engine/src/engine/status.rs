@@ -14,6 +14,8 @@ use crate::sync::{is_far_behind, is_syncing};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
+/// Validators that claim to sign no vote count toward a quorum for at most this long after a commit, or for one interval.
+const HALTED_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_ACTIVE_LAG: u64 = 4;
 
 /// A node is syncing when it lacks more certified blocks than the returned number.
@@ -37,13 +39,19 @@ const BLOCK_FILL_FRACTION: f64 = 0.95;
 
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {
-        let Self { context, pipeline, sync, .. } = self;
+        let Self { context, pipeline, consensus, sync, .. } = self;
         let (height, stall_timeout) =
             (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
         let commit_gap = pipeline.get_last_commit_time().map(|time| context.now.monotonic - time);
-        let is_block_due = commit_gap > Some(context.block_interval);
+        let count_halted =
+            || context.peers.count_halted() + usize::from(consensus.get_progress(context).is_halted);
+        let has_grace_ended = commit_gap > Some(context.block_interval.min(HALTED_GRACE_PERIOD));
         let count_voters = || {
-            context.peers.get_reachable_count() - if is_block_due { context.peers.count_halted() } else { 0 }
+            context.peers.get_reachable_count().saturating_sub(if has_grace_ended {
+                count_halted()
+            } else {
+                0
+            })
         };
         if !sync.has_recovered(pipeline, context) {
             NodePhase::Recovering

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use jonquil_engine::{Message, Progress, compute_stall_timeout};
-use jonquil_types::{Height, NodePhase};
+use jonquil_types::testing::derive_validator_key;
+use jonquil_types::{Ballot, Height, NodePhase, Round, ValidatorIndex, Vote};
 
 use crate::finish_handshake;
 use crate::node::{Disk, Node, PEERS};
@@ -28,6 +29,51 @@ fn halted_peers_count_toward_no_quorum_once_a_block_is_due() {
         }
         assert_eq!(node.engine.get_phase(), NodePhase::Active);
         node.advance_time(Duration::from_millis(150));
+        assert_eq!(node.engine.get_phase(), expected);
+    }
+}
+
+/// Returns an active validator that has just committed height 1, at the longest block interval.
+fn start_at_longest_interval(disk: Disk) -> Node {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    (node.genesis.block_interval, node.disk) = (Duration::from_secs(10), disk);
+    node.restart_process();
+    finish_handshake(&mut node, 0);
+    node.sync_chain(1);
+    node
+}
+
+/// Lets `duration` pass with heartbeats of all peers, of which `halted_peers` claim to sign no vote.
+fn deliver_heartbeats(node: &mut Node, halted_peers: &[ValidatorIndex], duration: Duration) {
+    for _ in 0..duration.as_millis() / 250 {
+        node.advance_time(Duration::from_millis(250));
+        for peer in PEERS {
+            let is_halted = halted_peers.contains(&peer);
+            node.deliver_message(
+                peer,
+                Message::Status(Progress { height: Height(2), is_halted, ..Progress::default() }),
+            );
+        }
+    }
+}
+
+#[test]
+fn halted_peers_stall_a_validator_before_a_block_is_due_until_they_vote() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    deliver_heartbeats(&mut node, &PEERS[..2], Duration::from_secs(2));
+    assert_eq!(node.engine.get_phase(), NodePhase::Stalled);
+    let vote = Vote { height: Height(2), round: Round(0), ballot: Ballot::Prevote(None) };
+    let signed = vote.sign_as(PEERS[0], &derive_validator_key(0, PEERS[0]), node.get_chain_id());
+    node.deliver_message(PEERS[0], Message::Votes(vec![signed]));
+    assert_eq!(node.engine.get_phase(), NodePhase::Active);
+}
+
+#[test]
+fn validator_below_its_vote_bound_counts_toward_no_quorum() {
+    for (disk, expected) in [(Disk::for_new_key(), NodePhase::Active), (Disk::default(), NodePhase::Stalled)]
+    {
+        let mut node = start_at_longest_interval(disk);
+        deliver_heartbeats(&mut node, &PEERS[..1], Duration::from_secs(2));
         assert_eq!(node.engine.get_phase(), expected);
     }
 }
