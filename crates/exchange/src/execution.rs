@@ -173,6 +173,7 @@ fn execute_request(
         )?;
         // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
+        ledger.overlay.record_unfunded_removal((request.signer, owner), request.valid_from);
     }
     if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));

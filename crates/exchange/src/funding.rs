@@ -74,7 +74,8 @@ fn check_bounds(
         };
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
         let is_covered = balance >= debits.get_amount(&payer) + u128::from(fee);
-        verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
+        let is_passed = fee > 0 && ledger.is_passed_as_unpaid(request, payer);
+        verdicts.push(is_covered && !is_passed && !delegation.is_some_and(is_grant_changed));
         add_debit(&mut debits, fee, request);
     });
     verdicts
@@ -139,6 +140,7 @@ pub(crate) fn read_funding(
             *scan_counts.by_payer.entry(payer).or_default() += shared_limit - skip_limit;
         }
         let removal = removed_key.map(|key| hash_parts(&[&key]));
+        let balance = if ledger.is_passed_as_unpaid(request, payer) { 0 } else { balance };
         items.push(Funding { payer, balance, transfer_amount, removal });
     });
     items
@@ -179,6 +181,14 @@ pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], b
         return vec![false; verdicts.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
+    let (mut passed_flags, has_fee) = (Vec::with_capacity(verdicts.len()), get_fee(state) > 0);
+    visit_requests(&mut Ledger::new(&mut overlay), block.get_transactions(), |ledger, request, payer| {
+        passed_flags.push(has_fee && ledger.is_passed_as_unpaid(request, payer));
+    });
+    // These would pay, and could so make others seem unpaid. The caller checks the rest again.
+    if passed_flags.contains(&true) {
+        return passed_flags;
+    }
     let is_unpaid = |(receipt, is_covered): (&[u8], bool)| {
         match Receipt::from_bytes(receipt).ok().and_then(|receipt| receipt.get_failure_reason()) {
             Some(FailureReason::InsufficientFee) => true,

@@ -286,3 +286,45 @@ fn searches_of_many_payers_leave_a_share_to_the_others() {
     let has_removal = has_own_removal(&chain, 0, cancel_all, &mut scan_counts);
     assert!(has_removal, "the searches of other payers hid the order");
 }
+
+#[test]
+fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpaid() {
+    let signer = derive_account_key(0, 0).get_public_key();
+    let sign_operation = |valid_from, operation: Operation| {
+        sign_transaction(
+            ChainId::default(),
+            0,
+            valid_from,
+            Timestamp(valid_from),
+            &Payload::from(operation).to_bytes(),
+        )
+    };
+    let transfer = Operation::Transfer { to: get_address(1), asset: 0, amount: 5 };
+    let transactions = vec![
+        sign_operation(2, transfer.clone()),
+        sign_operation(3, build_cancel(8)),
+        sign_operation(5, transfer),
+    ];
+    for (quantity, is_unfunded) in [(80, true), (70, false)] {
+        let mut chain = Chain::new(FEE, [(1, 0, 1000)]);
+        chain.commit_operations([(1, Operation::Transfer { to: signer, asset: 0, amount: 101 })]);
+        let orders = [build_order(7, Side::Buy, 1, quantity), build_order(8, Side::Buy, 1, 1)];
+        chain.commit_block(
+            &chain.build_raw_block(Vec::from_iter((0..).zip(orders).map(|it| sign_operation(it.0, it.1)))),
+        );
+        let parent = chain.build_raw_block(vec![sign_operation(4, build_cancel(7))]);
+        let mut position = parent.get_header().get_position();
+        position.height = position.height + 1;
+        let draft = Block::new(position, parent.get_metadata().clone(), transactions.clone());
+        let (expected, debits) = ([is_unfunded, false, false], Exchange::sum_debits(&parent, FEE));
+        assert_eq!(Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft), expected);
+        chain.commit_block(&parent);
+        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), expected);
+        assert_eq!(Exchange::find_uncertain(&chain.state, &[], &draft)[0], is_unfunded);
+        let verified = Vec::from_iter(
+            verify_transactions(ChainId::default(), transactions.clone()).into_iter().flatten(),
+        );
+        let items = Exchange::read_funding(&chain.state, &verified, &mut ScanCounts::default());
+        assert_eq!(Vec::from_iter(items.iter().map(|funding| funding.balance == 0)), expected);
+    }
+}

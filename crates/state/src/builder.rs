@@ -1,9 +1,12 @@
 //! The view of the state that an application executes against.
 
+use jonquil_types::Timestamp;
+
 use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
 use crate::key_order::KeyOrder;
 use crate::record::is_within_limits;
 use crate::state::State;
+use crate::unfunded_removals::{PayerKey, UnfundedRemovals};
 
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
@@ -13,6 +16,7 @@ pub struct OverlayBuilder<'a> {
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
     entry_count: usize,
+    pub(crate) unfunded_removals: UnfundedRemovals,
 }
 
 /// The net effect of a block on one key. `None` means absent; the two values may be equal.
@@ -31,12 +35,31 @@ impl<'a> OverlayBuilder<'a> {
     pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
-        Self { state, cache, key_order, undo_log: None, entry_count }
+        Self {
+            state,
+            cache,
+            key_order,
+            undo_log: None,
+            entry_count,
+            unfunded_removals: UnfundedRemovals::default(),
+        }
     }
 
     /// Returns the number of entries, with the writes so far.
     pub fn get_entry_count(&self) -> usize {
         self.entry_count
+    }
+
+    /// Notes a removal that executes while its payer cannot pay the fee. That affects no result.
+    pub fn record_unfunded_removal(&mut self, key: PayerKey, valid_from: Timestamp) {
+        self.unfunded_removals.record_removal(key, valid_from);
+    }
+
+    /// Whether such a removal of `key` has a greater `valid_from`. Nodes may differ in this, so only fee checks may ask.
+    pub fn has_later_unfunded_removal(&self, key: PayerKey, valid_from: Timestamp) -> bool {
+        [&self.unfunded_removals, &self.state.unfunded_removals]
+            .iter()
+            .any(|it| it.has_later_removal(key, valid_from))
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {

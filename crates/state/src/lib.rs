@@ -27,6 +27,7 @@ mod slot_table;
 mod snapshot;
 mod state;
 mod tree;
+mod unfunded_removals;
 
 pub use builder::{OverlayBuilder, Write};
 pub use debits::{BlockDebits, ScanCounts};
@@ -39,3 +40,4 @@ pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use restorer::SnapshotRestorer;
 pub use snapshot::{MAX_CHUNK_BYTES, Snapshot, SnapshotChunk, SnapshotError};
 pub use state::{ApplyError, EntryError, State};
+pub use unfunded_removals::PayerKey;

@@ -17,6 +17,7 @@ use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_w
 use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
 use crate::tree::{Layout, Node, Tree, hash_leaves};
+use crate::unfunded_removals::UnfundedRemovals;
 
 /// An ordered, authenticated map from short byte strings to short byte strings, at one height.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub struct State {
     pub(crate) tree: Tree,
     pub(crate) snapshots: SnapshotRegistry,
     pub(crate) provers: ProverRegistry,
+    /// Has only those of committed blocks.
+    pub(crate) unfunded_removals: UnfundedRemovals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,6 +120,7 @@ impl State {
             tree,
             snapshots,
             provers: ProverRegistry::default(),
+            unfunded_removals: UnfundedRemovals::default(),
         })
     }
 
@@ -182,6 +186,7 @@ impl State {
             return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
         }
         self.write_overlay(overlay);
+        self.unfunded_removals.add_removals(&overlay.delta.unfunded_removals);
         Ok(overlay.committed_output.clone())
     }
 
