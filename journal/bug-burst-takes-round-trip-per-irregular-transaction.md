@@ -6,9 +6,9 @@
 
 **Cause.** Each such transaction broke the chain of predecessors, so the rest was refused and resent.
 
-**Fix.** Until its stream moves, a transaction is no old resubmission if it was signed after the stream's first and all that the client has resolved. One that repeats the nonce of an unresolved
-entry is nobody's predecessor.
+**Fix.** A [chain sum](bug-reorder-after-lost-refusal.md) makes the order of the windows irrelevant. A transaction that repeats the nonce of an unresolved one is
+[passed](bug-passed-duplicate-nonce-is-resent.md).
 
 **Test.** `burst_with_swapped_windows_or_a_repeated_nonce_is_one_chain`.
 
-**Cost.** A duplicate, or a transaction that another client has sent, can lose the order if a node also refuses a transaction and its answer is lost. Nonces that are already committed still take a round each.
+**Cost.** That of those two fixes.

@@ -6,9 +6,8 @@
 
 **Cause.** The router keeps an entry for at least `request_timeout`, and named it as a predecessor. With a local clock that is behind, it kept it longer.
 
-**Fix.** A transaction is no predecessor once the local clock or a verified block has passed its window. If a call has an invalid transaction and a missing
-predecessor, the client reads the node's latest block first.
+**Fix.** A transaction is no predecessor once the local clock or a verified block has passed its window. Before that, a successor passes it as invalid.
 
 **Test.** `transaction_whose_window_has_ended_is_no_predecessor`.
 
-**Cost.** That read. A local clock that is ahead ends the order of a transaction that much early.
+**Cost.** A local clock that is ahead ends the order of a transaction that much early.

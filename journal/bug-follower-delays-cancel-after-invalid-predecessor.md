@@ -1,11 +1,14 @@
-# A follower delays a cancel whose predecessor is invalid
+# A follower delayed a cancel whose predecessor was invalid
 
-**Found by** a model tester of the follower's order. It is what remains of the [lost cancel](bug-follower-loses-cancel-after-invalid-predecessor.md).
+**Found by** a model tester of the follower's order. It remained of the [lost cancel](bug-follower-loses-cancel-after-invalid-predecessor.md).
 
-**Symptom.** A follower's only upstream pauses for 1 s. A raw call has a payment that cannot pay its fee, and a cancel-all that names it. In 3 runs of
-`follower-delays-cancel-after-invalid-predecessor`, the cancel was confirmed after 3.3 to 3.4 s, and after 1.6 to 1.7 s without the payment.
+**Symptom.** A follower's only upstream paused for 1 s. A raw call had a payment that could not pay its fee, and a cancel-all that named it. The cancel was confirmed after 3.3 s,
+and after 1.7 s without the payment.
 
-**Cause.** The upstream is silent, so both are `pending`. The follower learns of the payment's refusal at its first resend, and sends the cancel without that
-predecessor only at its second. The resend timeout is 800 ms, and doubles.
+**Cause.** Both were `pending`. The follower learned of the payment's refusal at its first resend, and sent the cancel without that predecessor only at its second.
 
-**Why it stays open.** The cancel is late, but not lost. An immediate resend of the successors of a refused transaction has not been tried.
+**Fix.** A `pending` transaction that passes a refused one is resent at once. The cancel takes 1.7 s.
+
+**Test.** `a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own`, and `checks/reproductions/follower-delays-cancel-after-invalid-predecessor`.
+
+**Cost.** None.

@@ -1,13 +1,13 @@
-# A follower resends an unpaid payment that a cancel has passed
+# A follower resent an unpaid payment that a cancel had passed
 
-**Found** by a model tester of the followers. It needs no fault, and **is still open**.
+**Found by** a model tester of the followers. It needed no fault.
 
 **Symptom.** A payment that was dropped as unpaid executed about 26 heights after the signer's cancel-all and second payment.
 
-**Cause, by reading.** `remove_from_order` in `crates/follower/src/forwarding/unconfirmed.rs` leaves the entry scheduled for resends.
+**Cause.** A final refusal took a `pending` transaction out of the order, but its resends went on. The same held for one that repeated a nonce.
 
-**Possible fix, not tried.** End its resends when a successor passes it, as the library does.
+**Fix.** It stays in the order until a later transaction [passes](signer-order.md) it, and is then forgotten.
 
-**Test.** `checks/known_issues/follower-resends-passed-payment`.
+**Tests.** `a_refused_transaction_is_not_resent_once_its_submitter_has_passed_it` and `random_tests`; `checks/reproductions/follower-resends-passed-payment`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** The first successor of such a transaction takes up to three passes over the upstreams, because a deposit may have made it valid.

@@ -1,11 +1,14 @@
-# A transaction that was refused as invalid can execute after a later cancel
+# A transaction that was refused as unpaid executed after a later cancel
 
 **Found by** a model developer, as a cost of the [signer order](bug-reorder-at-failover-in-overload.md).
 
-**Symptom.** A paused validator holds a payment and a cancel-all. The next one refuses the payment, which cannot pay its fee, and commits the cancel. The first
-resumes, and the payment executes after the cancel. `invalid-transaction-executes-after-cancel` failed in 3 of 3 runs.
+**Symptom.** A paused validator held a payment and a cancel-all. The next one refused the payment, which could not pay its fee, and committed the cancel. The first
+resumed, and the payment executed after the cancel.
 
-**Cause.** The library lets a cancel pass an invalid predecessor, and stops resending that one. It cannot withdraw the copy at the failed node, which is valid
-once the cancel has freed the balance.
+**Cause.** The library lets a cancel pass an unpaid transaction, and cannot withdraw the copy at the paused node. That was valid once the cancel had freed the balance.
 
-**Why it stays open.** Otherwise an account without a free balance could not cancel until the payment's window ends. The chain has no rule that voids an earlier payment.
+**Fix.** The node that resumes executes the cancel, and so [learns that the payment was passed](bug-unpaid-payment-executes-after-later-ones.md). That file has the unit test and the cost.
+
+**Test.** `checks/reproductions/invalid-transaction-executes-after-cancel`. It now also accepts a refusal of the payment, and then verifies its expiry.
+
+**Cost.** None of its own.

@@ -7,8 +7,8 @@
 **Cause.** The resubmission took the last position of the stream, and its confirmation made the earlier entries count as overtaken. As a
 [predecessor](bug-reorder-at-failover-in-overload.md), its committed nonce would also have let the next transaction pass them.
 
-**Fix.** A possible resubmission that was signed before an earlier entry overtakes nothing, and the next transaction names the entry before it.
+**Fix.** Only a transaction that a node accepts as new overtakes the earlier ones, and the next transaction has a [chain sum](bug-reorder-after-lost-refusal.md).
 
 **Test.** `old_resubmission_neither_abandons_nor_hides_a_pending_transaction`.
 
-**Cost.** A transaction that directly follows an unanswered old resubmission is sent twice.
+**Cost.** That of the chain sum.

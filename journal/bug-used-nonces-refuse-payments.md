@@ -1,13 +1,13 @@
-# Several used nonces get a signer's valid payments refused
+# Several used nonces got a signer's valid payments refused
 
-**Found** by a model tester of the fix for [one used nonce](bug-used-nonce-predecessor-blocks-signer.md). It is a regression of the predecessors, and **still open**.
+**Found by** a model tester of the fix for [one used nonce](bug-used-nonce-predecessor-blocks-signer.md). The predecessors caused it.
 
-**Symptom.** With several such transactions in flight to an endpoint that pauses, 20 of 20 later payments got `PredecessorMissing` over 10 s.
+**Symptom.** With several such transactions in flight to an endpoint that paused, 20 of 20 later payments got `PredecessorMissing` over 10 s.
 
-**Cause, by reading.** `record_valid_successor` in `crates/client/src/routing/streams/predecessors.rs` voids one predecessor per refusal, and a transaction has three refusals.
+**Cause.** A transaction that could pay passed only its direct predecessor, and was refused if another invalid one preceded that.
 
-**Possible fix, not tried.** Void the whole run of invalid predecessors at once.
+**Fix.** It passes all that the same call has refused as invalid.
 
-**Test.** `checks/known_issues/used-nonces-refuse-payments`.
+**Test.** `transaction_that_can_pay_passes_a_run_of_invalid_ones_in_one_resend`, and `checks/reproductions/used-nonces-refuse-payments`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.

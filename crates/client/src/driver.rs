@@ -16,7 +16,7 @@ use crate::client::Context;
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, RouteId, Router};
-use crate::{ClientError, Delivery, ErrorKind, SubmissionTrace};
+use crate::{Delivery, SubmissionTrace};
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
 /// The last member has the predecessors.
@@ -99,16 +99,10 @@ impl Context {
         self: &Arc<Self>,
         route: RouteId,
         transaction: Transaction,
-        may_be_repeated: bool,
     ) -> oneshot::Receiver<Completion> {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
         state.waiters.entry(transaction.get_id()).or_default().push(sender);
-        let event = if may_be_repeated {
-            Event::Resubmitted { route, transaction }
-        } else {
-            Event::Submitted { route, transaction }
-        };
-        self.apply_event(&mut state, event, None);
+        self.apply_event(&mut state, Event::Submitted { route, transaction }, None);
         receiver
     }
 
@@ -211,10 +205,6 @@ async fn run_timer(
     }
 }
 
-fn has_refusal(replies: &[Reply], kind: ErrorKind) -> bool {
-    replies.iter().any(|it| matches!(it, Reply::Failed(ClientError::Rpc { error, .. }) if error.kind == kind))
-}
-
 /// Numbers the calls to one endpoint in order, and does not wait for their replies.
 async fn start_calls(
     context: Weak<Context>,
@@ -240,13 +230,6 @@ async fn start_calls(
                     Err(error) => Err(error),
                 };
                 let replies = result.unwrap_or_else(|error| vec![Reply::Failed(error); transactions.len()]);
-                // The invalid predecessor may have expired on the chain, whatever the local clock says.
-                if [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing]
-                    .iter()
-                    .all(|kind| has_refusal(&replies, *kind))
-                {
-                    _ = endpoint.fetch_tip(Vec::new()).await;
-                }
                 endpoint.context.handle_event(Event::Replied { call, replies });
             });
         }

@@ -98,10 +98,8 @@ impl Client {
         let may_be_repeated = take_signing_number(transaction.get_id())
             < Some(self.context.first_signing_number)
             || is_resubmission;
-        let (client, completion) = (
-            self.clone(),
-            self.context.start_submission(self.route.id, transaction.clone(), may_be_repeated),
-        );
+        let (client, completion) =
+            (self.clone(), self.context.start_submission(self.route.id, transaction.clone()));
         async move {
             let (resolution, trace) = completion.await.expect("the client outlives its submissions");
             // The rare paths are boxed, because they would otherwise set the size of every submission.

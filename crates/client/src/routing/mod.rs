@@ -60,11 +60,6 @@ pub enum Event<C = Confirmation> {
         route: RouteId,
         transaction: Transaction,
     },
-    /// `Submitted` for a transaction that a node may have accepted or committed before.
-    Resubmitted {
-        route: RouteId,
-        transaction: Transaction,
-    },
     /// `replies` has one element for each transaction of the call.
     Replied {
         call: CallId,
@@ -217,9 +212,8 @@ impl<C> Router<C> {
     pub fn handle_event(&mut self, event: Event<C>, now: Now) {
         let time = now.monotonic;
         self.next_tick_at.get_or_insert(time + TICK_INTERVAL);
-        let may_be_repeated = matches!(event, Event::Resubmitted { .. });
         match event {
-            Event::Submitted { route, transaction } | Event::Resubmitted { route, transaction } => {
+            Event::Submitted { route, transaction } => {
                 self.routes.record_submission(route);
                 if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id(), time) {
                     let endpoint = self.routes.get_active(route);
@@ -228,7 +222,7 @@ impl<C> Router<C> {
                         vec![transaction],
                     );
                 } else {
-                    self.streams.add_transaction(route, transaction, may_be_repeated, &mut self.routes, now);
+                    self.streams.add_transaction(route, transaction, &mut self.routes, now);
                 }
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),

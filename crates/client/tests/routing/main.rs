@@ -2,6 +2,7 @@
 
 mod network;
 mod random_faults;
+mod random_order;
 mod resend_order;
 
 use jonquil_client::routing::Resolution;

@@ -7,7 +7,7 @@ use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, R
 use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
-    Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
+    Height, MonotonicTime, Now, PredecessorId, PublicKey, Signature, Timestamp, Transaction, TransactionId,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -37,6 +37,7 @@ struct Node {
     /// Each has its arrival time.
     requests: VecDeque<(u64, Action<()>)>,
     accepted_nonces: BTreeSet<u64>,
+    chain_sums: BTreeSet<(u64, u64)>,
     /// In the order of acceptance.
     ungossiped: Vec<Transaction>,
     subscriptions: BTreeMap<u64, TransactionId>,
@@ -88,7 +89,7 @@ impl Model {
                 let transaction = self.executed[self.rng.random_range(0..self.executed.len())].clone();
                 self.resolutions.remove(&transaction.get_nonce());
                 self.resubmitted_nonces.insert(transaction.get_nonce());
-                return self.router.handle_event(Event::Resubmitted { route, transaction }, now);
+                return self.router.handle_event(Event::Submitted { route, transaction }, now);
             }
             1 => window.expires_at = now.wall + Duration::from_millis(self.rng.random_range(1..1000)),
             // It never executes, because its window lies between two blocks.
@@ -130,11 +131,17 @@ impl Model {
         &mut self,
         endpoint: usize,
         item: Transaction,
-        predecessor: Option<u64>,
+        predecessor: Option<PredecessorId>,
     ) -> Reply<()> {
         let wall = self.get_now().wall;
         let (node, nonce) = (&mut self.nodes[endpoint], item.get_nonce());
         let was_pending = node.accepted_nonces.contains(&nonce);
+        let has_predecessor = predecessor.is_none_or(|it| {
+            (node.accepted_nonces.contains(&it.nonce) || self.heights.contains_key(&it.nonce))
+                && it.chain_sum.is_none_or(|sum| node.chain_sums.contains(&(it.nonce, sum)))
+        });
+        node.chain_sums
+            .extend(predecessor.filter(|_| has_predecessor).map(|it| (nonce, it.compute_chain_sum())));
         if let Some(height) = self.heights.get(&nonce) {
             return Reply::Confirmed(*height, ());
         } else if item.get_window().expires_at <= wall {
@@ -150,9 +157,7 @@ impl Model {
             self.invalid_nonces
                 .extend((kind == ErrorKind::InvalidTransaction).then_some((item.get_signer(), nonce)));
             return build_refusal(kind);
-        } else if predecessor.is_some_and(|it| {
-            !was_pending && !node.accepted_nonces.contains(&it) && !self.heights.contains_key(&it)
-        }) {
+        } else if !was_pending && !has_predecessor {
             return build_refusal(ErrorKind::PredecessorMissing);
         }
         node.accepted_nonces.insert(nonce);
@@ -169,8 +174,7 @@ impl Model {
                 Event::Replied { call, replies: vec![Reply::Failed(error); transactions.len()] }
             }
             Action::Send { call, transactions, predecessors, .. } => {
-                let items =
-                    transactions.into_iter().zip(predecessors.into_iter().map(|id| id.map(|it| it.nonce)));
+                let items = transactions.into_iter().zip(predecessors);
                 let replies = items.map(|(item, it)| self.admit_transaction(endpoint, item, it)).collect();
                 if self.time < FAULT_DURATION && self.rng.random_bool(0.01) {
                     return;

@@ -6,7 +6,7 @@ use jonquil_api::ErrorKind;
 use jonquil_client::routing::{Action, CallId, Event, Reply, Resolution, RouteId, Router};
 use jonquil_client::{ClientConfig, ClientError, build_default_window};
 use jonquil_exchange::{Operation, Payload};
-use jonquil_types::{MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction};
+use jonquil_types::{MonotonicTime, Now, PredecessorId, PublicKey, Signature, Timestamp, Transaction};
 
 const ACCEPTANCE: Reply<()> = Reply::Pending { was_pending: false };
 
@@ -18,6 +18,8 @@ struct Fixture {
     route: RouteId,
     now: Now,
     calls: Vec<CallId>,
+    /// Those of all sends.
+    predecessors: Vec<Option<PredecessorId>>,
     refused_count: usize,
 }
 
@@ -30,7 +32,14 @@ impl Fixture {
         let mut router =
             Router::new(&["0", "1"].map(String::from), &ClientConfig::default(), Duration::from_millis(80));
         let now = Now { monotonic: MonotonicTime(0), wall: Timestamp(1 << 50) };
-        Self { route: router.add_route(order), router, now, calls: Vec::new(), refused_count: 0 }
+        Self {
+            route: router.add_route(order),
+            router,
+            now,
+            calls: Vec::new(),
+            predecessors: Vec::new(),
+            refused_count: 0,
+        }
     }
 
     /// Nonce 0 was accepted and is now unpaid, like nonce 1, which has been refused.
@@ -54,6 +63,7 @@ impl Fixture {
             match action {
                 Action::Send { call, transactions, predecessors, .. } => {
                     self.calls.push(call);
+                    self.predecessors.extend(&predecessors);
                     sends.extend(
                         transactions
                             .iter()
@@ -172,9 +182,13 @@ fn old_resubmission_neither_abandons_nor_hides_a_pending_transaction() {
     let window = build_default_window(fixture.now.wall - Duration::from_secs(1));
     let old = Transaction::sign_externally(PublicKey([7; 32]), 0, window, b"", |_| Signature([0; 64]));
     fixture.submit_transaction(1);
-    fixture.handle_event(Event::Resubmitted { route: fixture.route, transaction: old.unwrap() });
-    // Nonce 0 is committed, so a node would accept what names it.
-    assert_eq!(fixture.submit_transaction(2), [(2, Some(2))]);
+    fixture.handle_event(Event::Submitted { route: fixture.route, transaction: old.unwrap() });
+    // Nonce 0 is committed, so a node would accept what only names it.
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(0))]);
+    let [_, Some(first), Some(resubmitted)] = fixture.predecessors[..] else {
+        panic!("expected two predecessors")
+    };
+    assert_eq!((first.nonce, resubmitted.chain_sum), (1, Some(first.compute_chain_sum())));
     let error = ClientError::NoResponse { endpoint: String::new(), reason: String::new() };
     fixture.answer_call(&[Reply::Failed(error)]);
     fixture.answer_call(&[Reply::Confirmed(jonquil_types::Height(1), ())]);
@@ -228,8 +242,54 @@ fn burst_with_swapped_windows_or_a_repeated_nonce_is_one_chain() {
     fixture.submit_payload(9, b"", Duration::from_millis(2));
     let window = build_default_window(fixture.now.wall + Duration::from_millis(1));
     let swapped = Transaction::sign_externally(PublicKey([7; 32]), 1, window, b"", |_| Signature([0; 64]));
-    fixture.handle_event(Event::Resubmitted { route: fixture.route, transaction: swapped.unwrap() });
+    fixture.handle_event(Event::Submitted { route: fixture.route, transaction: swapped.unwrap() });
     assert_eq!(fixture.submit_transaction(2), [(2, Some(1))]);
     fixture.submit_payload(0, b"other", Duration::ZERO);
     assert_eq!(fixture.submit_transaction(3), [(3, Some(2))]);
+}
+
+fn build_lost_reply() -> Reply<()> {
+    Reply::Failed(ClientError::NoResponse { endpoint: String::new(), reason: String::new() })
+}
+
+#[test]
+fn passed_duplicate_is_sent_only_so_that_no_node_can_admit_it() {
+    let mut fixture = Fixture::new(&[0]);
+    let mut window = build_default_window(fixture.now.wall);
+    window.expires_at = fixture.now.wall + Duration::from_millis(500);
+    let holder =
+        Transaction::sign_externally(PublicKey([7; 32]), 0, window, b"", |_| Signature([0; 64])).unwrap();
+    fixture.handle_event(Event::Submitted { route: fixture.route, transaction: holder.clone() });
+    assert_eq!(fixture.submit_transaction(0), [(0, Some(0))]);
+    fixture.submit_transaction(1);
+    assert_eq!(fixture.predecessors[1..], [Some(PredecessorId::from_transaction(&holder)); 2]);
+    fixture.advance_time(Duration::from_millis(500));
+    let fault = jonquil_client::routing::Fault::Disconnected;
+    assert_eq!(
+        fixture.handle_event(Event::Failed { endpoint: 0, fault }),
+        [(0, None), (0, Some(0)), (1, None)]
+    );
+}
+
+#[test]
+fn duplicate_of_an_ended_transaction_is_a_predecessor() {
+    let mut fixture = Fixture::new(&[0]);
+    let window = build_default_window(fixture.now.wall - Duration::from_secs(60));
+    let ended = Transaction::sign_externally(PublicKey([7; 32]), 0, window, b"", |_| Signature([0; 64]));
+    fixture.handle_event(Event::Submitted { route: fixture.route, transaction: ended.unwrap() });
+    assert_eq!([0, 1].map(|nonce| fixture.submit_transaction(nonce)), [[(0, None)], [(1, Some(0))]]);
+}
+
+#[test]
+fn transaction_that_can_pay_passes_a_run_of_invalid_ones_in_one_resend() {
+    let mut fixture = Fixture::new(&[0]);
+    (0..10).for_each(|nonce| _ = fixture.submit_transaction(nonce));
+    (0..10).for_each(|_| _ = fixture.answer_call(&[build_lost_reply()]));
+    fixture.advance_time(Duration::from_secs(1));
+    let mut replies = vec![build_refusal(ErrorKind::InvalidTransaction); 10];
+    fixture.answer_call(&replies);
+    assert_eq!(fixture.submit_transaction(10), [(10, Some(9))]);
+    replies.push(build_refusal(ErrorKind::PredecessorMissing));
+    assert_eq!(fixture.answer_call(&replies[10..]).len(), 11);
+    assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (vec![(10, None)], 0));
 }

@@ -47,7 +47,7 @@ impl Ingress {
                 Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction), predecessor };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = self.mempool.find_known_result(&transaction) {
-                self.mempool.accept_resend(&transaction.get_id(), predecessor);
+                self.mempool.accept_resend(&transaction, predecessor);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {

@@ -144,6 +144,8 @@ pub struct Forwarder {
     replies: FuturesUnordered<BoxFuture<'static, ()>>,
     height: Height,
     block_time: Timestamp,
+    /// Tests replace the system clock.
+    read_clock: fn() -> Timestamp,
 }
 
 fn get_charged_size(transaction: &Transaction) -> usize {
@@ -260,6 +262,7 @@ impl Forwarder {
             replies: FuturesUnordered::new(),
             height: Height(0),
             block_time: Timestamp(0),
+            read_clock: Timestamp::read_system_clock,
         }
     }
 
@@ -313,7 +316,7 @@ impl Forwarder {
             && std::mem::replace(&mut self.first_upstream, preferred) != preferred
             && let Some(upstream) = preferred
         {
-            let transactions = self.unconfirmed.begin_failover(upstream, Timestamp::read_system_clock());
+            let transactions = self.unconfirmed.begin_failover(upstream, (self.read_clock)());
             self.resend_transactions(self.unconfirmed.add_predecessors(transactions), None);
         }
         self.first_upstream == preferred
@@ -322,7 +325,7 @@ impl Forwarder {
     fn forward_batch(&mut self, submissions: Vec<Submission>) {
         let transactions = submissions.iter().flat_map(|item| item.transactions.iter().cloned()).collect();
         let mut verdicts = self.verifier.verify_transactions(transactions).into_iter();
-        let (mut batch, now) = (Batch::default(), Timestamp::read_system_clock());
+        let (mut batch, now) = (Batch::default(), (self.read_clock)());
         for submission in submissions {
             let results =
                 verdicts.by_ref().take(submission.transactions.len()).enumerate().map(|(index, verdict)| {
@@ -390,18 +393,18 @@ impl Forwarder {
         Delivery { claimed_height, results, hidden_refusals }: Delivery,
     ) {
         self.open_batch_count -= usize::from(!batch.submissions.is_empty());
+        let mut blocked = Vec::new();
         for (index, ((transaction, _), result)) in batch.transactions.iter().zip(&results).enumerate() {
             match result.as_ref().err().or(hidden_refusals.get(&index)) {
-                Some(refusal) if is_final(refusal) => self.unconfirmed.remove_from_order(
-                    transaction,
-                    batch.named_predecessors[index],
-                    result.is_ok(),
-                ),
+                Some(Refusal::Refused(AdmissionError::PredecessorMissing)) => {
+                    blocked.push(transaction.clone())
+                }
+                Some(refusal) if is_final(refusal) => self.unconfirmed.record_refusal(transaction),
                 Some(_) => {}
                 None => self.unconfirmed.record_acceptance(transaction),
             }
         }
-        let now = Timestamp::read_system_clock();
+        let now = (self.read_clock)();
         let end_delivery = |((item, named_predecessor), result)| {
             self.end_delivery(item, named_predecessor, result, claimed_height, now)
         };
@@ -412,7 +415,17 @@ impl Forwarder {
             forwarded.zip(&mut delivered).for_each(|(result, delivered)| *result = delivered);
             self.replies.push(Box::pin(send_reply(submission, results, self.height)));
         }
+        self.resend_unblocked(&blocked);
         self.resume_signers(batch.number);
+    }
+
+    /// Resends those of `blocked` that are reported as pending, and have lacked a predecessor that they now pass.
+    fn resend_unblocked(&mut self, blocked: &[Transaction]) {
+        let unblocked = blocked.iter().filter(|transaction| self.unconfirmed.pass_refused(transaction));
+        let signers = HashSet::from_iter(unblocked.map(Transaction::get_signer));
+        let ids = blocked.iter().filter(|it| signers.contains(&it.get_signer())).map(Transaction::get_id);
+        let transactions = self.unconfirmed.begin_resends(ids.collect());
+        self.resend_transactions(self.unconfirmed.add_predecessors(transactions), None);
     }
 
     /// Returns the result for the submission that is waiting in the batch of `transaction`, if any.
@@ -499,7 +512,7 @@ impl Forwarder {
 
     fn handle_commit(&mut self, block: &Block) {
         (self.height, self.block_time) = (block.get_height(), block.get_header().time);
-        let overdue = self.unconfirmed.record_block(block, Timestamp::read_system_clock());
+        let overdue = self.unconfirmed.record_block(block, (self.read_clock)());
         for (upstream, overdue) in overdue.into_iter().enumerate() {
             if overdue.is_dropping {
                 self.dispatcher
@@ -511,5 +524,7 @@ impl Forwarder {
     }
 }
 
+#[cfg(test)]
+mod random_tests;
 #[cfg(test)]
 mod tests;

@@ -7,10 +7,19 @@ use super::*;
 
 /// The forwarder has no upstream, so the tests supply the result of each delivery.
 pub(super) fn build_forwarder() -> Forwarder {
+    build_connected_forwarder(0)
+}
+
+/// The sessions never run, so an upstream is connected only by `connect_test_session`.
+pub(super) fn build_connected_forwarder(upstream_count: usize) -> Forwarder {
     let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
     let verifier = Arc::new(Verifier::from_history(ValidatorHistory::from_genesis(&genesis).into()));
-    let (committee, runtime) = (genesis.to_committee(), tokio::runtime::Handle::current());
-    let upstreams = Upstreams::start_sessions(&[], committee, verifier, genesis.block_interval, &runtime).0;
+    let (committee, addresses) = (genesis.to_committee(), vec![String::new(); upstream_count]);
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let upstreams =
+        Upstreams::start_sessions(&addresses, committee, verifier, genesis.block_interval, runtime.handle())
+            .0;
+    runtime.shutdown_background();
     Forwarder::new(
         upstreams,
         CachingVerifier::new(ChainId::default(), Default::default()),
@@ -233,13 +242,14 @@ async fn a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own() {
         (sign_transaction(ChainId::default(), 0, 1, Timestamp(1 << 40), b""), sign_current_transaction());
     let named = Some(PredecessorId::from_transaction(&invalid));
     assert_eq!(forwarder.unconfirmed.choose_predecessor(&later, named), named);
-    for (upstream, expected) in [(1, Some(0)), (2, Some(1))] {
-        assert!(forwarder.select_upstream(Some(upstream)));
-        assert_eq!(
-            answer_batch(&mut forwarder, &[ACCEPTED; 3]).await,
-            [(0, None), (1, Some(0)), (2, expected)]
-        );
-    }
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, Some(0))]);
+    // The invalid one would execute after its successor.
+    assert!(forwarder.select_upstream(Some(1)));
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(0, None), (2, Some(0))]);
+    submit_nonces(&mut forwarder, &[(1, Some(0))]);
+    answer_batch(&mut forwarder, &[ACCEPTED]).await;
+    assert!(forwarder.select_upstream(Some(2)));
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 3]).await[1], (2, Some(1)));
 }
 
 #[tokio::test]
@@ -261,4 +271,15 @@ async fn a_transaction_with_a_repeated_nonce_is_no_predecessor_until_the_first_i
     forwarder.unconfirmed.begin_delivery(&successor, None, Timestamp(1 << 40));
     forwarder.unconfirmed.join_order(&successor);
     assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor).map(|it| it.nonce), Some(2));
+}
+
+#[tokio::test]
+async fn a_refused_transaction_is_not_resent_once_its_submitter_has_passed_it() {
+    let mut forwarder = build_forwarder();
+    for (item, result) in [((1, Some(0)), ACCEPTED), ((1, Some(0)), UNPAID), ((2, None), ACCEPTED)] {
+        submit_nonces(&mut forwarder, &[item]);
+        answer_batch(&mut forwarder, &[result]).await;
+    }
+    assert!(forwarder.select_upstream(Some(1)));
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, None)]);
 }

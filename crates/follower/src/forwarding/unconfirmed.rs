@@ -1,4 +1,7 @@
 //! The forwarded transactions that no block includes yet, their order, and when each is resent. Free of I/O.
+//!
+//! Invariant: an entry holds back the later ones of its signer until one of them *passes* it, and no upstream can admit a
+//! later send of a passed entry. Only an entry that the upstreams have refused for good, or whose nonce another has, is passed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,8 +48,10 @@ struct Entry {
     predecessor: Option<PredecessorId>,
     /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
-    /// Whether it is in `implied_order`, or waits for the holder of its nonce to leave that.
+    /// Whether it is in `implied_order` from its first send on.
     is_ordered: bool,
+    /// It remains only until its open deliveries end.
+    is_passed: bool,
     is_post_dated: bool,
     /// Whether a block that this set has not seen may include it.
     may_be_committed: bool,
@@ -79,6 +84,9 @@ pub(super) struct UnconfirmedSet {
     implied_order: BTreeMap<(Address, u64), TransactionId>,
     /// The entry of `implied_order` that has each nonce.
     nonce_holders: HashMap<NonceKey, TransactionId>,
+    /// The entries that are reported as pending although the upstreams have last refused them for good, by signer and number.
+    /// Each has `next_number` at that refusal.
+    refused: BTreeMap<(Address, u64), (TransactionId, u64)>,
     ended_predecessors: EndedPredecessors,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
@@ -105,6 +113,7 @@ impl UnconfirmedSet {
             deliveries: BTreeSet::new(),
             schedule: BTreeMap::new(),
             implied_order: BTreeMap::new(),
+            refused: BTreeMap::new(),
             ended_predecessors: EndedPredecessors::default(),
             nonce_holders: HashMap::default(),
             next_number: 0,
@@ -132,6 +141,7 @@ impl UnconfirmedSet {
         let entry = self.entries.get_mut(&id).expect("the transaction has an entry");
         if predecessor.is_none()
             && entry.upstream.is_none()
+            && !entry.is_passed
             && transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD
         {
             entry.is_ordered = true;
@@ -154,6 +164,7 @@ impl UnconfirmedSet {
             predecessor: None,
             upstream: None,
             is_ordered: false,
+            is_passed: false,
             is_post_dated,
             may_be_committed: false,
             resend_count: 0,
@@ -178,10 +189,11 @@ impl UnconfirmedSet {
         self.deliveries.remove(&(id, predecessor));
         let Some(entry) = self.entries.get_mut(&id) else { return };
         if entry.upstream.is_none() {
-            entry.predecessor = predecessor;
+            // A resend may come after the upstream has dropped the record that `chain_sum` requires.
+            entry.predecessor = predecessor.map(|it| PredecessorId { chain_sum: None, ..it });
         }
         entry.upstream = upstream.or(entry.upstream);
-        if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
+        if entry.upstream.is_none() || entry.is_passed || entry.resend_count == MAX_RESEND_COUNT {
             if !is_in_delivery(&self.deliveries, id) {
                 self.remove_entry(id);
             }
@@ -197,16 +209,31 @@ impl UnconfirmedSet {
         }
     }
 
-    /// Call it before each send of `transaction`. One whose nonce an earlier entry has stays out of the order. Behind a
-    /// missing predecessor a validator shows no conflict, so each retry would find only one.
+    /// Call it before each send of `transaction`. It passes the duplicates before it: behind a missing predecessor a
+    /// validator shows no conflict, so each retry would find only one.
     pub fn join_order(&mut self, transaction: &Transaction) {
-        if let Some(entry) = self.entries.get(&transaction.get_id())
-            && entry.is_ordered
-            && self.find_nonce_holder(transaction).is_none()
-        {
-            self.implied_order.insert(entry.get_order_key(), transaction.get_id());
-            self.nonce_holders.insert(transaction.get_nonce_key(), transaction.get_id());
+        let Some(entry) = self.entries.get(&transaction.get_id()).filter(|entry| entry.is_ordered) else {
+            return;
+        };
+        let (signer, number) = entry.get_order_key();
+        self.implied_order.insert((signer, number), transaction.get_id());
+        if self.is_duplicate(transaction) {
+            return;
         }
+        self.nonce_holders.insert(transaction.get_nonce_key(), transaction.get_id());
+        let duplicates = self.iter_earlier(signer, number).take_while(|earlier| self.is_duplicate(earlier));
+        Vec::from_iter(duplicates.map(Transaction::get_id)).into_iter().for_each(|id| self.pass_entry(id));
+    }
+
+    /// Returns the unexpired transactions of `implied_order` before `number`, the latest first.
+    fn iter_earlier(&self, signer: Address, number: u64) -> impl Iterator<Item = &Transaction> {
+        let ids = self.implied_order.range((signer, 0)..(signer, number)).rev();
+        let transactions = ids.map(|(_, id)| &self.entries[id].transaction);
+        transactions.filter(|it| it.get_window().expires_at > self.block_time)
+    }
+
+    fn is_duplicate(&self, transaction: &Transaction) -> bool {
+        self.find_nonce_holder(transaction).is_some_and(|holder| holder != transaction)
     }
 
     fn find_nonce_holder(&self, transaction: &Transaction) -> Option<&Transaction> {
@@ -218,6 +245,7 @@ impl UnconfirmedSet {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.is_ordered = false;
         self.implied_order.remove(&entry.get_order_key());
+        self.refused.remove(&entry.get_order_key());
         let nonce_key = entry.transaction.get_nonce_key();
         if self.nonce_holders.get(&nonce_key) == Some(&id) {
             self.nonce_holders.remove(&nonce_key);
@@ -231,21 +259,26 @@ impl UnconfirmedSet {
         named_predecessor: Option<PredecessorId>,
     ) -> Option<PredecessorId> {
         let Some(predecessor) = named_predecessor else { return self.find_implied_predecessor(transaction) };
+        // Such a submission only asks for a verdict.
+        if predecessor.nonce == transaction.get_nonce() {
+            return named_predecessor;
+        }
         let number = self.entries.get(&transaction.get_id()).map_or(u64::MAX, |entry| entry.number);
         self.ended_predecessors.resolve_predecessor(transaction.get_signer(), number, predecessor)
     }
 
     /// Returns the predecessor of `transaction` for a submitter that has named none.
     pub fn find_implied_predecessor(&self, transaction: &Transaction) -> Option<PredecessorId> {
-        let (signer, number) =
-            self.entries.get(&transaction.get_id()).filter(|it| it.is_ordered)?.get_order_key();
-        if let Some(holder) = self.find_nonce_holder(transaction).filter(|holder| *holder != transaction) {
-            return Some(PredecessorId::from_transaction(holder));
-        }
-        let mut ids = self.implied_order.range((signer, 0)..=(signer, number)).rev().map(|item| item.1);
-        ids.next().filter(|id| **id == transaction.get_id())?;
-        let mut earlier = ids.map(|id| &self.entries[id].transaction);
-        earlier.find(|it| it.get_window().expires_at > self.block_time).map(PredecessorId::from_transaction)
+        let entry = self.entries.get(&transaction.get_id()).filter(|it| it.is_ordered || it.is_passed)?;
+        // No validator admits a transaction after one with its nonce.
+        let predecessor = if self.is_duplicate(transaction) {
+            self.find_nonce_holder(transaction)
+        } else if entry.is_passed {
+            Some(transaction)
+        } else {
+            self.iter_earlier(transaction.get_signer(), entry.number).next()
+        };
+        predecessor.map(PredecessorId::from_transaction)
     }
 
     /// Pairs each of `transactions`, whose resend has just begun, with the predecessor of that delivery.
@@ -254,29 +287,51 @@ impl UnconfirmedSet {
         transactions.into_iter().map(|it| (it.clone(), get_predecessor(&it))).collect()
     }
 
-    /// Stops `transaction`, which the upstreams refuse for good, from holding back its signer's later ones. Unless it
-    /// is reported as pending, its client learns of the refusal, and decides on the successors that name it.
-    pub fn remove_from_order(
-        &mut self,
-        transaction: &Transaction,
-        named_predecessor: Option<PredecessorId>,
-        is_reported_pending: bool,
-    ) {
-        let Some(entry) = self.entries.get(&transaction.get_id()) else { return };
-        if is_reported_pending || entry.upstream.is_some() {
-            let replacement = self.choose_predecessor(
-                transaction,
-                entry.upstream.map_or(named_predecessor, |_| entry.predecessor),
-            );
-            self.ended_predecessors.record_end(transaction, replacement, self.next_number, true);
+    /// Call it when the upstreams refuse `transaction` for good. A deposit or the end of another window can still make it
+    /// valid, so it is resent until it is passed.
+    pub fn record_refusal(&mut self, transaction: &Transaction) {
+        if let Some(entry) = self.entries.get(&transaction.get_id()) {
+            self.refused.insert(entry.get_order_key(), (transaction.get_id(), self.next_number));
         }
-        self.leave_order(transaction.get_id());
     }
 
-    /// Lets the successors that name `transaction` wait for it again.
+    /// Lets the successors that name `transaction` wait for it again. Its submitter has passed the refused ones before it.
     pub fn record_acceptance(&mut self, transaction: &Transaction) {
-        if self.entries.contains_key(&transaction.get_id()) {
-            self.ended_predecessors.remove_record(transaction);
+        let Some((signer, number)) = self.entries.get(&transaction.get_id()).map(Entry::get_order_key) else {
+            return;
+        };
+        self.ended_predecessors.remove_record(transaction);
+        self.refused.remove(&(signer, number));
+        let ids = self.refused.range((signer, 0)..(signer, number)).map(|(_, (id, _))| *id);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.pass_entry(id));
+    }
+
+    /// Call it when `transaction` lacks only its predecessor, and so is valid itself. It passes the entries that were refused
+    /// since its submission, or ever if its submitter no longer waits for a result. Returns whether there were any.
+    pub fn pass_refused(&mut self, transaction: &Transaction) -> bool {
+        let Some(entry) = self.entries.get(&transaction.get_id()) else { return false };
+        let refused =
+            self.refused.range((transaction.get_signer(), 0)..entry.get_order_key()).map(|item| *item.1);
+        let is_passed = |(id, number): &(TransactionId, u64)| {
+            (*number >= entry.number || entry.upstream.is_some()) && !is_in_delivery(&self.deliveries, *id)
+        };
+        let passed = Vec::from_iter(refused.filter(is_passed));
+        passed.iter().for_each(|(id, _)| self.pass_entry(*id));
+        !passed.is_empty()
+    }
+
+    fn pass_entry(&mut self, id: TransactionId) {
+        let entry = &self.entries[&id];
+        // Otherwise its submitter learns of the refusal, and decides on the successors that name it.
+        if entry.upstream.is_some() && !self.is_duplicate(&entry.transaction) {
+            let replacement = self.choose_predecessor(&entry.transaction, entry.predecessor);
+            self.ended_predecessors.record_end(&entry.transaction, replacement, self.next_number, true);
+        }
+        self.entries.entry(id).and_modify(|entry| entry.is_passed = true);
+        if is_in_delivery(&self.deliveries, id) {
+            self.leave_order(id);
+        } else {
+            self.remove_entry(id);
         }
     }
 
@@ -306,7 +361,7 @@ impl UnconfirmedSet {
     }
 
     /// Restarts their timeouts, so that the next upstream is not blamed for the time at the previous one.
-    fn begin_resends(&mut self, ids: Vec<TransactionId>) -> Vec<Transaction> {
+    pub fn begin_resends(&mut self, ids: Vec<TransactionId>) -> Vec<Transaction> {
         let begin_resend = |id: TransactionId| {
             let entry = self.entries.get_mut(&id)?;
             if is_in_delivery(&self.deliveries, id)

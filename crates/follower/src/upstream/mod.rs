@@ -5,6 +5,8 @@ mod read_proofs;
 mod requests;
 mod routes;
 mod session;
+#[cfg(test)]
+pub(crate) mod testing;
 mod verification;
 
 use std::sync::Arc;

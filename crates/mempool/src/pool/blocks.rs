@@ -181,6 +181,7 @@ impl Mempool {
         }
         let time = block.get_header().time;
         self.committed_height = block.get_height();
+        self.chained.advance_time(time);
         self.conflicts.remove_obsolete(|item| {
             item.get_window().expires_at <= time || self.replay_set.is_nonce_used(item.get_nonce_key(), time)
         });

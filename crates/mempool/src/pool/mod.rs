@@ -5,6 +5,7 @@
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
 
 mod blocks;
+mod chained;
 mod conflicts;
 mod containers;
 mod deferred;
@@ -33,6 +34,7 @@ use jonquil_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::blocks::{BlockValidityError, CheckedBlock};
+use self::chained::ChainedSet;
 use self::conflicts::ConflictStore;
 use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
@@ -116,7 +118,7 @@ pub enum AdmissionError {
     AccountLimit,
     #[error(
         "the free balance of the payer in asset 0, less its pending transactions, is below the fee \
-         (a trade key without a current grant is its own payer)"
+         (a trade key without a current grant is its own payer), or was so at a removal that the signer signed later"
     )]
     InsufficientFee,
     #[error("this node has neither accepted nor committed the predecessor of the transaction")]
@@ -153,6 +155,7 @@ pub struct Mempool {
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
+    chained: ChainedSet,
     committed_height: Height,
     quota: Quota,
     post_dated_quota: Quota,
@@ -195,6 +198,7 @@ impl Mempool {
             undecided: Vec::new(),
             removal: None,
             replay_set: ReplaySet::new(seed),
+            chained: ChainedSet::new(seed),
             committed_height: Height(0),
             quota: Quota::new(config.max_transaction_count, config.max_bytes),
             post_dated_quota: Quota::new(config.max_post_dated_count, config.max_post_dated_bytes),

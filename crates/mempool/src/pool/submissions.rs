@@ -43,20 +43,22 @@ impl Mempool {
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
-        self.check_replay(&transaction)?;
-        match self.insert_entry(transaction.clone(), requirements, origin, now) {
-            Ok(Inserted::AlreadyPending) => {
-                self.accept_resend(&transaction.get_id(), requirements.predecessor);
-                Ok(Inserted::AlreadyPending)
-            }
-            // The balance may already lack what the transactions of the last block still reserve.
-            Err(AdmissionError::InsufficientFee) if self.has_unfinished_commit() => {
-                self.remove_committed(usize::MAX);
-                self.release_settled(funding_height);
-                self.insert_entry(transaction, requirements, origin, now)
-            }
-            result => result,
+        let insert = |mempool: &mut Self| {
+            mempool.check_replay(&transaction)?;
+            mempool.insert_entry(transaction.clone(), requirements, origin, now)
+        };
+        let mut result = insert(self);
+        // The balance may already lack what the transactions of the last block still reserve.
+        if result == Err(AdmissionError::InsufficientFee) && self.has_unfinished_commit() {
+            self.remove_committed(usize::MAX);
+            self.release_settled(funding_height);
+            result = insert(self);
         }
+        match result {
+            Ok(Inserted::New) => self.record_chain(&transaction, requirements.predecessor),
+            _ => self.accept_resend(&transaction, requirements.predecessor),
+        }
+        result
     }
 
     /// Whether `transaction` may be accepted if it names `predecessor`.
@@ -65,7 +67,7 @@ impl Mempool {
         transaction: &Transaction,
         predecessor: Option<PredecessorId>,
     ) -> bool {
-        let Some(PredecessorId { nonce, expires_at }) = predecessor else { return true };
+        let Some(PredecessorId { nonce, expires_at, chain_sum }) = predecessor else { return true };
         let key = NonceKey::from_nonce(transaction.get_signer(), nonce);
         let entry = self.find_by_nonce(key).map(|slot| &self.queues.entries[slot]);
         let accepted_expiry = entry
@@ -73,15 +75,27 @@ impl Mempool {
             .map(|entry| entry.transaction.get_window().expires_at);
         let mut expiries = accepted_expiry.into_iter().chain(self.replay_set.find_expiry(key));
         expiries.any(|time| expires_at.is_none_or(|expected| time == expected))
+            && chain_sum.is_none_or(|sum| self.chained.has_record(key, sum))
     }
 
-    /// Lets later transactions name the pending transaction `id`, unless its own `predecessor` is missing.
-    pub fn accept_resend(&mut self, id: &TransactionId, predecessor: Option<PredecessorId>) {
-        if let Some(slot) = self.find_by_id(id)
-            && self.queues.entries[slot].acceptance == Acceptance::Gossip
-            && self.has_predecessor(self.get_slot_transaction(slot), predecessor)
+    fn record_chain(&mut self, transaction: &Transaction, predecessor: Option<PredecessorId>) {
+        if let Some(predecessor) = predecessor {
+            self.chained.insert_record(transaction.get_nonce_key(), predecessor.compute_chain_sum());
+        }
+    }
+
+    /// Lets later transactions name `transaction` if it is pending or committed, unless its own predecessor is missing.
+    pub fn accept_resend(&mut self, transaction: &Transaction, predecessor: Option<PredecessorId>) {
+        let (key, slot) = (transaction.get_nonce_key(), self.find_by_id(&transaction.get_id()));
+        let is_committed = || self.replay_set.find_expiry(key) == Some(transaction.get_window().expires_at);
+        if slot.is_none() && !is_committed() || !self.has_predecessor(transaction, predecessor) {
+            return;
+        }
+        self.record_chain(transaction, predecessor);
+        if let Some(entry) = slot.map(|slot| &mut self.queues.entries[slot])
+            && entry.acceptance == Acceptance::Gossip
         {
-            self.queues.entries[slot].acceptance = Acceptance::Resend;
+            entry.acceptance = Acceptance::Resend;
         }
     }
 

@@ -10,7 +10,7 @@ mod sending;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use jonquil_exchange::classify_payload;
 use jonquil_types::{
     Address, Backoff, MonotonicTime, Now, Priority, Timestamp, TokenBucket, Transaction, TransactionId,
@@ -74,13 +74,16 @@ struct Entry {
     refusal_count: usize,
     /// The latest attempt was refused as invalid.
     is_invalid: bool,
-    /// A later transaction must not wait for it while it is invalid: a removal, or one that could pay in the call of
-    /// that attempt, which shows that no deposit makes this one valid.
+    /// A later entry could pay in the call of that attempt, which shows that no deposit makes this one valid.
     has_valid_successor: bool,
-    /// It was signed before an earlier entry of its stream, and may have been admitted without that one.
-    is_old_resubmission: bool,
-    /// An earlier entry of its stream had its nonce. That one takes its position in the order.
-    is_duplicate: bool,
+    /// The current attempt was accepted as a new transaction, so that node had all earlier entries.
+    was_new: bool,
+    /// That of the predecessor of its latest send, or 0.
+    chain_sum: u64,
+    /// A later entry has been sent without it.
+    is_passed: bool,
+    /// An earlier entry of its stream with its nonce. It is `None` after a send that a node could admit.
+    nonce_holder_id: Option<TransactionId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,7 +100,7 @@ enum State {
     Blocked,
     /// The node lacks a predecessor that will not reach it without a resend of the stream.
     Orphaned,
-    /// The transaction may be pending, but it is invalid, post-dated or out of sends. Only a move resends it.
+    /// The transaction may be pending, but it is invalid, passed, post-dated or out of sends. Only a move resends it.
     Abandoned,
 }
 
@@ -119,14 +122,12 @@ struct Stream {
     in_flight_count: usize,
     /// The highest sequence that has been accepted or confirmed since the last move.
     accepted_sequence: u64,
-    /// The highest `valid_from` of the transactions that were not post-dated.
-    latest_valid_from: Timestamp,
+    /// The same for those that were accepted as new. Another client may have sent the others.
+    admitted_sequence: u64,
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
     moved_at: MonotonicTime,
-    has_moved: bool,
-    first_valid_from: Option<Timestamp>,
     resume_delay: Backoff,
     submission_budget: TokenBucket<MonotonicTime>,
 }
@@ -135,8 +136,8 @@ pub(super) struct Streams<C> {
     config: ClientConfig,
     entries: HashMap<TransactionId, Entry>,
     streams: HashMap<StreamKey, Stream>,
-    /// The nonces of the entries that are no duplicates.
-    nonces: HashSet<(StreamKey, u64)>,
+    /// The first entry with each nonce.
+    nonce_holders: HashMap<(StreamKey, u64), TransactionId>,
     outboxes: Vec<Outbox>,
     flush_times: FlushTimes,
     expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
@@ -150,8 +151,6 @@ pub(super) struct Streams<C> {
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
-    /// The highest `valid_from` of a resolved transaction. A later one is no resubmission of what this client has sent.
-    resolved_valid_from: Timestamp,
     /// The highest verified time of a block.
     block_time: Timestamp,
     /// The source of sequences and attempt numbers.
@@ -174,11 +173,6 @@ impl Entry {
         !self.may_be_pending && self.open_call_count == 0
     }
 
-    /// Whether it is invalid and later transactions pass it. It is neither resent nor named as a predecessor.
-    fn is_void(&self) -> bool {
-        self.state == State::Abandoned && self.is_invalid && self.has_valid_successor
-    }
-
     fn is_urgent(&self) -> bool {
         classify_payload(self.transaction.get_payload()) == Priority::High
     }
@@ -191,12 +185,10 @@ impl Stream {
             ids: BTreeMap::new(),
             in_flight_count: 0,
             accepted_sequence: 0,
-            latest_valid_from: Timestamp(0),
+            admitted_sequence: 0,
             mode: Mode::Open,
             tried: Vec::new(),
             moved_at: now,
-            has_moved: false,
-            first_valid_from: None,
             resume_delay: RESUME_DELAY,
             submission_budget: TokenBucket::new(now),
         }
@@ -209,8 +201,9 @@ impl Stream {
     }
 
     fn record_acceptance(&mut self, entry: &Entry) {
-        if !entry.is_old_resubmission {
-            self.accepted_sequence = self.accepted_sequence.max(entry.sequence);
+        self.accepted_sequence = self.accepted_sequence.max(entry.sequence);
+        if entry.was_new {
+            self.admitted_sequence = self.admitted_sequence.max(entry.sequence);
         }
     }
 
@@ -230,7 +223,7 @@ impl<C> Streams<C> {
             config: config.clone(),
             entries: HashMap::default(),
             streams: HashMap::default(),
-            nonces: HashSet::default(),
+            nonce_holders: HashMap::default(),
             outboxes: endpoint_names.iter().map(|name| Outbox::new(name)).collect(),
             flush_times: FlushTimes::default(),
             expiry_times: BTreeMap::new(),
@@ -240,7 +233,6 @@ impl<C> Streams<C> {
             paced_keys: BTreeSet::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
-            resolved_valid_from: Timestamp(0),
             block_time: Timestamp(0),
             last_number: 0,
         }
@@ -281,8 +273,10 @@ impl<C> Streams<C> {
             refusal_count: 0,
             is_invalid: false,
             has_valid_successor: false,
-            is_old_resubmission: false,
-            is_duplicate: false,
+            was_new: false,
+            chain_sum: 0,
+            is_passed: false,
+            nonce_holder_id: None,
         }
     }
 
@@ -290,7 +284,6 @@ impl<C> Streams<C> {
         &mut self,
         route: RouteId,
         transaction: Transaction,
-        may_be_repeated: bool,
         routes: &mut Routes,
         now: Now,
     ) {
@@ -304,17 +297,9 @@ impl<C> Streams<C> {
             routes.is_overloaded(route, now) && !entry.is_urgent() && self.yield_to_resends(key, routes, now);
         let stream = self.streams.entry(key).or_insert_with(|| Stream::new(active, now));
         stream.ids.insert(entry.sequence, id);
-        entry.is_duplicate = !self.nonces.insert((key, entry.transaction.get_nonce()));
-        if entry.valid_at <= now {
-            let valid_from = entry.transaction.get_window().valid_from;
-            // Parallel signers submit slightly out of order too, and each old resubmission costs a round trip.
-            let may_be_old = stream.has_moved
-                || valid_from
-                    <= self.resolved_valid_from.max(*stream.first_valid_from.get_or_insert(valid_from));
-            entry.is_old_resubmission =
-                may_be_repeated && may_be_old && valid_from < stream.latest_valid_from;
-            stream.latest_valid_from = stream.latest_valid_from.max(valid_from);
-        }
+        let holder_id = *self.nonce_holders.entry((key, entry.transaction.get_nonce())).or_insert(id);
+        // A removal stays in the order, because the holder may fail for lack of a balance.
+        entry.nonce_holder_id = (holder_id != id && !entry.is_removal()).then_some(holder_id);
         entry.has_priority = stream.charge_submission(now) && entry.is_urgent();
         self.expiry_times.insert((entry.expires_at, entry.sequence), id);
         routes.start_wait(route, now);
@@ -376,12 +361,9 @@ impl<C> Streams<C> {
         let key = entry.get_stream_key();
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
         stream.ids.remove(&entry.sequence);
-        if entry.valid_at <= now {
-            self.resolved_valid_from =
-                self.resolved_valid_from.max(entry.transaction.get_window().valid_from);
-        }
-        if !entry.is_duplicate {
-            self.nonces.remove(&(key, entry.transaction.get_nonce()));
+        let nonce_key = (key, entry.transaction.get_nonce());
+        if self.nonce_holders.get(&nonce_key) == Some(&id) {
+            self.nonce_holders.remove(&nonce_key);
         }
         stream.in_flight_count -= usize::from(entry.state == State::InFlight);
         if matches!(resolution, Resolution::Confirmed(_)) {
@@ -448,7 +430,7 @@ impl<C> Streams<C> {
     fn move_stream(&mut self, key: StreamKey, endpoint: EndpointIndex, now: MonotonicTime) {
         let stream = self.get_stream(key);
         stream.tried.push(stream.endpoint);
-        (stream.accepted_sequence, stream.has_moved) = (0, true);
+        (stream.accepted_sequence, stream.admitted_sequence) = (0, 0);
         (stream.endpoint, stream.mode, stream.moved_at) = (endpoint, Mode::Open, now);
         for id in Vec::from_iter(stream.ids.values().copied()) {
             if self.can_send(&self.entries[&id]) {
@@ -464,7 +446,7 @@ impl<C> Streams<C> {
     }
 
     fn can_send(&self, entry: &Entry) -> bool {
-        entry.send_count < entry.max_send_count && !entry.is_void()
+        entry.send_count < entry.max_send_count && !(entry.is_passed && entry.state == State::Abandoned)
     }
 
     fn get_stream(&mut self, key: StreamKey) -> &mut Stream {

@@ -1,11 +1,11 @@
 //! Keeps the order of a stream, whatever is refused, lost or late.
 //!
-//! Invariant: no node is sent a transaction that it could admit before an earlier one of its stream that may still
-//! execute. Each send names the previous unresolved transaction, and a node admits a transaction only after it has
-//! accepted or committed that predecessor. The client alone could not ensure this: a node may refuse one call and accept
-//! the next, and both answers may be lost.
+//! Invariant: a send that a node can admit names the previous entry of its stream, and a node admits it only after that
+//! one. If it skips an entry instead, it *passes* that entry, and no node can admit a later send of a passed entry. Only a
+//! post-dated entry is skipped without that, because it has no position in the order yet.
+//!
+//! The client alone could not ensure this: a node may refuse one call and accept the next, and both answers may be lost.
 
-use foldhash::HashSet;
 use jonquil_exchange::Payload;
 use jonquil_types::{MonotonicTime, PredecessorId, Timestamp, TransactionId};
 
@@ -15,6 +15,8 @@ use super::{Attempt, Entry, State, Streams};
 pub(super) struct Predecessor {
     id: TransactionId,
     wire_id: PredecessorId,
+    /// `wire_id` got a `chain_sum` while it or the entry before it was in flight.
+    is_pipelined: bool,
 }
 
 impl Attempt {
@@ -23,17 +25,23 @@ impl Attempt {
     }
 }
 
-impl Entry {
-    /// Whether `self` may be admitted while `earlier` is unresolved and no longer resent. A post-dated transaction has no
-    /// position in the order yet. A removal must work without a balance, for lack of which `earlier` may be invalid.
-    fn can_overtake(&self, earlier: &Self, now: MonotonicTime) -> bool {
-        if earlier.valid_at > now {
-            // Naming one that the node takes is harmless, and ends the search through a long schedule.
-            let is_first_send = earlier.state == State::InFlight && !earlier.may_be_pending;
-            self.valid_at <= now && earlier.state != State::Accepted && !is_first_send
-        } else {
-            earlier.state == State::Abandoned && earlier.is_invalid && self.is_removal()
+impl Predecessor {
+    fn from_entry(Entry { transaction, .. }: &Entry) -> Self {
+        Self {
+            id: transaction.get_id(),
+            wire_id: PredecessorId::from_transaction(transaction),
+            is_pipelined: false,
         }
+    }
+}
+
+impl Entry {
+    /// Whether `earlier` is invalid, and `self` need not wait for a deposit that may make it valid. A removal must work
+    /// without a balance.
+    fn can_pass_invalid(&self, earlier: &Self) -> bool {
+        earlier.state == State::Abandoned
+            && earlier.is_invalid
+            && (earlier.has_valid_successor || self.is_removal())
     }
 
     pub(super) fn is_removal(&self) -> bool {
@@ -51,64 +59,87 @@ impl<C> Streams<C> {
         entry.window_ends_at <= now || entry.transaction.get_window().expires_at <= self.block_time
     }
 
+    /// Returns the earlier entry that has the nonce of `entry`, while that one is likely to execute.
+    pub(super) fn find_nonce_holder(&self, entry: &Entry, now: MonotonicTime) -> Option<&Entry> {
+        self.entries.get(&entry.nonce_holder_id?).filter(|holder| {
+            holder.sequence < entry.sequence
+                && holder.valid_at <= now
+                && holder.state != State::Abandoned
+                && !holder.is_passed
+                && !self.has_window_ended(holder, now)
+        })
+    }
+
+    /// Whether a send of `entry` need not wait for `earlier`, even if that is valid.
+    fn can_skip(&self, entry: &Entry, earlier: &Entry, now: MonotonicTime) -> bool {
+        // Naming a post-dated one that the node takes is harmless, and ends the search through a long schedule.
+        let is_taken =
+            earlier.state == State::Accepted || earlier.state == State::InFlight && !earlier.may_be_pending;
+        earlier.is_passed
+            || earlier.valid_at > now && entry.valid_at <= now && !is_taken
+            || self.has_window_ended(earlier, now)
+            || self.find_nonce_holder(earlier, now).is_some()
+    }
+
     /// Returns `attempt` with its predecessor. Call it for each send. A copy goes to another endpoint than its stream.
     pub fn name_predecessor(&mut self, attempt: Attempt, is_copy: bool, now: MonotonicTime) -> Attempt {
-        let (named, passed_ids) = self.select_predecessor(&self.entries[&attempt.id], is_copy, now);
-        let predecessor = named.map(|it| Predecessor {
-            id: it.transaction.get_id(),
-            wire_id: PredecessorId::from_transaction(&it.transaction),
-        });
+        let entry = &self.entries[&attempt.id];
+        // No node admits a transaction after one with its nonce, so this send only asks for a verdict or a confirmation.
+        if let Some(holder) = self.find_nonce_holder(entry, now).or(entry.is_passed.then_some(entry)) {
+            return Attempt { predecessor: Some(Predecessor::from_entry(holder)), ..attempt };
+        }
+        let (predecessor, passed_ids) = self.select_predecessor(entry, is_copy, now);
+        let entry = self.entries.get_mut(&attempt.id).expect("the transaction is unresolved");
+        (entry.nonce_holder_id, entry.chain_sum) =
+            (None, predecessor.map_or(0, |it| it.wire_id.compute_chain_sum()));
         for id in passed_ids {
-            self.entries.get_mut(&id).expect("the transaction is unresolved").has_valid_successor = true;
+            self.entries.get_mut(&id).expect("the transaction is unresolved").is_passed = true;
         }
         Attempt { predecessor, ..attempt }
     }
 
-    /// Also returns the invalid transactions that `entry` passes.
-    fn select_predecessor<'a>(
-        &'a self,
-        entry: &'a Entry,
+    /// Also returns the entries that `entry` passes.
+    fn select_predecessor(
+        &self,
+        entry: &Entry,
         is_copy: bool,
         now: MonotonicTime,
-    ) -> (Option<&'a Entry>, Vec<TransactionId>) {
-        let earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev();
-        let (mut named, mut is_settled, mut passed_ids) = (None, true, Vec::new());
-        for earlier in earlier_ids.map(|(_, id)| &self.entries[id]) {
-            if self.has_window_ended(earlier, now) || earlier.is_void() || earlier.is_duplicate {
-                continue;
-            } else if entry.can_overtake(earlier, now) {
-                let is_passed = earlier.valid_at <= now && !entry.is_old_resubmission;
-                passed_ids.extend(is_passed.then(|| earlier.transaction.get_id()));
+    ) -> (Option<Predecessor>, Vec<TransactionId>) {
+        let (mut predecessor, mut passed_ids) = (None::<Predecessor>, Vec::new());
+        // Whether the node may lack an entry that the search has reached.
+        let mut is_waiting = false;
+        for (_, id) in self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev() {
+            let earlier = &self.entries[id];
+            if self.can_skip(entry, earlier, now) || !is_waiting && entry.can_pass_invalid(earlier) {
+                passed_ids.extend((earlier.valid_at <= now && !earlier.is_passed).then_some(*id));
                 continue;
             }
-            is_settled &= named.replace(earlier).is_none_or(|it| it.state == State::Accepted && !is_copy);
-            // The acceptance of such an entry says nothing about those before it.
-            let is_unchained = earlier.is_old_resubmission && !entry.is_old_resubmission;
-            if !is_unchained || !is_settled {
+            let is_accepted = earlier.state == State::Accepted && !is_copy;
+            is_waiting |= !is_accepted;
+            if let Some(named) = predecessor.as_mut().filter(|_| is_waiting) {
+                // The node may have the predecessor from another client, and lack this entry.
+                let named_entry = &self.entries[&named.id];
+                named.wire_id.chain_sum = Some(named_entry.chain_sum);
+                named.is_pipelined = [named_entry, earlier].iter().any(|it| it.state == State::InFlight);
+                break;
+            }
+            predecessor.get_or_insert_with(|| Predecessor::from_entry(earlier));
+            if is_accepted && earlier.was_new {
                 break;
             }
         }
-        // Only one can be named. With its own ID, the transaction is refused until the others are accepted.
-        (if is_settled { named } else { Some(entry) }, passed_ids)
+        (predecessor, passed_ids)
     }
 
-    /// Call it when `attempt` lacks its predecessor. `invalid_ids` has what the same call has refused as invalid.
-    pub(super) fn record_valid_successor(&mut self, attempt: Attempt, invalid_ids: &HashSet<TransactionId>) {
-        let can_pay = self.entries.get(&attempt.id).is_some_and(|entry| !entry.is_removal());
-        let id = attempt.predecessor.map(|it| it.id).filter(|id| can_pay && invalid_ids.contains(id));
-        if let Some(predecessor) = id.and_then(|id| self.entries.get_mut(&id)) {
-            predecessor.has_valid_successor = true;
-        }
-    }
-
-    /// Whether the predecessor of `attempt` is resolved or has ended, or its own attempt is unanswered or refused. A node that lacks
-    /// it has then given no verdict on the transaction of `attempt`.
+    /// Whether `attempt` has required an entry that is resolved or has ended, or whose own attempt was unanswered or
+    /// refused. A node that lacks it has then given no verdict on the transaction of `attempt`.
     pub(super) fn is_predecessor_unsettled(&self, attempt: Attempt, now: MonotonicTime) -> bool {
         attempt.predecessor.is_some_and(|predecessor| {
-            self.entries.get(&predecessor.id).is_none_or(|entry| {
-                !matches!(entry.state, State::Accepted | State::Abandoned)
-                    || self.has_window_ended(entry, now)
-            })
+            predecessor.is_pipelined
+                || self.entries.get(&predecessor.id).is_none_or(|entry| {
+                    !matches!(entry.state, State::Accepted | State::Abandoned)
+                        || self.has_window_ended(entry, now)
+                })
         })
     }
 }

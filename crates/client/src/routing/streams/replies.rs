@@ -3,7 +3,7 @@
 //! A refused transaction goes to another node only together with its stream. One that no node may hold is reported
 //! instead if a later transaction of the signer has been accepted, since it would then execute out of order.
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{MonotonicTime, TransactionId};
@@ -42,7 +42,7 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
-        let mut invalid_ids = HashSet::default();
+        let mut invalid_ids = HashMap::<StreamKey, Vec<TransactionId>>::default();
         for (attempt @ Attempt { id, number, .. }, reply) in call.attempts.into_iter().zip(replies) {
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
@@ -58,6 +58,7 @@ impl<C> Streams<C> {
                     entry.may_be_pending = true;
                     entry.accepted_at.get_or_insert(now);
                     if is_current && !is_copy {
+                        entry.was_new = !was_pending;
                         self.end_attempt(id, State::Accepted);
                     } else if is_current && !was_pending {
                         self.move_stream(key, call.endpoint, now);
@@ -65,17 +66,20 @@ impl<C> Streams<C> {
                 }
                 Reply::Failed(error) => {
                     let kind = error.get_rpc_error().map(|it| it.kind);
-                    if is_current && !is_copy && kind == Some(ErrorKind::InvalidTransaction) {
-                        invalid_ids.insert(id);
-                    } else if is_current
-                        && entry.state == State::Accepted
-                        && kind == Some(ErrorKind::InvalidTransaction)
-                    {
+                    let is_invalid = kind == Some(ErrorKind::InvalidTransaction);
+                    if is_current && is_invalid && entry.state == State::Accepted {
                         // Its endpoint may have lost it, together with a cancel that would name it in every copy.
                         (entry.state, entry.is_invalid, entry.has_valid_successor) =
                             (State::Abandoned, true, false);
-                    } else if !invalid_ids.is_empty() && kind == Some(ErrorKind::PredecessorMissing) {
-                        self.record_valid_successor(attempt, &invalid_ids);
+                    } else if is_current && is_invalid && !is_copy {
+                        invalid_ids.entry(key).or_default().push(id);
+                    } else if kind == Some(ErrorKind::PredecessorMissing)
+                        && invalid_ids.contains_key(&key)
+                        && !entry.is_removal()
+                    {
+                        for id in invalid_ids.remove(&key).unwrap_or_default() {
+                            self.entries.entry(id).and_modify(|earlier| earlier.has_valid_successor = true);
+                        }
                     }
                     if is_capacity_refusal(kind) && refused_route.replace(key.0) != Some(key.0) {
                         self.record_saturation(call.endpoint, key.0, routes, now);
@@ -141,11 +145,23 @@ impl<C> Streams<C> {
             };
             self.end_attempt(id, state);
         }
+        if is_current && lacks_predecessor && !is_blocked {
+            self.grant_earlier_sends(id);
+        }
         let entry = &self.entries[&id];
         if matches!(entry.state, State::Refused { can_fail_over: false } | State::Abandoned)
             && entry.is_unaccepted()
         {
             self.report_refusal(id, routes, now);
+        }
+    }
+
+    /// Without one more send, an entry before `id` would block its signer until its window ends.
+    fn grant_earlier_sends(&mut self, id: TransactionId) {
+        let entry = &self.entries[&id];
+        for (_, id) in self.streams[&entry.get_stream_key()].ids.range(..entry.sequence) {
+            let earlier = self.entries.get_mut(id).expect("the transaction is unresolved");
+            earlier.max_send_count = earlier.max_send_count.max(earlier.send_count + 1);
         }
     }
 
@@ -222,29 +238,27 @@ impl<C> Streams<C> {
         let (stream, successor) = (&self.streams[&key], self.select_successor(key, routes));
         let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
             (Vec::new(), Vec::new(), None, false);
-        let (is_overloaded, mut has_abandoned_entry) = (routes.is_overloaded(key.0, now), false);
-        let mut orphaned_sequence = None;
+        let is_overloaded = routes.is_overloaded(key.0, now);
+        let last_current = stream.ids.iter().rfind(|(_, id)| self.entries[*id].valid_at <= now);
+        let current_sequence =
+            last_current.map_or(0, |(sequence, _)| *sequence).max(stream.accepted_sequence);
         for id in stream.ids.values() {
             let entry = &self.entries[id];
             // A resend is the only prompt way to an outcome for a transaction that may be pending.
-            let is_overtaken = entry.sequence < stream.accepted_sequence && entry.is_unaccepted();
+            let is_overtaken = entry.sequence < stream.admitted_sequence && entry.is_unaccepted()
+                || entry.is_passed && self.find_nonce_holder(entry, now).is_none();
             let (can_send, has_ended) = (self.can_send(entry), self.has_window_ended(entry, now));
             let next_endpoint = match entry.state {
                 _ if is_overtaken || !can_send => None,
                 State::Refused { can_fail_over: true } => {
                     successor.or_else(|| self.select_last_resort(entry, routes))
                 }
-                State::Orphaned => {
-                    orphaned_sequence = Some(entry.sequence);
-                    successor.or(Some(stream.endpoint))
-                }
+                State::Orphaned => successor.or(Some(stream.endpoint)),
                 _ => None,
             };
             let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
             let can_retry_now = |entry: &Entry| {
-                !must_wait
-                    && (!has_abandoned_entry || entry.is_removal())
-                    && (!is_overloaded || !entry.is_unaccepted() || entry.is_priority_cancel())
+                !must_wait && (!is_overloaded || !entry.is_unaccepted() || entry.is_priority_cancel())
             };
             match entry.state {
                 State::InFlight | State::Accepted | State::Abandoned => {}
@@ -252,25 +266,17 @@ impl<C> Streams<C> {
                 _ if next_endpoint.is_some() => target = next_endpoint,
                 State::Blocked if target.is_some() => {}
                 State::Blocked if can_send && !is_overtaken && can_retry_now(entry) => held_ids.push(*id),
+                // The resend of the stream takes it along, as it does a held one.
+                State::Blocked if must_wait && can_send && !is_overtaken && entry.is_priority_cancel() => {}
                 _ if entry.is_unaccepted() => refused_ids.push(*id),
-                _ if entry.is_invalid || !can_send || has_ended => entry.state = State::Abandoned,
+                _ if entry.is_invalid || entry.is_passed || !can_send || has_ended => {
+                    entry.state = State::Abandoned
+                }
                 // Its resends would make the signer's current transactions wait until its window begins.
-                _ if entry.valid_at > now && entry.sequence < stream.accepted_sequence => {
+                _ if entry.valid_at > now && entry.sequence < current_sequence => {
                     entry.state = State::Abandoned
                 }
                 _ => must_wait = true,
-            }
-            has_abandoned_entry |= entry.state == State::Abandoned
-                && entry.valid_at <= now
-                && !has_ended
-                && !entry.is_void()
-                && !entry.is_duplicate;
-        }
-        if let Some(sequence) = orphaned_sequence {
-            // Without one more send, a predecessor would block its signer until its window ends.
-            for (_, id) in stream.ids.range(..sequence) {
-                let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
-                entry.max_send_count = entry.max_send_count.max(entry.send_count + 1);
             }
         }
         refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));

@@ -30,7 +30,7 @@ impl<C> Streams<C> {
         self.last_number += 1;
         stream.in_flight_count += usize::from(entry.state != State::InFlight);
         (entry.state, entry.attempt_number, entry.next_copy_at) = (State::InFlight, self.last_number, now);
-        entry.is_queued = true;
+        (entry.is_queued, entry.was_new) = (true, false);
         let (endpoint, outbox) = (stream.endpoint, &mut self.outboxes[stream.endpoint]);
         let was_empty = outbox.get_send_time().is_none();
         outbox.push_attempt(Attempt::new(id, self.last_number), now);

@@ -178,3 +178,23 @@ fn another_transaction_with_the_nonce_of_the_predecessor_does_not_replace_it() {
         }
     }
 }
+
+#[test]
+fn predecessor_from_another_client_does_not_hide_a_missing_earlier_transaction() {
+    for is_committed in [false, true] {
+        let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..4, b""));
+        fixture.submit_with_predecessors(&transactions[..1]);
+        fixture.submitter.predecessors = vec![Some(PredecessorId::from_nonce(0))];
+        fixture.submit_transactions(&transactions[2..3]);
+        fixture.commit_block(&transactions[2..2 + usize::from(is_committed)]);
+        let first = PredecessorId::from_transaction(&transactions[1]);
+        let shared =
+            format!("{}+{}", PredecessorId::from_transaction(&transactions[2]), first.compute_chain_sum());
+        for expected in [MISSING, Ok(Inserted::New)] {
+            fixture.submitter.predecessors = vec![Some(first), Some(shared.parse().unwrap())];
+            let token = fixture.submit_transactions(&transactions[2..]);
+            assert_eq!(fixture.answers[&token][1], expected, "is_committed {is_committed}");
+            fixture.submit_with_predecessors(&transactions[1..2]);
+        }
+    }
+}
