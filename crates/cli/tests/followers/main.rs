@@ -108,6 +108,21 @@ fn earliest_height_is_readable_after_a_snapshot_a_restart_and_a_lost_index() {
 }
 
 #[test]
+fn follower_reaches_the_last_height_after_its_upstream_has_restored_a_snapshot_of_it() {
+    let (halt_height, upstream, follower) = (4 * 16, 1, 2);
+    let mut cluster = Cluster::new(1, 2);
+    cluster.edit_config(0, |config| config.engine.halt_height = Some(Height(halt_height)));
+    cluster.set_upstreams(follower, &[cluster.get_feed_address(upstream)], false);
+    cluster.localnet.start_node(0).unwrap();
+    let checkpoint_path =
+        cluster.localnet.get_home(0).join(format!("data/checkpoints/{halt_height:020}.checkpoint"));
+    wait_until("the last checkpoint is stored", || checkpoint_path.exists());
+    [follower, upstream].into_iter().for_each(|index| cluster.localnet.start_node(index).unwrap());
+    cluster.wait_for_height(follower, halt_height);
+    assert_eq!(cluster.get_counter(upstream, "restored_snapshots"), 1);
+}
+
+#[test]
 fn refusals_of_the_validator_reach_the_client() {
     let mut cluster = Cluster::new(1, 1);
     cluster.localnet.start_all().unwrap();

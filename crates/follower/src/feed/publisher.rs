@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use jonquil_engine::ExecutionJob;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
-use jonquil_types::{Block, BlockId, CertifiedBlock, Height, encode_value};
+use jonquil_types::{Block, BlockId, Certificate, CertifiedBlock, Height, encode_value};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
@@ -29,6 +29,10 @@ pub struct Publisher {
 #[derive(Default)]
 struct RecentBlocks {
     committed: VecDeque<CertifiedBlock>,
+    /// The certificate of the newest state, which a commit or a restore has produced.
+    tip_certificate: Option<Certificate>,
+    /// The certificate of the last snapshot whose restore has begun.
+    restore_certificate: Option<Certificate>,
     /// The published bodies of the undecided heights.
     body_ids: BTreeMap<Height, Vec<BlockId>>,
 }
@@ -36,6 +40,7 @@ struct RecentBlocks {
 pub(crate) enum Subject {
     Body(Arc<Block>),
     Commit(CertifiedBlock),
+    Restore(Certificate),
 }
 
 pub(crate) struct Publication {
@@ -50,6 +55,7 @@ impl Publication {
             let reply = match &self.subject {
                 Subject::Body(block) => Reply::Body(block.clone()),
                 Subject::Commit(certified) => Reply::Commit(certified.certificate.clone()),
+                Subject::Restore(certificate) => Reply::Commit(certificate.clone()),
             };
             encode_value(&reply).into()
         };
@@ -60,7 +66,9 @@ impl Publication {
 impl Publisher {
     /// `tip` is the newest committed block, if any.
     pub fn new(tip: Option<CertifiedBlock>) -> Self {
-        let recent = RecentBlocks { committed: tip.into_iter().collect(), body_ids: BTreeMap::new() };
+        let tip_certificate = tip.as_ref().map(|tip| tip.certificate.clone());
+        let recent =
+            RecentBlocks { committed: tip.into_iter().collect(), tip_certificate, ..RecentBlocks::default() };
         Self { sender: broadcast::Sender::new(MAX_QUEUED_PUBLICATIONS), recent: Arc::new(recent.into()) }
     }
 
@@ -82,7 +90,17 @@ impl Publisher {
                     recent.committed.pop_front();
                 }
                 recent.committed.push_back(certified.clone());
+                recent.tip_certificate = Some(certified.certificate.clone());
                 Subject::Commit(certified.clone())
+            }
+            ExecutionJob::BeginRestore(manifest) => {
+                recent.restore_certificate = Some(manifest.checkpoint.certificate.clone());
+                return;
+            }
+            // A follower requests no block above the certificates that it has got, and no commit may follow.
+            ExecutionJob::FinishRestore => {
+                let Some(certificate) = recent.restore_certificate.take() else { return };
+                Subject::Restore(recent.tip_certificate.insert(certificate).clone())
             }
             _ => return,
         };
@@ -94,6 +112,14 @@ impl Publisher {
     pub(crate) fn create_receiver(&self) -> (Option<CertifiedBlock>, broadcast::Receiver<Arc<Publication>>) {
         let recent = self.recent.lock();
         (recent.committed.back().cloned(), self.sender.subscribe())
+    }
+
+    /// Like `create_receiver`, but returns the certificate of the newest state, which may be that of a snapshot.
+    pub(crate) fn create_push_receiver(
+        &self,
+    ) -> (Option<Certificate>, broadcast::Receiver<Arc<Publication>>) {
+        let recent = self.recent.lock();
+        (recent.tip_certificate.clone(), self.sender.subscribe())
     }
 
     pub(crate) fn find_block(&self, height: Height) -> Option<CertifiedBlock> {
@@ -120,7 +146,7 @@ mod tests {
             }
             let rounds = std::iter::from_fn(|| match &publications.try_recv().ok()?.subject {
                 Subject::Body(block) => Some(block.get_header().round.0),
-                Subject::Commit(_) => None,
+                Subject::Commit(_) | Subject::Restore(_) => None,
             });
             assert_eq!(Vec::from_iter(rounds), [0, 1, 2], "height {height}");
         }

@@ -242,9 +242,9 @@ impl FeedServer {
         pushes_bodies: &AtomicBool,
         mut frames: mpsc::Receiver<Bytes>,
     ) -> Result<()> {
-        let (tip, mut publications) = self.publisher.create_receiver();
+        let (tip, mut publications) = self.publisher.create_push_receiver();
         if let Some(tip) = tip {
-            writer.write_message(&Reply::Commit(tip.certificate)).await?;
+            writer.write_message(&Reply::Commit(tip)).await?;
         }
         let (mut heartbeats, mut sent_routes) = (interval(HEARTBEAT_INTERVAL), Vec::new());
         let mut route_changes = self.upstreams.get().map(|upstreams| upstreams.watch_routes());
@@ -253,16 +253,16 @@ impl FeedServer {
         loop {
             let frame = tokio::select! {
                 publication = publications.recv() => match publication {
-                    Ok(item) if matches!(item.subject, Subject::Commit(_)) || pushes_bodies.load(Relaxed) => {
+                    Ok(item) if !matches!(item.subject, Subject::Body(_)) || pushes_bodies.load(Relaxed) => {
                         item.get_frame()
                     }
                     Ok(_) => continue,
                     // The skipped publications may include the newest certificate, which nothing repeats.
                     Err(_) => {
                         let tip;
-                        (tip, publications) = self.publisher.create_receiver();
+                        (tip, publications) = self.publisher.create_push_receiver();
                         let Some(tip) = tip else { continue };
-                        encode_value(&Reply::Commit(tip.certificate)).into()
+                        encode_value(&Reply::Commit(tip)).into()
                     }
                 },
                 Some(frame) = frames.recv() => frame,
