@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
-use crate::{Client, ClientError, VerificationError, Verified, Verifier};
+use crate::{Client, ClientError, ErrorKind, VerificationError, Verified, Verifier};
 
 /// A change is sent again at this interval until it is committed, since validators do not store it.
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
@@ -131,8 +131,15 @@ impl Client {
                 let mut client = self.with_first_endpoint(*turns.next().expect("a route has an endpoint"));
                 // Each follower refuses the change, and a validator may be the last endpoint.
                 client.max_read_attempt_count = usize::MAX;
-                match client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await {
+                let result = client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await;
+                // That is also the answer once another change has ended the epoch.
+                let rpc_error = result.as_ref().err().and_then(ClientError::get_rpc_error);
+                if rpc_error.is_some_and(|error| error.kind == ErrorKind::InvalidParams) {
+                    _ = client.fetch_validator_changes().await;
+                }
+                match result {
                     Ok(()) => is_accepted = true,
+                    Err(error) if verifier.get_epoch() > epoch && !error.is_fork() => {}
                     // An error would suggest that the change has failed, although it may commit.
                     Err(error) if is_accepted && !error.is_fork() => {}
                     Err(error) => return Err(error),

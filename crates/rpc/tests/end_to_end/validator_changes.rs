@@ -121,6 +121,27 @@ async fn change_is_submitted_once_and_only_with_a_quorum() {
 }
 
 #[tokio::test]
+async fn accepted_change_ends_with_the_proof_of_the_change_that_voids_it() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let (signed, other) = (sign_rotation(&chain, 4), sign_rotation(&chain, 5));
+    let (answer_count, expected) = (std::sync::atomic::AtomicUsize::new(0), other.change.clone());
+    let (proxy_chain, backend, other) = (chain.clone(), node.backend.clone(), std::sync::Arc::new(other));
+    // The first answer is to `getValidatorChanges`, and the second accepts the change.
+    let commit_other_change = move |result: &mut serde_json::Value| {
+        if result.get("proofs").is_some()
+            && answer_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 1
+        {
+            jonquil_rpc::Backend::submit_validator_change(&*backend, other.clone());
+            proxy_chain.commit_block(Vec::new());
+        }
+    };
+    let proxy = crate::proxy::start_proxy(node.get_endpoint(), |_| (), commit_other_change).await;
+    assert_eq!(chain.build_client(&[proxy]).submit_validator_change(&signed).await.unwrap().change, expected);
+}
+
+#[tokio::test]
 async fn submitted_change_outlasts_errors_after_its_acceptance() {
     let chain = Chain::new(4);
     let node = chain.start_node().await;
