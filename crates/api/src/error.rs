@@ -87,6 +87,16 @@ impl RpcError {
         Self { kind: data.name, message, retry_after: data.retry_after_ms.map(Duration::from_millis) }
     }
 
+    /// Returns the error for a committed transaction whose confirmation exceeds a limit of the call. Only it has a
+    /// `retry_after` of zero, since another call gets the confirmation at once.
+    pub fn for_full_response(message: impl ToString) -> Self {
+        ErrorKind::RateLimited.with_message(message).with_retry_after(Duration::ZERO)
+    }
+
+    pub fn is_full_response(&self) -> bool {
+        self.kind == ErrorKind::RateLimited && self.retry_after == Some(Duration::ZERO)
+    }
+
     pub fn with_retry_after(self, delay: Duration) -> Self {
         Self { retry_after: Some(delay), ..self }
     }

@@ -3,12 +3,12 @@
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use jonquil_api::{
-    Base64, BlockDetail, GetBlockParameters, NodeStatus, SendTransactionsParameters, SubmissionResult,
-    methods,
+    Base64, BlockDetail, GetBlockParameters, GetTransactionParameters, NodeStatus,
+    SendTransactionsParameters, SubmissionResult, TransactionResult, TransactionStatus, methods,
 };
-use jonquil_types::{Height, PredecessorId, Transaction};
+use jonquil_types::{Height, PredecessorId, Timestamp, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
@@ -25,6 +25,8 @@ use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
+/// Lookups of the confirmations that one response had no room for. The value is below a node's queue of disk reads.
+const CONCURRENT_LOOKUP_COUNT: usize = 64;
 
 pub(crate) struct EndpointState {
     connector: Connector,
@@ -38,6 +40,10 @@ pub(crate) struct EndpointState {
 pub(crate) struct Endpoint {
     pub context: Arc<Context>,
     pub index: EndpointIndex,
+}
+
+fn is_omitted_confirmation(result: &SubmissionResult) -> bool {
+    matches!(result, SubmissionResult::Error(error) if error.is_full_response())
 }
 
 impl EndpointState {
@@ -189,7 +195,7 @@ impl Endpoint {
         let handle_error = |error: &_| self.handle_call_error(error, connection, sent_at, byte_count);
         let mut answer = pin!(connection.call_without_timeout(methods::SEND_TRANSACTIONS, parameters));
         let request_timeout = self.context.config.request_timeout;
-        let results: Vec<SubmissionResult> = match timeout(request_timeout, &mut answer).await {
+        let mut results: Vec<SubmissionResult> = match timeout(request_timeout, &mut answer).await {
             Ok(result) => result.inspect_err(handle_error)?,
             Err(_) => {
                 let error = connection.build_timeout_error();
@@ -200,11 +206,50 @@ impl Endpoint {
         if results.len() != transactions.len() {
             return Err(self.reject_answer(VerificationError::WrongSubject("another number of results")));
         }
+        if results.iter().any(is_omitted_confirmation) {
+            _ = timeout(
+                request_timeout,
+                self.fetch_omitted_confirmations(transactions, &mut results).boxed(),
+            )
+            .await;
+        }
         let (mut replies, mut headers) = (Vec::with_capacity(results.len()), HeaderMap::new());
         for (transaction, result) in transactions.iter().zip(results) {
             replies.push(self.verify_reply(transaction, result, &mut headers).await?);
         }
         Ok(replies)
+    }
+
+    /// Replaces the errors of `results` that stand for a confirmation. The router would take them for an overload.
+    async fn fetch_omitted_confirmations(
+        &self,
+        transactions: &[Transaction],
+        results: &mut [SubmissionResult],
+    ) {
+        let mut lookups = Vec::new();
+        for (transaction, result) in
+            transactions.iter().zip(results).filter(|it| is_omitted_confirmation(it.1))
+        {
+            let parameters = GetTransactionParameters {
+                id: transaction.get_id(),
+                valid_from: Timestamp(0),
+                min_height: Height(0),
+                known_heights: Vec::new(),
+            };
+            lookups.push(async move {
+                let answer = self
+                    .call_method::<TransactionResult>(
+                        Purpose::Interactive,
+                        methods::GET_TRANSACTION,
+                        parameters,
+                    )
+                    .await;
+                if let Some(confirmed) = answer.ok().filter(|it| it.status == TransactionStatus::Confirmed) {
+                    *result = SubmissionResult::Result(confirmed);
+                }
+            });
+        }
+        stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUP_COUNT).collect().await
     }
 
     async fn verify_reply(

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use jonquil_api::{ErrorKind, RpcError};
+use jonquil_api::RpcError;
 use jonquil_types::{Height, Timestamp, TransactionId};
 
 use super::BlockStore;
@@ -64,7 +64,7 @@ impl BlockStore {
             Some(block) => block,
             None if *load_count >= MAX_BLOCK_LOADS_PER_CALL => {
                 let message = format!("the call refers to more than {MAX_BLOCK_LOADS_PER_CALL} old blocks");
-                return Err(ErrorKind::RateLimited.with_message(message));
+                return Err(RpcError::for_full_response(message));
             }
             None => {
                 *load_count += 1;

@@ -545,7 +545,7 @@ impl Submissions {
                 Ok(Verdict::Confirmed(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
                     let message =
                         format!("the receipts of this call exceed {MAX_RECEIPT_BYTES_PER_CALL} bytes");
-                    Err(ErrorKind::RateLimited.with_message(message))
+                    Err(RpcError::for_full_response(message))
                 }
                 Ok(Verdict::Confirmed(inclusion)) => {
                     receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();

@@ -130,6 +130,21 @@ async fn expiry_is_verified_if_the_window_lies_below_a_gap() {
 }
 
 #[tokio::test]
+async fn resubmitted_payments_of_more_old_blocks_than_one_call_loads_are_confirmed() {
+    let (chain, now) = (Chain::new(4), Timestamp::read_system_clock());
+    let window = ValidityWindow { valid_from: now, expires_at: now + Duration::from_secs(120) };
+    let sign_transfer = |_| chain.build_signer(0).sign_in_window(build_transfer(1), &[], window).unwrap();
+    let payments = Vec::from_iter((0..100).map(sign_transfer));
+    payments.iter().for_each(|payment| _ = chain.commit_block(vec![payment.clone()]));
+    let node = chain.start_node().await;
+    let client = build_client_without_timeouts(&chain, &[node.get_endpoint()]);
+    wait_until(async || client.get_transaction(chain.sign_transfer(1).get_id()).await.is_ok()).await;
+    let outcomes =
+        futures_util::future::join_all(payments.into_iter().map(|it| client.resubmit_transaction(it))).await;
+    assert!(outcomes.into_iter().map(|outcome| expect_confirmed(outcome).get_height().0).eq(1..=100));
+}
+
+#[tokio::test]
 async fn a_full_header_cache_rejects_no_confirmation_of_an_old_block() {
     let chain = Chain::new(1);
     let now = Timestamp::read_system_clock();
