@@ -11,4 +11,7 @@ it by any silence, not only by a vote for a far height, so the share is the boun
 
 **Test:** `peers_get_equal_shares_of_the_bytes_whatever_the_size_of_their_responses` in `crates/node/src/request_queue.rs`.
 
+The `large-block-requests` liar signs the transactions of its block before its turn. Doing that in its turn took 0.7 to 1 s on a busy machine, with builds of before and after the commit
+that was suspected. The round then failed after 300 ms, the liar lost its turns, and the script could not measure.
+
 **Cost:** The total rate has a burst of one largest response.

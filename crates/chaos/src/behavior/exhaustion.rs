@@ -29,6 +29,10 @@ const ORPHAN_HEIGHT_OFFSETS: RangeInclusive<u64> = 1..=5;
 /// Above the default window of 7 heights, and within the three windows for which messages are deferred.
 const DEFERRED_HEIGHT_OFFSET: u64 = 17;
 const GOSSIP_BATCH_TRANSACTION_COUNT: usize = 50;
+/// Signing the whole large block in the liar's turn would take longer than the propose timeout.
+const SIGNED_TRANSACTIONS_PER_TICK: usize = 128;
+/// The transactions of the large block are signed again at this age, well before they expire.
+const MAX_SIGNED_TRANSACTION_AGE: Duration = Duration::from_secs(40);
 const VALIDITY_WINDOW: Duration = Duration::from_secs(100);
 
 /// The sizes of the behaviours that exhaust a resource.
@@ -83,6 +87,7 @@ impl FloodSizes {
 #[derive(Default)]
 pub(super) struct ExhaustionState {
     forged_transactions: Vec<Transaction>,
+    large_block_transactions: Vec<Transaction>,
     large_block_height: Option<Height>,
     orphan_positions: BTreeSet<(Height, Round)>,
 }
@@ -170,14 +175,31 @@ impl LyingEngine {
         self.inject_message(Outgoing::new(recipients, Message::Propagation(message)));
     }
 
-    /// Returns `None` once such a block has committed.
+    fn prepare_large_block(&mut self) {
+        let (mut transactions, now) =
+            (std::mem::take(&mut self.exhaustion.large_block_transactions), self.now.wall);
+        if transactions
+            .first()
+            .is_some_and(|it| now - it.get_window().valid_from > MAX_SIGNED_TRANSACTION_AGE)
+        {
+            transactions.clear();
+        }
+        let nonces = transactions.len() as u64..self.flood_sizes.large_block_transaction_count.into();
+        let sign_transaction = |nonce| self.sign_transaction(nonce, now, MAX_MEMO_BYTES);
+        transactions.extend(nonces.take(SIGNED_TRANSACTIONS_PER_TICK).map(sign_transaction));
+        self.exhaustion.large_block_transactions = transactions;
+    }
+
+    /// Returns `None` until its transactions are signed, and once such a block has committed.
     pub(super) fn forge_large_block(&mut self, mut draft: Draft) -> Option<Forgery> {
-        if self.exhaustion.large_block_height.is_some() {
+        let ExhaustionState { large_block_transactions: transactions, large_block_height, .. } =
+            &self.exhaustion;
+        if large_block_height.is_some()
+            || transactions.len() < self.flood_sizes.large_block_transaction_count as usize
+        {
             return None;
         }
-        let sign_transaction = |nonce| self.sign_transaction(nonce, draft.position.time, MAX_MEMO_BYTES);
-        draft.transactions =
-            (0..self.flood_sizes.large_block_transaction_count.into()).map(sign_transaction).collect();
+        draft.transactions = transactions.clone();
         Some(self.build_forgery(draft))
     }
 
@@ -192,7 +214,7 @@ impl LyingEngine {
 
     /// A vote for the maximum height precedes the requests, to displace the votes which show that the liar has the block.
     pub(super) fn request_large_block(&mut self) {
-        let Some(height) = self.exhaustion.large_block_height else { return };
+        let Some(height) = self.exhaustion.large_block_height else { return self.prepare_large_block() };
         let vote = Vote { height: Height(u64::MAX), round: Round(0), ballot: Ballot::Prevote(None) };
         self.inject_broadcast(Message::Votes(vec![self.sign_vote(vote)]));
         for _ in 0..self.flood_sizes.block_request_count {
