@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
 use jonquil_follower::{FollowerConfig, Forwarder, SubmissionQueue, Upstreams, check_trusted_checkpoint};
 use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
-use jonquil_types::{CachingVerifier, Committee, Transaction, ValidatorHistory, read_json_file};
+use jonquil_types::{CachingVerifier, Committee, Height, Transaction, ValidatorHistory, read_json_file};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -111,7 +111,8 @@ impl Node {
             config.archive,
             clock.read_now(),
         )
-        .with_trusted_height(trusted_height);
+        .with_trusted_height(trusted_height)
+        .with_stored_height(workers.block_reader.find_stored_height(Height(u64::MAX)));
         node.spawn_task_thread("engine", &handle, &stop_signal, ports.drive_follower(follower, clock))?;
         node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
         let rpc_address = node.get_rpc_address();

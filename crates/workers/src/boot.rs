@@ -50,7 +50,7 @@ pub struct BootParameters<'a> {
     pub mempool: &'a MempoolConfig,
     /// Keys the mempool's hashers.
     pub seed: u64,
-    /// False for a node that must execute every block.
+    /// False for an archive follower. It checks no replay, so its replay set may be incomplete.
     pub restores_snapshots: bool,
 }
 
@@ -72,7 +72,7 @@ pub struct Workers<A> {
 struct ChainCursor {
     history_start: Height,
     next_height: Height,
-    /// Unknown at the start of a checkpoint's history.
+    /// Unknown at the start of a checkpoint's history, and after a skipped gap.
     parent_id: Option<BlockId>,
     recent_blocks: VecDeque<CertifiedBlock>,
     /// The change proofs of the blocks that were read.
@@ -111,12 +111,16 @@ impl ChainCursor {
     }
 
     /// Reads up to `last`, or to the first block that is missing, damaged or not a child of the previous one.
-    fn read_history(&mut self, blocks: &BlockReader, last: &Header) -> StorageResult<()> {
+    /// With `skips_gaps`, only the last `RECENT_BLOCK_COUNT` heights can end the read.
+    fn read_history(&mut self, blocks: &BlockReader, last: &Header, skips_gaps: bool) -> StorageResult<()> {
         while self.next_height <= last.height {
             let is_recent = self.next_height + RECENT_BLOCK_COUNT as u64 > last.height;
             let has_nonces = !is_recent && self.read_next_nonces(blocks, last)?;
             if !has_nonces && self.read_next_block(blocks)?.is_none() {
-                break;
+                if is_recent || !skips_gaps {
+                    break;
+                }
+                (self.next_height, self.parent_id) = (self.next_height + 1, None);
             }
         }
         Ok(())
@@ -347,7 +351,7 @@ fn load_checkpoint<A: Application>(
         ChainCursor::new::<A>(parameters, metadata.get_required_height().max(stored_height), None);
     let (state, history_result) = run_concurrently(
         || load_state(checkpoint, certified.result.state_root),
-        || cursor.read_history(blocks, &certified.header),
+        || cursor.read_history(blocks, &certified.header, !parameters.restores_snapshots),
     );
     history_result?;
     if cursor.parent_id != Some(certified.header.compute_id()) {

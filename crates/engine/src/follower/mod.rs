@@ -57,6 +57,8 @@ pub struct Follower {
     speculated_keys: Vec<BlockKey>,
     pushed_block_count: u64,
     faulty_upstreams: Vec<ValidatorIndex>,
+    /// The highest height that an archive had stored at its start, until it has reached that again.
+    stored_height: Option<Height>,
     next_tick_at: MonotonicTime,
 }
 
@@ -92,6 +94,7 @@ impl Follower {
             speculated_keys: Vec::new(),
             pushed_block_count: 0,
             faulty_upstreams: Vec::new(),
+            stored_height: None,
             next_tick_at: now.monotonic,
         }
     }
@@ -101,6 +104,25 @@ impl Follower {
         self.context.checkpoint_height = height;
         self.sync.set_trusted_height(height);
         self
+    }
+
+    /// `height` is the highest in the block log, which can be above the height of the start.
+    pub fn with_stored_height(mut self, height: Height) -> Self {
+        self.stored_height = (self.context.role == Role::Archive).then_some(height);
+        self
+    }
+
+    /// An archive restores a snapshot if no upstream fills a gap below its stored blocks, which no execution can pass.
+    /// Its backfill then fetches all that the upstreams have.
+    fn update_role(&mut self) {
+        let Some(stored_height) = self.stored_height else { return };
+        if self.pipeline.get_next_height() >= stored_height && !self.sync.is_restoring() {
+            (self.context.role, self.stored_height) = (Role::Archive, None);
+        } else if self.needs_archive_upstream() {
+            let height = self.pipeline.get_next_height();
+            tracing::warn!(%height, "no upstream has this block, so the archive continues from a snapshot");
+            self.context.role = Role::Follower;
+        }
     }
 
     /// `history` is that of the `Verifier`, to which the driver adds the change proofs that a message needs.
@@ -118,6 +140,7 @@ impl Follower {
         }
         while !self.context.is_halted() && self.advance_chain() {}
         self.execute_pushed_bodies();
+        self.update_role();
         let Self { context, pipeline, sync, upstreams, phase, .. } = self;
         // No round machine reads the statuses.
         while pipeline.pop_status().is_some() {}

@@ -165,6 +165,21 @@ fn long_replay_that_must_end_at_a_gap_is_omitted_unless_the_node_restores_no_sna
 }
 
 #[test]
+fn only_an_archive_starts_from_a_checkpoint_whose_history_is_damaged() {
+    // The history of a checkpoint has 25 blocks.
+    let mut chain = Chain::with_spacing(35, 3, Duration::from_secs(5));
+    chain.config.segment_bytes = 1;
+    for (restores_snapshots, expected_height) in [(true, 9), (false, 32)] {
+        chain.restores_snapshots = restores_snapshots;
+        let disk = chain.build_disk(32);
+        damage_file(&disk, "blocks/0000000009.log");
+        let node = chain.boot_node(&disk);
+        assert_eq!(node.get_checked_height(), expected_height);
+        assert!(!node.workers.block_reader.is_available(Height(10)));
+    }
+}
+
+#[test]
 fn skipped_checkpoints_displace_no_other_and_stay_until_a_newer_one() {
     let chain = Chain::new(35, 3);
     let disk = chain.build_disk(30);

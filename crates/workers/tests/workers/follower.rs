@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::follower_simulation::Behavior::{self, *};
 use crate::follower_simulation::{Options, Simulation};
-use crate::harness::Chain;
+use crate::harness::{Chain, damage_file};
 
 const FAULTY_BEHAVIORS: [Behavior; 6] =
     [Disconnected, Withholding, FalseBodies, FalsePruning, ForgedChunks, FalseChunkCount];
@@ -143,6 +143,30 @@ fn deleted_block_starts_a_restore_while_another_upstream_is_down_except_on_an_ar
         simulation.follow_source(&mut chain.boot_node(&chain.build_disk(40)), 70);
         assert_eq!(simulation.node.get_checked_height(), expected_height);
         assert_eq!(simulation.follower.needs_archive_upstream(), is_archive);
+    }
+}
+
+/// Both checkpoints of the archive need the damaged block 28, so it starts from the genesis.
+#[test]
+fn archive_restores_a_snapshot_only_to_pass_a_gap_that_no_upstream_fills() {
+    let mut chain = Chain::new(90, 100);
+    chain.config.segment_bytes = 1;
+    chain.restores_snapshots = false;
+    for (first_upstream_height, expected_counts) in [(1, (0, 0)), (20, (1, 1))] {
+        let (disk, upstream_disk) = (chain.build_disk(35), chain.build_disk(60));
+        for height in [8, 28] {
+            damage_file(&disk, &format!("blocks/{:010}.log", height - 1));
+        }
+        jonquil_storage::remove_segments_below(&upstream_disk, Height(first_upstream_height)).unwrap();
+        let options = Options { is_archive: true, ..build_options(&[Honest], 20) };
+        let (mut simulation, mut source) =
+            (Simulation::new(&chain, &disk, options), chain.boot_node(&upstream_disk));
+        assert_eq!(simulation.node.get_checked_height(), 7);
+        simulation.follow_source(&mut source, 90);
+        simulation.run_for(&mut source, Duration::from_secs(30));
+        assert_eq!(simulation.node.get_checked_height(), 90);
+        let counters = simulation.follower.get_status().counters;
+        assert_eq!((counters["restored_snapshots"], counters["backfill_missing_blocks"]), expected_counts);
     }
 }
 

@@ -69,7 +69,9 @@ impl<'a> Simulation<'a> {
     pub fn new(chain: &'a Chain, disk: &SimulatedDisk, options: Options) -> Self {
         let (Options { config, behaviors, is_archive, seed, trusted_height }, now) =
             (options, Now::default());
-        let boot_state = chain.boot_node(disk).boot_state;
+        let Node { boot_state, workers, .. } = chain.boot_node(disk);
+        let stored_height = workers.block_reader.find_stored_height(Height(u64::MAX));
+        drop(workers);
         let mut simulation = Self {
             verifier: Verifier::from_history(boot_state.history.clone()),
             follower: Follower::new(
@@ -80,7 +82,8 @@ impl<'a> Simulation<'a> {
                 is_archive,
                 now,
             )
-            .with_trusted_height(trusted_height),
+            .with_trusted_height(trusted_height)
+            .with_stored_height(stored_height),
             node: chain.boot_node(disk),
             executions: Vec::new(),
             rejected_behaviors: Vec::new(),
