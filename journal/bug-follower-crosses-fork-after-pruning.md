@@ -15,7 +15,8 @@ A record of block IDs alone would be a quarter of the size, but is no evidence: 
 [retired keys](bug-retired-keys-forge-sync.md) may have certified stops a node only once `f + 1` validators, or all upstreams, present a conflict. Until then it takes no snapshot from them.
 
 If no peer has the header, nothing can link the chains. Refusing would strand every honest node whose peers pruned under an earlier release, so the node restores, warns and counts
-`unlinked_snapshots`, which has an alert.
+`unlinked_snapshots`, which has an alert. **That case is still open:** the only evidence of the fork is deleted, and the peers' later blocks are equally valid on both branches.
+The ignored test `fork_at_the_tip_is_detected_although_no_peer_has_the_pruned_header` shows it.
 
 **Test:** `crates/engine/tests/sync/tip_check.rs` and `crates/workers/tests/workers/retention.rs`.
 

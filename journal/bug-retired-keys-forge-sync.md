@@ -18,6 +18,16 @@ it; requiring `f + 1` would lose those receipts whenever a whole set is replaced
 these certificates, which changes the validity rules. A block below a gap whose headers no connected peer has is likewise
 [accepted unless a peer has another](bug-retired-gap-ends-backfill.md). The ignored test `forged_decision_that_no_other_peer_can_contradict_is_rejected` shows the limit.
 
+The ancestors of such a block count as linked, so a liar that plants one inside a gap also replaces the blocks below the gap that an honest peer has
+(`ancestors_of_an_unlinked_block_are_unproven_too`, ignored). No request returns a peer's highest header below a height. Asking about every block takes a round trip each, and 10 s with
+one silent peer. Asking once per page leaves up to 255 false blocks. Fetching the lower offers first lets a liar without keys delay true blocks for good.
+A peer that is down or silent for 10 s counts as having no header, for the same reason.
+
+Two ways to keep an honest peer's headers out are closed. Each answer of the fastest peer sent a new request to all, so a liar could fill the queue of a slower one until it timed out;
+a peer now has one open request (`long_gap_is_linked_without_flooding_a_slow_peer`). The links also start at the change proof if that is nearer, so they need no header of a later epoch.
+
+The limit of 262,144 IDs concerns only block sync. That test links a longer gap, and `long_retired_epoch_is_imported_completely` stores a longer epoch through the backfill's worker.
+
 **Test:** `crates/engine/tests/sync/retired_keys.rs`, `crates/workers/tests/workers/retired_keys.rs`, and `checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch` in `crates/types/tests`.
 
 **Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A peer that ignores those requests adds 10 s to each,

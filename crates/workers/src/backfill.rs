@@ -335,7 +335,7 @@ impl BackfillWorker {
         })
     }
 
-    /// Returns the parent of the lowest stored block above `height`.
+    /// Returns the parent of the lowest header above `height` that is stored, or ends an epoch.
     fn find_anchor(&self, height: Height) -> Option<(Height, BlockId)> {
         let (mut lacking_height, mut stored_height) = (height, self.get_last_height());
         while lacking_height + 1 < stored_height {
@@ -345,7 +345,10 @@ impl BackfillWorker {
                 false => lacking_height = middle,
             }
         }
-        Some((stored_height - 1, self.read_header(stored_height)?.parent_id))
+        let history = self.change_proofs.get_history();
+        let last_header = history.get_proofs().iter().map(|it| &it.header).find(|it| it.height > height);
+        let headers = self.read_header(stored_height).into_iter().chain(last_header.cloned());
+        headers.map(|header| (header.height - 1, header.parent_id)).min_by_key(|(height, _)| *height)
     }
 
     /// Returns the highest height below `height` that may be linked without it: a stored block, or the end of an epoch.

@@ -16,7 +16,9 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct DecisionPoll {
     subject: UnprovenDecision,
     started_at: MonotonicTime,
-    next_request_at: MonotonicTime,
+    /// When each unanswered request is repeated. A peer gets no other before, so that the answers of a faster one
+    /// cannot fill its queue and make it miss the timeout.
+    retry_times: BTreeMap<ValidatorIndex, MonotonicTime>,
     /// Whether each peer has the same decision; `None` if it does not know.
     answers: BTreeMap<ValidatorIndex, Option<bool>>,
     /// Set once too few peers have confirmed a block: the peers that may still link it to the anchor.
@@ -25,7 +27,13 @@ pub(super) struct DecisionPoll {
 
 impl DecisionPoll {
     pub(super) fn new(subject: UnprovenDecision, now: MonotonicTime) -> Self {
-        Self { subject, started_at: now, next_request_at: now, answers: BTreeMap::new(), link_sources: None }
+        Self {
+            subject,
+            started_at: now,
+            retry_times: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            link_sources: None,
+        }
     }
 
     /// Call it when the peer indexes change.
@@ -59,6 +67,7 @@ impl DecisionPoll {
         now: MonotonicTime,
     ) {
         let Some(sources) = &mut self.link_sources else { return };
+        self.retry_times.remove(&from);
         if !self.subject.follow_ancestors(headers) {
             sources.retain(|peer| *peer != from || Some(height) != self.subject.get_needed_height());
         } else if self.subject.is_block_proven {
@@ -70,8 +79,7 @@ impl DecisionPoll {
     }
 
     fn start_link_step(&mut self, now: MonotonicTime) {
-        (self.link_sources, self.started_at, self.next_request_at) =
-            (Some(self.answers.keys().copied().collect()), now, now);
+        (self.link_sources, self.started_at) = (Some(self.answers.keys().copied().collect()), now);
     }
 
     fn list_supporters(&self) -> Vec<ValidatorIndex> {
@@ -94,6 +102,7 @@ impl DecisionPoll {
         let request = match (&self.link_sources, self.subject.get_needed_height()) {
             (None, _) if !has_ended => SyncRequest::Headers(self.subject.height),
             (None, Some(_)) if !self.subject.is_block_proven => {
+                self.retry_times.clear();
                 self.start_link_step(now);
                 return self.advance_poll(extra_delay, context);
             }
@@ -103,10 +112,10 @@ impl DecisionPoll {
                 return Some(!supporters.is_empty() && !is_contradicted && !self.subject.is_block_refuted());
             }
         };
-        if self.next_request_at <= now {
-            self.next_request_at = now + REQUEST_TIMEOUT + extra_delay;
-            context.send_message(awaited_peers, Message::SyncRequest(request));
-        }
+        awaited_peers.retain(|peer| self.retry_times.get(peer).is_none_or(|time| *time <= now));
+        self.retry_times
+            .extend(awaited_peers.iter().map(|peer| (*peer, now + REQUEST_TIMEOUT + extra_delay)));
+        context.send_message(awaited_peers, Message::SyncRequest(request));
         None
     }
 }

@@ -37,6 +37,25 @@ fn answer_headers(CertifiedBlock { block, certificate }: CertifiedBlock) -> Sync
     SyncResponse::Headers { height: block.get_height(), chain: Some(chain) }
 }
 
+/// Reports that the backfill worker holds a page whose next decision is `unproven`.
+fn queue_unproven_page(network: &mut Network, unproven: UnprovenDecision) {
+    network.queue_event(Event::BackfillJobFinished(BackfillReport {
+        target_height: unproven.height,
+        missing_height: unproven.height,
+        missing_count: 1,
+        verdict: Some(PageVerdict::Unproven(unproven)),
+    }));
+}
+
+/// Returns the `is_confirmed` of each resumed page.
+fn list_verdicts(network: &Network) -> Vec<bool> {
+    let get_verdict = |job: &BackfillJob| match job {
+        BackfillJob::ResumePage { is_confirmed } => Some(*is_confirmed),
+        _ => None,
+    };
+    network.backfill_jobs.iter().filter_map(get_verdict).collect()
+}
+
 #[test]
 fn block_sync_takes_no_forged_block_or_result() {
     // No block includes a certificate of heights 197 to 199.
@@ -134,17 +153,10 @@ fn unproven_page_needs_an_honest_peer_or_no_contradiction() {
     ] {
         let ((chain, mut network), height) = (start_network(199, 1000), Height(198));
         let decision = chain.get_block(height.0).certificate.get_decision().unwrap();
-        network.queue_event(Event::BackfillJobFinished(BackfillReport {
-            target_height: height,
-            missing_height: height,
-            missing_count: 1,
-            verdict: Some(PageVerdict::Unproven(UnprovenDecision {
-                height,
-                decision,
-                is_block_proven,
-                anchor: None,
-            })),
-        }));
+        queue_unproven_page(
+            &mut network,
+            UnprovenDecision { height, decision, is_block_proven, anchor: None },
+        );
         run_network(&chain, &mut network, |peer, request| {
             Some(match (request, answers[usize::from(peer) - 1]) {
                 (SyncRequest::Headers(_), Some(true)) => answer_headers(chain.get_block(height.0)),
@@ -154,12 +166,7 @@ fn unproven_page_needs_an_honest_peer_or_no_contradiction() {
                 _ => deny_request(request, 1),
             })
         });
-        let get_verdict = |job: &BackfillJob| match job {
-            BackfillJob::ResumePage { is_confirmed } => Some(*is_confirmed),
-            _ => None,
-        };
-        let verdicts = Vec::from_iter(network.backfill_jobs.iter().filter_map(get_verdict));
-        assert_eq!(verdicts, [expected], "{is_block_proven} {answers:?}");
+        assert_eq!(list_verdicts(&network), [expected], "{is_block_proven} {answers:?}");
     }
 }
 
@@ -170,13 +177,10 @@ fn block_of_a_single_holder_is_checked_against_the_headers_of_any_peer() {
         let branch = chain.build_branch(if is_planted { 99 } else { 150 }, 150);
         let decision = branch.get_block(height.0).certificate.get_decision().unwrap();
         let anchor = Some((Height(150), chain.get_block(150).block.get_id()));
-        let unproven = UnprovenDecision { height, decision, is_block_proven: false, anchor };
-        network.queue_event(Event::BackfillJobFinished(BackfillReport {
-            target_height: height,
-            missing_height: height,
-            missing_count: 1,
-            verdict: Some(PageVerdict::Unproven(unproven)),
-        }));
+        queue_unproven_page(
+            &mut network,
+            UnprovenDecision { height, decision, is_block_proven: false, anchor },
+        );
         run_network(&chain, &mut network, |peer, request| {
             Some(match (peer, request) {
                 (1, SyncRequest::Headers(_)) => answer_headers(branch.get_block(height.0)),
@@ -187,28 +191,65 @@ fn block_of_a_single_holder_is_checked_against_the_headers_of_any_peer() {
                 _ => deny_request(request, 1),
             })
         });
-        let is_expected = |job: &BackfillJob| matches!(job, BackfillJob::ResumePage { is_confirmed } if *is_confirmed != is_planted);
-        assert!(network.backfill_jobs.iter().any(is_expected), "{:?}", network.backfill_jobs);
+        assert_eq!(list_verdicts(&network), [!is_planted]);
+    }
+}
+
+/// Peer 1 holds the block and sends the headers of the gap. Peer 2 is slow, and never answers a request for them.
+#[test]
+fn long_gap_is_linked_without_flooding_a_slow_peer() {
+    for is_planted in [false, true] {
+        let ((chain, mut network), height) = (start_network(199, 1000), Height(100));
+        let mut headers = vec![chain.get_block(height.0).block.get_header().clone()];
+        while headers.len() < (1 << 18) + 1000 {
+            let parent = headers.last().unwrap();
+            headers.push(Header {
+                height: parent.height + 1,
+                parent_id: parent.compute_id(),
+                ..parent.clone()
+            });
+        }
+        let offered = chain.build_branch(if is_planted { 99 } else { 100 }, 100).get_block(height.0);
+        let decision = offered.certificate.get_decision().unwrap();
+        let anchor = headers.last().map(|header| (header.height, header.compute_id()));
+        queue_unproven_page(
+            &mut network,
+            UnprovenDecision { height, decision, is_block_proven: false, anchor },
+        );
+        let slow_request_count = std::cell::Cell::new(0);
+        run_network(&chain, &mut network, |peer, request| match (peer, request) {
+            (1, SyncRequest::Headers(_)) => Some(answer_headers(offered.clone())),
+            (1, SyncRequest::Ancestors(first_height)) => {
+                let ancestors = headers[..=(first_height.0 - height.0) as usize].iter().rev();
+                let headers = ancestors.take(MAX_CHAINED_HEADERS).cloned().collect();
+                Some(SyncResponse::Ancestors { height: first_height, headers })
+            }
+            (2, SyncRequest::Ancestors(_)) => {
+                slow_request_count.set(slow_request_count.get() + 1);
+                None
+            }
+            _ => Some(deny_request(request, 1)),
+        });
+        assert_eq!(list_verdicts(&network), [!is_planted]);
+        // The 514 steps take about 5 s, and a request is repeated after 1.5 s.
+        assert!((1..=5).contains(&slow_request_count.get()), "{slow_request_count:?}");
     }
 }
 
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
+#[ignore = "known issue: a decision that no peer contradicts rests on its certificate"]
+#[should_panic(expected = "the forged result is confirmed")]
 fn forged_decision_that_no_other_peer_can_contradict_is_rejected() {
     let ((chain, mut network), height) = (start_network(199, 1000), Height(198));
     let forged = chain.certify_result(height, build_false_result());
     let decision = forged.certificate.get_decision().unwrap();
-    let unproven = UnprovenDecision { height, decision, is_block_proven: true, anchor: None };
-    network.queue_event(Event::BackfillJobFinished(BackfillReport {
-        target_height: height,
-        missing_height: height,
-        missing_count: 1,
-        verdict: Some(PageVerdict::Unproven(unproven)),
-    }));
+    queue_unproven_page(
+        &mut network,
+        UnprovenDecision { height, decision, is_block_proven: true, anchor: None },
+    );
     run_network(&chain, &mut network, |peer, request| {
         let is_forged = peer == 1 && request == SyncRequest::Headers(height);
         Some(if is_forged { answer_headers(forged.clone()) } else { deny_request(request, 1) })
     });
-    let is_rejection = |job: &BackfillJob| matches!(job, BackfillJob::ResumePage { is_confirmed: false });
-    assert!(network.backfill_jobs.iter().any(is_rejection));
+    assert_eq!(list_verdicts(&network), [false], "the forged result is confirmed");
 }

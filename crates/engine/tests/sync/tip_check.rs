@@ -60,6 +60,19 @@ fn forged_headers_and_a_silent_peer_prevent_no_restore() {
     assert_eq!(outcome, (1, 0, None));
 }
 
+/// The peers have deleted the header of height 11 with its block, as releases without `data/headers` did.
+#[test]
+#[ignore = "known issue: without that header, nothing links the tip to a snapshot"]
+#[should_panic(expected = "the node has restored the other branch")]
+fn fork_at_the_tip_is_detected_although_no_peer_has_the_pruned_header() {
+    let own_chain = Chain::new(4, 200, 0);
+    let outcome = run_restore(&own_chain, &own_chain.build_branch(9, 200), |_, request| {
+        Some(deny_request(request, 60))
+    });
+    assert_ne!(outcome, (1, 1, None), "the node has restored the other branch");
+    assert_eq!(outcome, (0, 0, CONFLICT));
+}
+
 #[test]
 fn restore_is_reported_as_unlinked_only_after_the_peers_deny_the_header() {
     let chain = Chain::new(4, 200, 0);

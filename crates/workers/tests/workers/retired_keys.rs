@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{BackfillJob, ExecutionJob, PageVerdict, UnprovenDecision};
-use jonquil_storage::{CheckpointStore, SimulatedDisk};
-use jonquil_types::testing::{approve_change, build_added_validator};
+use jonquil_storage::{BlockLog, ChangeProofStore, CheckpointStore, SimulatedDisk};
+use jonquil_types::testing::{approve_change, build_added_validator, certify_vote};
 use jonquil_types::*;
-use jonquil_workers::import_blocks;
+use jonquil_workers::{StorageConfig, import_blocks};
 
 use crate::follower_simulation::{Behavior, Options, Simulation};
 use crate::harness::{Chain, Node, damage_file};
@@ -15,15 +15,17 @@ use crate::harness::{Chain, Node, damage_file};
 const CHANGE_HEIGHT: u64 = 20;
 const LAST_HEIGHT: u64 = 45;
 
+fn build_replacement(committee: &Committee) -> Arc<SignedChange> {
+    let removed = vec![committee.validators.as_slice()[0].public_key];
+    let added = vec![build_added_validator(0, 1, "a:1".into())];
+    Arc::new(approve_change(0, committee, ValidatorChange::new(committee, removed, added)))
+}
+
 /// In epoch 0, each block includes the certificate of the block three heights below.
 fn build_chain() -> Chain {
     Chain::with_metadata(LAST_HEIGHT, 10, Duration::from_secs(20), |committee, blocks| {
         let height = blocks.len() as u64 + 1;
-        let validator_change = (height == CHANGE_HEIGHT).then(|| {
-            let removed = vec![committee.validators.as_slice()[0].public_key];
-            let added = vec![build_added_validator(0, 1, "a:1".into())];
-            Arc::new(approve_change(0, committee, ValidatorChange::new(committee, removed, added)))
-        });
+        let validator_change = (height == CHANGE_HEIGHT).then(|| build_replacement(committee));
         let certificate = blocks.iter().rev().nth(2).map(|included| included.certificate.clone());
         (height <= CHANGE_HEIGHT).then(|| BlockMetadata {
             certificate,
@@ -51,14 +53,18 @@ fn encode_page(chain: &Chain, peer: &Node, heights: impl Iterator<Item = u64>) -
     BackfillJob::StorePage(heights.map(encode_entry).collect())
 }
 
+fn build_output(block: &Block, receipts: Receipts) -> ExecutionOutput {
+    let (receipts_root, events_root) =
+        (receipts.build_tree(block).get_root(), receipts.events.compute_root().unwrap());
+    ExecutionOutput { result: ExecutionResult { receipts_root, events_root, ..Default::default() }, receipts }
+}
+
 /// Returns a page of `block` with other events than the true ones.
 fn forge_page(chain: &Chain, block: Arc<Block>) -> BackfillJob {
     let mut receipts = Receipts::default();
     receipts.events.push_topic(1, vec![1]);
-    let (receipts_root, events_root) =
-        (receipts.build_tree(&block).get_root(), receipts.events.compute_root().unwrap());
-    let result = ExecutionResult { receipts_root, events_root, ..ExecutionResult::default() };
-    let entry = (chain.certify_block(block, result.compute_hash()), ExecutionOutput { result, receipts });
+    let output = build_output(&block, receipts);
+    let entry = (chain.certify_block(block, output.result.compute_hash()), output);
     BackfillJob::StorePage(vec![encode_value(&entry)])
 }
 
@@ -106,6 +112,9 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
     let planted = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
     let (_, verdict) = run_job(&mut node, forge_page(&chain, planted));
     assert!(matches!(verdict, Some(PageVerdict::Unproven(it)) if !it.is_block_proven), "{verdict:?}");
+    // The headers of the later epoch may be lost, so the links start at the change proof.
+    let anchor = Some((Height(CHANGE_HEIGHT - 1), chain.get_block(CHANGE_HEIGHT - 1).block.get_id()));
+    assert!(matches!(verdict, Some(PageVerdict::Unproven(it)) if it.anchor == anchor), "{verdict:?}");
     let outcome = run_job(&mut node, BackfillJob::ResumePage { is_confirmed: false });
     assert_eq!(outcome, (10, Some(PageVerdict::Unconfirmed { next_height: Height(0) })));
     run_job(&mut node, BackfillJob::Seek(Height(0)));
@@ -131,6 +140,91 @@ fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
         import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0));
     assert_eq!(report.unwrap().missing_count, 1);
     assert!(chain.boot_node(&disk).request_block(10).is_err());
+}
+
+#[test]
+fn import_skips_a_block_that_the_headers_of_its_source_refute() {
+    let mut chain = build_chain();
+    chain.config.segment_bytes = 1;
+    let source = chain.build_disk(LAST_HEIGHT);
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
+    // Only the headers of heights 10 to 12 stay readable, so no block names the result of height 9.
+    (9..12).for_each(|sequence| damage_file(&source, &format!("blocks/{sequence:010}.log")));
+    let position = chain.get_block(9).block.get_header().get_position();
+    let planted = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+    let output = Arc::new(build_output(&planted, Receipts::default()));
+    let certified = chain.certify_block(planted, output.result.compute_hash());
+    let mut log = BlockLog::open_log(source.to_shared(), 1).unwrap();
+    log.append_record(&BlockRecord::Commit { certified, output: Some(output) }).unwrap();
+    import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0)).unwrap();
+    let mut node = chain.boot_node(&disk);
+    assert_eq!([9, 13].map(|height| node.request_block(height).is_ok()), [false, true]);
+}
+
+/// The planted blocks end at height 12, which no other peer has, and replace those whose headers a peer has up to height 10.
+#[test]
+#[ignore = "known issue: the peers are asked only about the highest block below a gap"]
+#[should_panic(expected = "the planted block at height 10 is stored")]
+fn ancestors_of_an_unlinked_block_are_unproven_too() {
+    let chain = build_chain();
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
+    let mut node = chain.boot_node(&disk);
+    let mut planted = vec![chain.get_block(6).block];
+    for height in 7..=12 {
+        let position = chain.get_block(height).block.get_header().get_position();
+        let position = BlockPosition { parent_id: planted.last().unwrap().get_id(), ..position };
+        planted.push(Arc::new(Block::new(position, BlockMetadata::default(), Vec::new())));
+    }
+    run_job(&mut node, BackfillJob::Seek(Height(12)));
+    for block in planted.drain(1..).rev() {
+        let height = block.get_height().0;
+        if let (_, Some(PageVerdict::Unproven(unproven))) = run_job(&mut node, forge_page(&chain, block)) {
+            // The header of a pruned block contradicts only a block that is in doubt.
+            run_job(
+                &mut node,
+                BackfillJob::ResumePage { is_confirmed: height > 10 || unproven.is_block_proven },
+            );
+        }
+    }
+    run_job(&mut node, BackfillJob::Seek(Height(0)));
+    assert!(node.request_block(10).is_err(), "the planted block at height 10 is stored");
+}
+
+/// Block sync holds at most 2^18 consecutive IDs. The backfill's worker, which the import runs, has no such limit.
+#[test]
+fn long_retired_epoch_is_imported_completely() {
+    let (genesis, last_height) = (Chain::new(0, 0).genesis, (1 << 18) + 100);
+    let (committee, config) = (genesis.to_committee(), StorageConfig::default());
+    let (disk, source) = (SimulatedDisk::new(), SimulatedDisk::new());
+    let open_log = |disk: &SimulatedDisk| BlockLog::open_log(disk.to_shared(), 1 << 20).unwrap();
+    let (mut log, mut source_log) = (open_log(&disk), open_log(&source));
+    let mut parent_id = committee.chain_id.to_genesis_block_id();
+    for height in (1..=last_height).map(Height) {
+        let validator_change = (height.0 == last_height).then(|| build_replacement(&committee));
+        let position = BlockPosition { height, parent_id, ..Default::default() };
+        let block = Arc::new(Block::new(
+            position,
+            BlockMetadata { validator_change, ..Default::default() },
+            Vec::new(),
+        ));
+        parent_id = block.get_id();
+        let output = build_output(&block, Receipts::default());
+        let decision = Decision { block_id: parent_id, result_hash: output.result.compute_hash() };
+        let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+        let certified = CertifiedBlock { block, certificate: certify_vote(0, &committee, vote) };
+        let record = BlockRecord::Commit { certified: certified.clone(), output: Some(Arc::new(output)) };
+        source_log.append_record(&record).unwrap();
+        if height.0 == last_height {
+            ChangeProofStore::open_store(disk.to_shared(), &genesis)
+                .unwrap()
+                .insert_block(&certified)
+                .unwrap();
+            log.append_record(&record).unwrap();
+        }
+    }
+    [log, source_log].iter_mut().for_each(|log| log.sync_records().unwrap());
+    let report = import_blocks(disk.to_shared(), source.to_shared(), &genesis, &config, Height(0)).unwrap();
+    assert_eq!((report.imported_count, report.missing_count), (last_height - 1, 0));
 }
 
 #[test]
