@@ -10,6 +10,6 @@ gap could no longer be confirmed (`retired-gap-hides-confirmations`).
 **Fix.** That part is undone: a read needs links only in the last 64 heights. An expiry still needs them at any distance, with half as many requests in flight.
 Where no endpoint has the links, the certificate suffices.
 
-**Test.** `old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks`.
+**Tests.** `read_far_below_the_end_of_a_retired_epoch_fetches_no_links` and `old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks`.
 
 **Cost.** Retired keys can forge those reads again, which is a known issue.

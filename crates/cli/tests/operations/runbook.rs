@@ -188,6 +188,9 @@ fn rollback_alert_fires_while_the_handshake_has_no_quorum() {
     fs::remove_file(network.workspace.get_path("v0/data/votes.log")).unwrap();
     network.start_nodes([0, 1]);
     network.operators[0].wait_for_metric("vote_log_rolled_back", 1.0);
+    let (_, rule) =
+        include_str!("../../../../deploy/alerts.yml").split_once("- alert: RollbackDetected").unwrap();
+    assert!(rule.trim_start().starts_with("expr: jonquil_vote_log_rolled_back > 0 or "));
     network.operators[1].wait_for_metric("vote_log_rolled_back", 0.0);
     network.operators[..2].iter().for_each(|operator| operator.wait_for_readiness("recovering"));
     assert_eq!(network.operators[1].read_metric("vote_log_rolled_back"), Some(0.0));

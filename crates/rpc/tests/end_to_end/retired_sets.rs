@@ -1,6 +1,7 @@
 //! What a client that has a change proof accepts from a stale node, and from the keys of the retired set.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use jonquil_client::{
@@ -267,6 +268,21 @@ async fn old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks() 
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn read_far_below_the_end_of_a_retired_epoch_fetches_no_links() {
+    let (retired, header_count) = (RetiredChain::new(100).await, Arc::new(AtomicUsize::new(0)));
+    let counter = header_count.clone();
+    let count_header = move |result: &mut Value| {
+        counter.fetch_add(result.get("certifiedHeader").is_some().into(), Ordering::Relaxed);
+    };
+    let client =
+        retired.chain.build_client(&[start_proxy(retired.node.get_endpoint(), |_| (), count_header).await]);
+    client.get_verifier().add_change_proof(&retired.proof).unwrap();
+    client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
+    // The links would take 98 headers, and a slow answer repeats only one request.
+    assert!((1..10).contains(&header_count.load(Ordering::Relaxed)), "{header_count:?}");
 }
 
 #[tokio::test]
