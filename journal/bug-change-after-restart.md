@@ -12,6 +12,6 @@ process ran. A node with an intact log then keeps serving, and counts itself onc
 which is the condition under which a rollback counts as hidden. A node that starts from an old epoch, or knows of a rollback, waits as before.
 
 **Test.** `repeated_handshake_waits_only_for_connected_peers_if_the_change_committed_after_the_first`. `set_changes_under_load_without_a_halt` again allows no
-refusal, and no longer waits for any blocks after a start. It waits only until the restarted validator is active, because before that two of four are down.
+refusal, and no longer waits for any blocks after a start.
 
 **Cost.** After a restored volume snapshot, a witness that connects within those 2 s is no longer awaited, if a quorum had not yet seen the change.

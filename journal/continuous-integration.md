@@ -20,8 +20,7 @@ range by holding the UDP port of the same number, which the kernel releases at e
   it failed with 31 of 2,400 transactions refused. The report showed two stalls of over 2 s. A change within `2W` heights of a node's start
   repeats its handshake, and with one of four validators down that takes the 2 s until the node counts itself. The test had passed whenever
   the client's retries outlasted this. That stall is [fixed](bug-change-after-restart.md), and the test again allows no refusal and waits
-  for no block. It waits only until the restarted validator is active. Without that, 5 of 48 runs under CPU load had 3 to 55 refusals. In the two whose logs were
-  read, the rotation committed before that validator had connected, so two of four were down for 8 and 24 ms, and `ChainStalled` was the right answer.
+  for no block. It does not wait for the restarted validator either, because [the change does](bug-change-before-validator-votes.md).
 - The offline recovery and data directory tests found a directory locked that they had released. A process that another test spawns holds a duplicate of
   the descriptor until its `exec`. `lock_is_released_while_another_thread_starts_processes` reproduces that. The lock is now released explicitly, and the tests lock again.
 - For the same reason, the listener that probes a port could outlive the probe: "port is not available". It is now shut down before it is closed.

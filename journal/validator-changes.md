@@ -68,5 +68,3 @@ boundary. Only `engine/tests/epochs.rs` guards that rule, and the models do not 
 ## Left as it is
 
 - Reputation starts empty in each epoch, so a validator that is down gets turns again for a few heights.
-- A node whose known peers have all left needs `jonquil validators import`. Accepting unknown keys long enough to hear a
-  proof would avoid that, but would open the mesh to anyone.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
-    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Decision, Epoch, Evidence,
-    ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange, SigningState,
-    Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Decision, Epoch,
+    Evidence, ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange,
+    SigningState, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -59,6 +59,8 @@ pub enum Event {
         from: ValidatorIndex,
         height: Height,
     },
+    /// Consecutive proofs from a sender that is no peer. The driver has verified them under the history of a `PeerTable`.
+    ChangeProofs(Vec<ChangeProof>),
     /// Client transactions, answered by `Action::Admitted` with the same `token`.
     Submit {
         token: u64,

@@ -151,6 +151,11 @@ impl Peers {
         self.peers[index.to_usize()].is_connected
     }
 
+    /// Whether `index` is this validator, or is reachable and has voted during its current connection.
+    pub(crate) fn is_voting(&self, index: ValidatorIndex) -> bool {
+        index == self.own_index || self.reachable[index.to_usize()] && self.get_peer(index).voted_at.is_some()
+    }
+
     /// Whether gossip avoids the peer because it has withheld batches.
     pub(crate) fn is_suspended_relay(&self, index: ValidatorIndex, now: MonotonicTime) -> bool {
         now < self.peers[index.to_usize()].relay_suspension_ends_at

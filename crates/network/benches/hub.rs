@@ -58,6 +58,7 @@ fn start_node(index: usize, hub_peers: &[Peer], echo: &Echo) -> (Network, Receiv
         listen_address: build_address(index),
         peers: if index == 0 { hub_peers.to_vec() } else { hub_peers.iter().map(strip_peer).collect() },
         transport: Default::default(),
+        proofs: None,
     };
     let echo =
         Echo { expected_delay: hub_peers[index].emulated_delay, sender: Arc::default(), ..echo.clone() };

@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::handshake::{AcceptedConnection, Acceptor, Dialer};
+use crate::introduction::Introductions;
 use crate::mailbox::Mailbox;
 use crate::session::{MAX_ACCEPTED_CONNECTIONS, PeerEventHandler, PeerSessions, SharedState};
 use crate::tls::{PinnedKeys, TlsIdentity};
@@ -59,7 +60,8 @@ impl Connector {
     ) -> io::Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().thread_name("net-resolver").enable_all().build()?;
-        let shared = Arc::new(SharedState { mailboxes, counters, handle_peer_event });
+        let introductions = config.proofs.clone().map(Introductions::new);
+        let shared = Arc::new(SharedState { mailboxes, counters, handle_peer_event, introductions });
         runtime.block_on(spawn_tasks(config, peers, shared))?;
         Ok(Self { runtime })
     }
@@ -83,11 +85,8 @@ async fn spawn_tasks(
     let identity = TlsIdentity::new(&config.key).map_err(io::Error::other)?;
     let client_keys = identity.pin_keys([]);
     let acceptor = Acceptor::new(&identity, chain_id, client_keys.clone())?;
-    let router = Arc::new(InboundRouter {
-        acceptor,
-        accepted_senders: Mutex::default(),
-        counters: shared.counters.clone(),
-    });
+    let router =
+        Arc::new(InboundRouter { acceptor, accepted_senders: Mutex::default(), shared: shared.clone() });
     tokio::spawn(router.clone().accept_connections(listener));
     let mut supervisor =
         Supervisor { chain_id, own_key, identity, client_keys, router, shared, tasks: BTreeMap::new() };
@@ -151,7 +150,7 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 struct InboundRouter {
     acceptor: Acceptor,
     accepted_senders: Mutex<BTreeMap<ValidatorIndex, mpsc::Sender<AcceptedConnection>>>,
-    counters: Arc<NetworkCounters>,
+    shared: Arc<SharedState>,
 }
 
 impl InboundRouter {
@@ -172,19 +171,20 @@ impl InboundRouter {
                 && let Some(oldest) = handshakes.pop_front()
             {
                 oldest.abort();
-                self.counters.rejected_handshakes.add_count(1);
+                self.shared.counters.rejected_handshakes.add_count(1);
             }
             let router = self.clone();
             handshakes.push_back(tokio::spawn(async move {
-                match router.acceptor.accept_connection(socket).await {
-                    Ok(accepted) => {
+                match router.acceptor.accept_connection(socket, router.shared.introductions.as_ref()).await {
+                    Ok(None) => {}
+                    Ok(Some(accepted)) => {
                         if let Some(sender) = router.accepted_senders.lock().get(&accepted.peer) {
                             drop(sender.try_send(accepted));
                         }
                     }
                     Err(error) => {
                         tracing::debug!(%address, "rejected a peer connection: {error}");
-                        router.counters.rejected_handshakes.add_count(1);
+                        router.shared.counters.rejected_handshakes.add_count(1);
                     }
                 }
             }));

@@ -6,6 +6,8 @@
 //!    itself does not tell a client that its key was accepted.
 //! 4. The confirmation of the side with the lower index selects the session. If that side is the dialer, it
 //!    therefore answers with a confirmation of its own.
+//!
+//! A third ALPN protocol, which needs no key of the dialer, carries an [introduction](crate::introduction).
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -13,17 +15,20 @@ use std::time::Duration;
 
 use jonquil_dial::{HostDialer, connect_socket};
 use jonquil_types::{ChainId, Channel, PublicKey, ValidatorIndex};
+use rustls::ServerConfig;
+use rustls::server::NoClientAuth;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::CHANNELS;
+use crate::introduction::{Introductions, build_introduction_protocol};
 use crate::tls::{PinnedKeys, TlsIdentity};
 
 /// Changes with the framing or with the encoding of any peer message.
-const WIRE_VERSION: u32 = 4;
+pub(crate) const WIRE_VERSION: u32 = 4;
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,10 +44,12 @@ pub(crate) type Stream = Box<TlsStream<TcpStream>>;
 pub(crate) struct Dialer {
     host: HostDialer,
     connectors: [TlsConnector; 2],
+    introduction_connector: TlsConnector,
 }
 
 pub(crate) struct Acceptor {
-    tls: TlsAcceptor,
+    session_config: Arc<ServerConfig>,
+    introduction_config: Arc<ServerConfig>,
     clients: Arc<PinnedKeys>,
     protocols: [Vec<u8>; 2],
 }
@@ -94,11 +101,17 @@ impl Dialer {
         address: String,
     ) -> io::Result<Self> {
         let server = identity.pin_keys([server]);
-        let [consensus, bulk] = CHANNELS.map(|channel| {
-            let config = identity.build_client_config(server.clone(), build_protocol_name(chain_id, channel));
+        let build_connector = |protocol, is_anonymous| {
+            let config = identity.build_client_config(server.clone(), protocol, is_anonymous);
             config.map(|config| TlsConnector::from(Arc::new(config))).map_err(io::Error::other)
-        });
-        Ok(Self { host: HostDialer::new(address), connectors: [consensus?, bulk?] })
+        };
+        let [consensus, bulk] =
+            CHANNELS.map(|channel| build_connector(build_protocol_name(chain_id, channel), false));
+        Ok(Self {
+            host: HostDialer::new(address),
+            connectors: [consensus?, bulk?],
+            introduction_connector: build_connector(build_introduction_protocol(chain_id), true)?,
+        })
     }
 
     pub(crate) fn get_address(&self) -> &str {
@@ -108,6 +121,16 @@ impl Dialer {
     /// Returns the connections in the order of `CHANNELS`, once the listener has confirmed them.
     pub(crate) async fn dial_session(&self) -> io::Result<[Stream; 2]> {
         self.host.dial_host(CONNECT_TIMEOUT, |socket| self.open_session(socket)).await
+    }
+
+    pub(crate) async fn dial_introduction(&self, introductions: &Introductions) -> io::Result<()> {
+        let send_proofs = |socket: TcpStream| async {
+            configure_socket(&socket)?;
+            let server_name = socket.peer_addr()?.ip().into();
+            introductions.send_proofs(self.introduction_connector.connect(server_name, socket).await?).await
+        };
+        let handshake = |socket| limit_duration("the introduction", HANDSHAKE_TIMEOUT, send_proofs(socket));
+        self.host.dial_host(CONNECT_TIMEOUT, handshake).await
     }
 
     async fn open_session(&self, consensus_socket: TcpStream) -> io::Result<[Stream; 2]> {
@@ -144,15 +167,33 @@ impl Acceptor {
         clients: Arc<PinnedKeys>,
     ) -> io::Result<Self> {
         let protocols = CHANNELS.map(|channel| build_protocol_name(chain_id, channel));
-        let config =
-            identity.build_server_config(clients.clone(), protocols.to_vec()).map_err(io::Error::other)?;
-        Ok(Self { tls: Arc::new(config).into(), clients, protocols })
+        let build_config = |clients, protocols| {
+            identity.build_server_config(clients, protocols).map(Arc::new).map_err(io::Error::other)
+        };
+        let session_config = build_config(clients.clone(), protocols.to_vec())?;
+        let introduction_config =
+            build_config(Arc::new(NoClientAuth), vec![build_introduction_protocol(chain_id)])?;
+        Ok(Self { session_config, introduction_config, clients, protocols })
     }
 
-    pub(crate) async fn accept_connection(&self, socket: TcpStream) -> io::Result<AcceptedConnection> {
+    /// Returns `None` after an introduction.
+    pub(crate) async fn accept_connection(
+        &self,
+        socket: TcpStream,
+        introductions: Option<&Introductions>,
+    ) -> io::Result<Option<AcceptedConnection>> {
         configure_socket(&socket)?;
         let handshake = async {
-            let mut stream = self.tls.accept(socket).await?;
+            let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+            let is_introduction = (start.client_hello().alpn())
+                .is_some_and(|offered| offered.eq(&self.introduction_config.alpn_protocols));
+            if let Some(introductions) = introductions.filter(|_| is_introduction) {
+                introductions
+                    .receive_proofs(start.into_stream(self.introduction_config.clone()).await?)
+                    .await?;
+                return Ok(None);
+            }
+            let mut stream = start.into_stream(self.session_config.clone()).await?;
             let tls = stream.get_ref().1;
             let is_selected =
                 |channel: &Channel| tls.alpn_protocol() == Some(&self.protocols[*channel as usize]);
@@ -163,7 +204,7 @@ impl Acceptor {
                 .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol or key"))?;
             let peer = self.clients.find_validator(raw_key).map_err(io::Error::other)?;
             let session_id = stream.read_u64_le().await?;
-            Ok(AcceptedConnection { peer, channel, session_id, stream: Box::new(stream.into()) })
+            Ok(Some(AcceptedConnection { peer, channel, session_id, stream: Box::new(stream.into()) }))
         };
         limit_duration("the handshake", HANDSHAKE_TIMEOUT, handshake).await
     }

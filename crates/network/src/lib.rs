@@ -14,6 +14,7 @@ mod event_loop;
 mod frame_budget;
 mod framing;
 mod handshake;
+mod introduction;
 mod mailbox;
 mod quota;
 mod session;
@@ -33,6 +34,7 @@ use crate::connector::Connector;
 pub use crate::counters::NetworkCounters;
 use crate::event_loop::EventLoop;
 pub use crate::framing::FrameDecoder;
+pub use crate::introduction::{MAX_INTRODUCTION_BYTES, ProofExchange};
 pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
 pub use crate::quota::InboundPermit;
@@ -106,6 +108,8 @@ pub struct NetworkConfig {
     /// The nodes of the mesh, including this one.
     pub peers: Vec<Peer>,
     pub transport: TransportConfig,
+    /// `None` for a mesh whose keys never change.
+    pub proofs: Option<Arc<dyn ProofExchange>>,
 }
 
 /// The two events alternate for each peer. Frames travel on other threads, so one can be handled

@@ -20,12 +20,13 @@ use crate::connection::Connection;
 use crate::handshake::{
     AcceptedConnection, Dialer, HANDSHAKE_TIMEOUT, Stream, receive_confirmation, send_confirmation,
 };
+use crate::introduction::Introductions;
 use crate::mailbox::{Command, Mailbox};
 use crate::{NetworkCounters, Peer, PeerEvent};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
-/// Applies instead while the peer rejects this node's key, since each attempt costs it two TLS handshakes.
+/// Applies instead while the peer rejects this node's key, since each attempt costs it three TLS handshakes.
 const MAX_REJECTED_REDIAL_DELAY: Duration = Duration::from_secs(5);
 /// A session that ends sooner counts as a failed dial, so that a flapping peer is dialled slowly.
 const STABLE_SESSION_DURATION: Duration = Duration::from_secs(1);
@@ -42,6 +43,7 @@ pub(crate) struct SharedState {
     pub(crate) mailboxes: [Arc<Mailbox>; 2],
     pub(crate) counters: Arc<NetworkCounters>,
     pub(crate) handle_peer_event: PeerEventHandler,
+    pub(crate) introductions: Option<Introductions>,
 }
 
 pub(crate) struct PeerSessions {
@@ -142,6 +144,12 @@ impl PeerSessions {
             };
             if reported_error_kind.replace(error.kind()) != Some(error.kind()) {
                 tracing::info!(peer = %self.peer.index, "cannot connect to {:?}: {error}", dialer.get_address());
+            }
+            if error.kind() == ErrorKind::InvalidData
+                && let Some(introductions) = self.shared.introductions.as_ref().filter(|it| it.has_proofs())
+                && let Err(error) = dialer.dial_introduction(introductions).await
+            {
+                tracing::debug!(peer = %self.peer.index, "cannot send the change proofs: {error}");
             }
         }
     }

@@ -65,12 +65,18 @@ impl TlsIdentity {
         &self,
         server: Arc<PinnedKeys>,
         protocol: Vec<u8>,
+        is_anonymous: bool,
     ) -> Result<ClientConfig, Error> {
-        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+        let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(server)
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone())));
+            .with_custom_certificate_verifier(server);
+        let mut config = match is_anonymous {
+            true => builder.with_no_client_auth(),
+            false => builder.with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                self.key.clone(),
+            ))),
+        };
         config.alpn_protocols = vec![protocol];
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
@@ -79,7 +85,7 @@ impl TlsIdentity {
 
     pub(crate) fn build_server_config(
         &self,
-        clients: Arc<PinnedKeys>,
+        clients: Arc<dyn ClientCertVerifier>,
         protocols: Vec<Vec<u8>>,
     ) -> Result<ServerConfig, Error> {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())

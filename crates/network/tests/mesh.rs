@@ -14,11 +14,12 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use jonquil_network::PeerEvent::{Connected, Disconnected};
 use jonquil_network::{
-    FrameHandler, InboundPermit, Network, NetworkConfig, Peer, PeerEvent, TransportConfig,
+    FrameHandler, InboundPermit, MAX_INTRODUCTION_BYTES, Network, NetworkConfig, Peer, PeerEvent,
+    ProofExchange, TransportConfig,
 };
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::testing::derive_validator_key;
-use jonquil_types::{ChainId, Channel, Counters, ValidatorIndex};
+use jonquil_types::{ChainId, Channel, Counters, Epoch, ValidatorIndex};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -63,6 +64,7 @@ fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkC
         listen_address: addresses[own_index.to_usize()],
         peers: peers.collect(),
         transport: TransportConfig::default(),
+        proofs: None,
     }
 }
 
@@ -446,4 +448,39 @@ fn large_frames_on_a_slow_link_displace_no_vote() {
     byte_limit.store(u64::MAX, Ordering::SeqCst);
     let sizes = [(); 3].map(|()| receiver.receive_frame(Channel::Consensus).1.len());
     assert_eq!(sizes, [9 << 18, 9 << 18, "vote".len()]);
+}
+
+/// Its first proofs are one byte too long. Each byte of them is the epoch of the receiver.
+struct ProofRecorder {
+    epoch: Epoch,
+    sent_count: AtomicU64,
+    received: Sender<Vec<u8>>,
+}
+
+impl ProofExchange for ProofRecorder {
+    fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    fn encode_proofs(&self, first_epoch: Epoch) -> Vec<u8> {
+        let is_first = self.sent_count.fetch_add(1, Ordering::Relaxed) == 0;
+        vec![first_epoch.0 as u8; MAX_INTRODUCTION_BYTES + usize::from(is_first)]
+    }
+
+    fn handle_proofs(&self, bytes: &[u8]) {
+        _ = self.received.send(bytes.to_vec());
+    }
+}
+
+#[test]
+fn rejected_dialer_delivers_its_proofs_within_the_limit_and_gets_no_session() {
+    let (addresses, (sender, received)) = (ports::reserve_addresses(2), unbounded());
+    let nodes = [(FIRST, 3), (SECOND, 5)].map(|(index, epoch)| {
+        let mut config = build_config(&addresses, index);
+        config.peers.retain(|peer| peer.index <= index);
+        let recorder = ProofRecorder { epoch: Epoch(epoch), sent_count: 0.into(), received: sender.clone() };
+        TestNode::start_validator(NetworkConfig { proofs: Some(Arc::new(recorder)), ..config })
+    });
+    assert!(received.recv_timeout(TIMEOUT).unwrap() == vec![3; MAX_INTRODUCTION_BYTES]);
+    assert!(nodes.iter().all(|node| node.events.is_empty()));
 }

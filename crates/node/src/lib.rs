@@ -25,6 +25,7 @@ mod mesh;
 mod monitoring;
 mod node;
 mod process;
+mod proof_exchange;
 mod protocol;
 mod request_queue;
 mod threads;

@@ -8,6 +8,7 @@ use jonquil_engine::{MeshPeer, PeerTable, Verifier};
 use jonquil_network::{Membership, NetworkConfig, Peer};
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 
+use crate::proof_exchange::MeshProofs;
 use crate::{Home, NetworkSection};
 
 pub(crate) struct Mesh {
@@ -15,6 +16,7 @@ pub(crate) struct Mesh {
     pub(crate) section: NetworkSection,
     pub(crate) membership: Membership,
     pub(crate) verifier: Arc<Verifier>,
+    pub(crate) proofs: Arc<MeshProofs>,
 }
 
 fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
@@ -34,7 +36,11 @@ fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
     table.iter_allowed_peers().chain([own_peer]).map(build_peer).collect()
 }
 
-pub(crate) fn build_network_config(home: &Home, table: &PeerTable) -> Result<NetworkConfig> {
+pub(crate) fn build_network_config(
+    home: &Home,
+    table: &PeerTable,
+    proofs: Arc<MeshProofs>,
+) -> Result<NetworkConfig> {
     let (section, validators) = (&home.config.network, &home.genesis.validators);
     let committees = table.get_history().get_committees();
     let is_known = |key| committees.iter().any(|committee| committee.validators.find_index(key).is_some());
@@ -52,6 +58,7 @@ pub(crate) fn build_network_config(home: &Home, table: &PeerTable) -> Result<Net
         listen_address: section.listen_address,
         peers: list_peers(section, table),
         transport: section.transport.clone(),
+        proofs: Some(proofs),
     })
 }
 
@@ -70,6 +77,7 @@ pub(crate) fn log_membership(table: &PeerTable) {
 impl Mesh {
     pub(crate) fn set_table(&mut self, table: Arc<PeerTable>) {
         self.verifier.update_history(table.get_history());
+        *self.proofs.history.write() = table.get_history().clone();
         self.membership.set_peers(list_peers(&self.section, &table));
         let (old_peers, new_peers) = (self.table.get_quarantined_peers(), table.get_quarantined_peers());
         for (peer, misbehavior) in new_peers.iter().filter(|(peer, _)| !old_peers.contains_key(peer)) {

@@ -15,6 +15,7 @@ use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
 use crate::mesh::{Mesh, build_network_config, log_membership};
 use crate::node::{NodeBase, Observers, Role, ValidatorRole};
+use crate::proof_exchange::MeshProofs;
 use crate::threads::ThreadPriority;
 use crate::workers::{ServingPort, WorkerContext, spawn_workers};
 use crate::{Home, Node, Protocol};
@@ -31,12 +32,14 @@ impl Node {
         let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
         let verification_thread_count =
             home.config.threads.get_verification_count(crate::config::count_cores());
-        let network = start_network(home, &table, &verifier, &inbox)?;
+        let proofs =
+            Arc::new(MeshProofs { history: table.get_history().clone().into(), inbox: inbox.clone() });
+        let network = start_network(home, &table, &verifier, &inbox, &proofs)?;
         let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
         let role = build_role(&table, network, &inbox);
         let read_barrier = role.read_barrier.clone();
-        let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
+        let mesh = Mesh { table, section, membership, verifier: verifier.clone(), proofs };
 
         // From here an error drops `node`, which stops the threads that have started.
         let (mut node, observers) = base.start_serving(home, &workers, role)?;
@@ -106,8 +109,9 @@ fn start_network(
     table: &Arc<PeerTable>,
     verifier: &Arc<Verifier>,
     inbox: &Arc<Inbox>,
+    proofs: &Arc<MeshProofs>,
 ) -> Result<Network> {
-    let config = build_network_config(home, table)?;
+    let config = build_network_config(home, table, proofs.clone())?;
     log_membership(table);
     let cpu_quota = CpuQuota::new(table.clone(), home.genesis.block_interval, Instant::now());
     let build_decoder =

@@ -229,6 +229,7 @@ fn unknown_peer_cannot_join_the_mesh() {
         ],
         key,
         transport: Default::default(),
+        proofs: None,
     };
     let (event_sender, events) = std::sync::mpsc::channel();
     let record_event = move |event| _ = event_sender.send(event);

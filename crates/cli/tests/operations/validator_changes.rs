@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::network::Operator;
+use crate::network::{Network, Operator};
 use crate::support::{Cluster, Workspace, parse_output, start_cluster, wait_until};
 
 fn create_joining_home(workspace: &Workspace, name: &str) -> Operator {
@@ -75,12 +75,6 @@ fn set_changes_under_load_without_a_halt() {
     localnet.start_node(2).unwrap();
     let rotation =
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
-    // The rotated key is not running yet, so a validator that is still starting would be a second fault of four.
-    wait_until("validator 2 is active", || {
-        let output =
-            workspace.run_command(&format!("status --json --endpoints {}", localnet.get_endpoints()[2]));
-        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()[0]["status"]["phase"] == "active"
-    });
     let set = workspace.run_json(&rotation);
     assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
     assert_eq!(workspace.run_json("validators list --save-checkpoint checkpoint.json"), set);
@@ -106,4 +100,25 @@ fn set_changes_under_load_without_a_halt() {
     let check = workspace
         .run_json(&format!("check --history history.jsonl --home {} added rotated", homes.join(" ")));
     assert_eq!(check["violations"], json!([]));
+}
+
+/// Validator 0 is down while two others are replaced. Its only remaining known peer then fails.
+#[test]
+fn validator_that_missed_changes_joins_validators_whose_keys_it_does_not_know() {
+    let mut network = Network::create_homes();
+    network.start_nodes(0..4);
+    network.wait_for_readiness("ok");
+    let Network { operators, workspace, .. } = &mut network;
+    operators[0].stop_node();
+    let mut added = ["a", "b"].map(|name| create_joining_home(workspace, name));
+    added.iter_mut().for_each(|operator| operator.start_node(workspace));
+    let arguments = "--remove v2 v3 --add a/validator.json b/validator.json";
+    let set = workspace.run_json(&sign_change(workspace, "replace", arguments, &["v1", "v2", "v3"]));
+    added.iter().for_each(|operator| wait_for_vote(operator, &set));
+    operators[1..].iter_mut().for_each(Operator::stop_node);
+
+    operators[0].start_node(workspace);
+    wait_for_vote(&operators[0], &set);
+    operators[0].wait_for_readiness("ok");
+    network.send_payment();
 }

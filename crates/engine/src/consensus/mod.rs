@@ -2,6 +2,7 @@
 
 mod liveness;
 mod misbehavior;
+mod pending_change;
 mod proposals;
 mod proposing;
 pub(crate) mod read_probes;
@@ -23,6 +24,7 @@ use jonquil_types::{
 
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
+use self::pending_change::PendingChange;
 use crate::Message;
 use crate::complaints::Complaints;
 use crate::context::Context;
@@ -71,8 +73,7 @@ pub(crate) struct Consensus {
     later: VecDeque<HeightState>,
     /// The admitted proposals of the window, in order of arrival.
     proposals: Vec<SignedProposal>,
-    /// An authorized change that the next own block includes.
-    pending_change: Option<Arc<SignedChange>>,
+    pending_change: PendingChange,
     signer: Signer,
     last_vote_height: Height,
     future_messages: FutureMessages,
@@ -142,7 +143,7 @@ impl Consensus {
             current: HeightState::new(pipeline.get_next_height(), context),
             later: VecDeque::new(),
             proposals: Vec::new(),
-            pending_change: None,
+            pending_change: PendingChange::default(),
             prepared_parent_id: None,
             draft: ProposalDraft::Missing,
             signer,
@@ -163,7 +164,7 @@ impl Consensus {
         self.suspicions.enter_epoch();
         self.stop_height(context);
         self.proposals.clear();
-        self.pending_change = None;
+        self.pending_change = PendingChange::default();
     }
 
     /// Begins the height after the chain's tip, whose proposal arrived at `parent_arrived_at`. Returns the
@@ -275,8 +276,8 @@ impl Consensus {
         self.signer.record_sync(sequence);
     }
 
-    pub(crate) fn set_pending_change(&mut self, signed: Arc<SignedChange>) {
-        self.pending_change = Some(signed);
+    pub(crate) fn set_pending_change(&mut self, signed: Arc<SignedChange>, now: MonotonicTime) {
+        self.pending_change.set_change(signed, now);
     }
 
     pub(crate) fn import_own_vote(&mut self, signed: SignedVote) {

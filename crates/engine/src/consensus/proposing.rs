@@ -220,7 +220,7 @@ impl Consensus {
             context.peers.get_reachable(),
             |validator| is_accused[validator.to_usize()],
         )?;
-        metadata.validator_change = self.pending_change.clone();
+        metadata.validator_change = self.pending_change.get_due_change(context);
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
         let time = context.now.wall.max(earliest_time.unwrap_or_default());
         let request = SelectionRequest {

@@ -49,7 +49,7 @@ impl Engine {
 
     pub(super) fn set_pending_change(&mut self, signed: Arc<SignedChange>) {
         if signed.change.epoch == self.context.get_committee().epoch {
-            self.consensus.set_pending_change(signed);
+            self.consensus.set_pending_change(signed, self.context.now.monotonic);
         }
     }
 

@@ -163,6 +163,7 @@ impl Engine {
                 self.send_last_proofs(from);
             }
             Event::ConflictingChange { from, height } => self.handle_conflicting_change(from, height),
+            Event::ChangeProofs(proofs) => self.handle_change_proofs(proofs),
             Event::Submit { token, submitter, transactions } => {
                 self.call_ingress(|it, conditions, context| {
                     it.handle_submission(token, submitter, transactions, conditions, context)

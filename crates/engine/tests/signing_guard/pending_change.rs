@@ -1,0 +1,41 @@
+//! When a proposer includes a validator set change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::{Event, Message};
+use jonquil_types::testing::{approve_change, build_added_validator, derive_validator_key};
+use jonquil_types::{BlockId, ValidatorChange, ValidatorIndex};
+
+use crate::node::{Disk, Node};
+use crate::{build_prevote, finish_handshake};
+
+/// The change replaces validator 0, so the next quorum needs validators 1 and 3, or the added one.
+#[test]
+fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
+    for (voters, delay_seconds, expected) in [([1, 3], 0, true), ([0, 1], 9, false), ([0, 1], 10, true)] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        let committee = node.genesis.to_committee();
+        let removed = vec![committee.validators.as_slice()[0].public_key];
+        let change =
+            ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
+        let signed = Arc::new(approve_change(0, &committee, change));
+        node.handle_event(Event::SubmitChange(signed.clone()));
+        node.advance_time(Duration::from_secs(delay_seconds));
+        // A client repeats its submission.
+        node.handle_event(Event::SubmitChange(signed));
+        for voter in voters.map(ValidatorIndex) {
+            let vote = build_prevote(3, 0, Some(BlockId::default()));
+            let signed = vote.sign_as(voter, &derive_validator_key(0, voter), node.get_chain_id());
+            node.deliver_message(voter, Message::Votes(vec![signed]));
+        }
+        finish_handshake(&mut node, 0);
+        node.advance_time(Duration::from_millis(200));
+        let block = node.engine.find_block(node.sent_proposals[0].block_id).unwrap();
+        assert_eq!(
+            block.get_metadata().validator_change.is_some(),
+            expected,
+            "{voters:?}, {delay_seconds} s"
+        );
+    }
+}

@@ -1,0 +1,14 @@
+# A change during a validator's start stalled the chain
+
+**Found by:** Failures of `set_changes_under_load_without_a_halt` under CPU load, which a wait in the test then hid.
+
+**Symptom:** A key rotation committed while another validator of four was starting. Until that one had connected, the others refused submissions with `ChainStalled`.
+
+**Cause:** A proposer included a change at once, although the validators that were voting made no quorum of the next set.
+
+**Fix:** It includes the change once the remaining validators that vote are a quorum of the next set, or all vote, and after 10 s in any case, because the added ones may be running.
+This is proposer policy: the validity of a block is unchanged.
+
+**Test:** `change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote` in `crates/engine/tests/signing_guard`. The set change test has no wait after the start.
+
+**Cost:** A change whose quorum needs an added validator takes 10 s longer while a remaining validator is down.
