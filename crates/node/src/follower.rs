@@ -7,8 +7,10 @@
 
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
+use jonquil_exchange::Exchange;
 use jonquil_follower::{FollowerConfig, Forwarder, SubmissionQueue, Upstreams, check_trusted_checkpoint};
 use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
+use jonquil_state::Application;
 use jonquil_types::{CachingVerifier, Committee, Height, Transaction, ValidatorHistory, read_json_file};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -112,6 +114,7 @@ impl Node {
             config.archive,
             clock.read_now(),
         )
+        .with_cost_function(Exchange::compute_cost)
         .with_trusted_height(trusted_height)
         .with_stored_height(workers.block_reader.find_stored_height(Height(u64::MAX)));
         node.spawn_task_thread("engine", &handle, &stop_signal, ports.drive_follower(follower, clock))?;

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use jonquil_propagation::BlockKey;
+use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{
     Block, Certificate, CertifiedBlock, ChangeProof, Counters, EngineStatus, ExecutionOutput, Genesis,
     Height, MonotonicTime, NodePhase, Now, PublicKey, ValidatorHistory, ValidatorIndex,
@@ -56,6 +57,7 @@ pub struct Follower {
     /// The children of the tip that were executed without a certificate.
     speculated_keys: Vec<BlockKey>,
     pushed_block_count: u64,
+    cost_function: fn(&[u8]) -> u32,
     faulty_upstreams: Vec<ValidatorIndex>,
     /// The highest height that an archive had stored at its start, until it has reached that again.
     stored_height: Option<Height>,
@@ -93,6 +95,7 @@ impl Follower {
             pushed_keys: VecDeque::new(),
             speculated_keys: Vec::new(),
             pushed_block_count: 0,
+            cost_function: |_| 1,
             faulty_upstreams: Vec::new(),
             stored_height: None,
             next_tick_at: now.monotonic,
@@ -104,6 +107,11 @@ impl Follower {
         self.context.checkpoint_height = height;
         self.sync.set_trusted_height(height);
         self
+    }
+
+    /// `cost_function` takes a payload. A pushed body whose costs exceed `MAX_BLOCK_COST` is ignored.
+    pub fn with_cost_function(self, cost_function: fn(&[u8]) -> u32) -> Self {
+        Self { cost_function, ..self }
     }
 
     /// `height` is the highest in the block log, which can be above the height of the start.
@@ -212,7 +220,9 @@ impl Follower {
     }
 
     fn insert_body(&mut self, block: Arc<Block>) {
-        if !self.accepts_push(block.get_height()) {
+        let costs =
+            block.get_transactions().iter().map(|it| u64::from((self.cost_function)(it.get_payload())));
+        if !self.accepts_push(block.get_height()) || costs.sum::<u64>() > MAX_BLOCK_COST.into() {
             return;
         }
         if self.pushed_keys.len() >= MAX_BODIES_PER_HEIGHT * self.context.height_window as usize {

@@ -26,9 +26,12 @@ impl BlockPipeline {
     /// commit of its parent, which leaves it one block interval and spares the node a second copy of the state.
     pub(crate) fn try_speculate(&mut self, key: BlockKey, context: &mut Context) -> bool {
         let candidate = self.candidates.get(&key).filter(|candidate| !candidate.has_overlay);
-        // Unknown rules stop the node, which only a certified block may do.
-        let is_executable =
-            |block: &Block| self.is_attached(block) && block.get_rules_version() <= RulesVersion::LATEST;
+        // Unknown rules stop the node, and neither older rules nor an unchecked change bound the execution time.
+        let is_executable = |block: &Block| {
+            self.is_attached(block)
+                && block.get_rules_version() == RulesVersion::LATEST
+                && block.get_metadata().validator_change.is_none()
+        };
         let is_ready = key.height == self.get_next_height()
             && !self.is_state_stale()
             && !self.decisions.contains_key(&key.height)

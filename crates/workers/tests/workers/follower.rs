@@ -121,6 +121,17 @@ fn only_ancestors_of_the_trusted_height_are_accepted_below_it() {
 }
 
 #[test]
+fn pushed_body_with_a_change_older_rules_or_an_excessive_cost_is_not_executed() {
+    let chain = Chain::new(10, 100);
+    let mut simulation =
+        Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[ExpensiveBodies], 1000));
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    simulation.follow_source(&mut source, 10);
+    simulation.run_for(&mut source, Duration::from_secs(1));
+    assert_eq!((simulation.node.get_checked_height(), simulation.executions.len()), (10, 10));
+}
+
+#[test]
 fn source_of_a_forged_snapshot_is_reported() {
     let chain = Chain::new(50, 100);
     for behavior in [ForgedChunks, FalseChunkCount] {

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::harness::{Chain, Node};
 
 const MAX_DELAY_MS: u64 = 40;
+const EXPENSIVE_PAYLOAD: &[u8] = b"expensive";
 
 /// How an upstream alters the feed of the honest source.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,6 +25,8 @@ pub enum Behavior {
     Withholding,
     /// Pushes five bodies that never commit, one of them with unknown rules.
     FalseBodies,
+    /// Pushes only bodies whose execution time has no bound.
+    ExpensiveBodies,
     FalsePruning,
     ForgedChunks,
     FalseChunkCount,
@@ -81,6 +84,9 @@ impl<'a> Simulation<'a> {
                 behaviors.len() as u16,
                 is_archive,
                 now,
+            )
+            .with_cost_function(
+                |payload| if payload == EXPENSIVE_PAYLOAD { limits::MAX_BLOCK_COST + 1 } else { 1 },
             )
             .with_trusted_height(trusted_height)
             .with_stored_height(stored_height),
@@ -146,6 +152,18 @@ impl<'a> Simulation<'a> {
                 let unsupported = Block::new(block.get_header().get_position(), metadata, Vec::new());
                 let others = (0..4).map(|index| self.chain.build_block(block.get_height().0, &[index]));
                 std::iter::once(Arc::new(unsupported)).chain(others).collect()
+            }
+            Behavior::ExpensiveBodies => {
+                let parameters = ParameterChange { block_interval_us: None, settings: Vec::new() };
+                let change = ValidatorChange::from_parameters(&self.chain.genesis.to_committee(), parameters);
+                let validator_change = Some(Arc::new(SignedChange { change, approvals: Vec::new() }));
+                let build_body =
+                    |metadata| Arc::new(Block::new(block.get_header().get_position(), metadata, Vec::new()));
+                vec![
+                    build_body(BlockMetadata { validator_change, ..Default::default() }),
+                    build_body(BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() }),
+                    self.chain.build_block(block.get_height().0, EXPENSIVE_PAYLOAD),
+                ]
             }
             _ => vec![block.clone()],
         }
