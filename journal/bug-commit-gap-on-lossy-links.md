@@ -18,3 +18,7 @@ the default MTU, the longest gap was 131 ms, so the gap of 10 s was not reproduc
 proposals miss their timeout.
 
 **Why it stays open.** No fix was tried. One is not ruled out, and `predict` can test it; only separate machines can confirm it.
+
+**Test.** `checks/known_issues/commit-gap-on-lossy-links`.
+
+**Cost.** None, since nothing was changed.

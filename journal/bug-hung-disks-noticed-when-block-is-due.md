@@ -9,4 +9,6 @@ validators withhold their votes but send heartbeats, or if the clocks disagree. 
 
 **Why it stays open:** Only a round shows that a quorum can finish one, and a round every 3 s would be a shorter block interval. A periodic fsync would cover the disks alone.
 
+**Test:** `checks/known_issues/hung-disks-noticed-when-block-is-due`.
+
 **Cost:** None, since nothing was changed.

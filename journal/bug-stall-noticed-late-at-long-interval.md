@@ -7,7 +7,7 @@
 **Cause:** While a quorum was reachable, only `compute_stall_timeout` detected a stall, and it was four intervals.
 
 **Fix:** That timeout ends at most 2 s after the next block is due. Heartbeats say that a validator has halted, and such a peer counts toward no
-quorum once a block is due. Before that time, no node can tell a silent stall from a wait for the interval.
+quorum once a block is due. [A later fix](bug-stall-noticed-late-at-longest-interval.md) notices such peers before that time.
 
 **Test:** `crates/engine/tests/signing_guard/stalls.rs`.
 
