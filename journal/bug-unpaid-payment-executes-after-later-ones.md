@@ -8,6 +8,7 @@
 
 **Fix.** Execution notes each removal that finds its payer unable to pay. Every earlier transaction of that signer would have been unpaid at its position, so origins, audits and proposers treat it as
 unpaid from then on. The notes are outside the state root and change no result, so a faulty proposer gains nothing, and no rules version is needed.
+[Replacements are exempt](bug-dropped-replacement-leaves-order-open.md).
 
 **Test.** `removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpaid`, and `checks/reproductions/unpaid-payment-executes-after-later-ones`.
 

@@ -328,3 +328,20 @@ fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpai
         assert_eq!(Vec::from_iter(items.iter().map(|funding| funding.balance == 0)), expected);
     }
 }
+
+#[test]
+fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order() {
+    let sign_operation = |valid_from, operation: Operation| {
+        let payload = Payload::from(operation).to_bytes();
+        sign_transaction(ChainId::default(), 0, valid_from, Timestamp(valid_from), &payload)
+    };
+    let (mut chain, signer) = (Chain::new(FEE, [(1, 0, 1000)]), derive_account_key(0, 0).get_public_key());
+    spend_whole_balance(&mut chain, 0, vec![build_order(1, Side::Buy, 1, 1)]);
+    chain.commit_operations([(1, Operation::Transfer { to: signer, asset: 0, amount: 100 })]);
+    let passing = [(1, build_order(6, Side::Buy, 1, 100 - FEE)), (3, build_cancel(6)), (4, build_cancel(2))];
+    chain.commit_block(&chain.build_raw_block(passing.map(|it| sign_operation(it.0, it.1)).into()));
+    let draft = chain.build_raw_block(vec![sign_operation(2, build_replacement(1, 2, 1))]);
+    assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), [false]);
+    chain.commit_block(&draft);
+    assert_eq!(chain.run_query(AccountQuery { address: signer }).get_balance(0).held, 0);
+}
