@@ -6,5 +6,5 @@ mod pool;
 
 pub use pool::{
     AdmissionError, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList, Inserted,
-    MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, SelectionRequest, SortKey,
+    MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, ReplaySet, SelectionRequest, SortKey,
 };

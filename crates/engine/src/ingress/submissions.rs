@@ -234,7 +234,7 @@ impl Ingress {
         let is_post_dated = transaction.get_window().valid_from > context.now.wall;
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
         self.credit.record_publication(transaction.get_id(), charge, release_at, context.now.monotonic);
-        for resend in self.resends.take_unpublished(transaction.get_signer()) {
+        for resend in self.resends.take_unpublished(transaction.get_signer(), &self.mempool) {
             self.gossip.publish_transaction(resend, context.now);
         }
         self.gossip.publish_transaction(transaction, context.now);

@@ -91,6 +91,18 @@ fn is_superseded(earlier: &Refusal, later: Refusal) -> bool {
             && !is_overload(earlier))
 }
 
+/// Whether each of `transactions` names a predecessor that the upstream lacks. Anyone can cause that at an honest upstream,
+/// by sending the predecessor only to another.
+fn lacks_only_predecessors<'a>(
+    transactions: impl Iterator<Item = &'a OrderedTransaction>,
+    admission: &Admission,
+) -> bool {
+    let missing = Err(AdmissionError::PredecessorMissing.into());
+    transactions
+        .zip(&admission.results)
+        .all(|((_, predecessor), result)| predecessor.is_some() && *result == missing)
+}
+
 impl Dispatcher {
     pub fn new(upstreams: Arc<Upstreams>) -> Self {
         Self {
@@ -123,13 +135,19 @@ impl Dispatcher {
                 let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
                 let admission = attempt.receive_admission(order.len() > 0).await;
                 let is_unanswered = admission.is_none();
+                let is_excused = admission.as_ref().is_some_and(|admission| {
+                    lacks_only_predecessors(
+                        attempt.indexes.iter().map(|index| &transactions[*index]),
+                        admission,
+                    )
+                });
                 let (open_indexes, accepted_count) =
                     self.record_attempt(upstream, attempt.indexes, admission, &held_indexes, &mut delivery);
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
                     self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
                 }
-                refusing_upstream = (accepted_count == 0).then_some(upstream);
+                refusing_upstream = (accepted_count == 0 && !is_excused).then_some(upstream);
                 next_attempt = self.start_attempt(&mut order, &transactions, open_indexes);
                 first_attempt_guard.take_if(|_| next_attempt.is_some());
                 _ = end_sender.send(is_unanswered);

@@ -6,6 +6,7 @@
 
 mod delivery;
 mod ended_predecessors;
+mod known_nonces;
 mod paused_signers;
 mod unconfirmed;
 
@@ -450,6 +451,11 @@ impl Forwarder {
             }
             // A submitter that names no predecessor does not expect that refusal.
             result = Err(Refusal::Overloaded);
+        }
+        result =
+            result.map_err(|refusal| self.unconfirmed.known_nonces.verify_refusal(&transaction, refusal));
+        if result == Err(AdmissionError::NotYetValid.into()) && transaction.get_window().valid_from <= now {
+            result = Err(Refusal::NodeBehind);
         }
         self.unconfirmed.end_delivery(
             &transaction,

@@ -283,3 +283,42 @@ async fn a_refused_transaction_is_not_resent_once_its_submitter_has_passed_it() 
     assert!(forwarder.select_upstream(Some(1)));
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, None)]);
 }
+
+#[tokio::test]
+async fn a_refusal_for_a_nonce_is_final_only_if_this_node_has_seen_another_transaction_with_it() {
+    use AdmissionError::{NonceConflict, NonceUnverified, NonceUsed, NotYetValid};
+    for claim in [NonceUsed, NonceConflict, NonceUnverified] {
+        let mut forwarder = build_forwarder();
+        let [committed, pending] =
+            [0, 1].map(|nonce| sign_transaction(ChainId::default(), 0, nonce, Timestamp(1), b""));
+        forwarder.handle_commit(&Block::new(Default::default(), Default::default(), vec![committed]));
+        forwarder.forward_transactions(
+            SubmissionSource::Client,
+            vec![pending],
+            Vec::new(),
+            oneshot::channel().0,
+        );
+        answer_batch(&mut forwarder, &[ACCEPTED]).await;
+        let mut reply = submit_nonces(&mut forwarder, &[(0, None), (1, None), (2, None), (3, None)]);
+        answer_batch(&mut forwarder, &[claim, claim, claim, NotYetValid].map(|error| Err(error.into())))
+            .await;
+        let expected = [NonceUsed.into(), NonceConflict.into(), NonceUnverified.into(), Refusal::NodeBehind];
+        assert_eq!(reply.try_recv().unwrap().results, expected.map(Err), "{claim:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_upstream_is_not_suspended_for_lack_of_a_named_predecessor() {
+    for (predecessor, expected_order) in [(Some(0), [0, 1]), (None, [1, 0])] {
+        let mut forwarder = build_connected_forwarder(2);
+        let upstreams = forwarder.dispatcher.upstreams.clone();
+        let sessions = [0, 1].map(|index| upstreams.connect_test_session(index));
+        submit_nonces(&mut forwarder, &[(1, predecessor)]);
+        for (mut session, result) in sessions.into_iter().zip([MISSING, ACCEPTED]) {
+            let reply = session.take_submission().unwrap().1;
+            reply.send(Admission { height: Height(0), results: vec![result] }).unwrap();
+            assert_eq!(forwarder.deliveries.next().now_or_never().is_some(), result.is_ok());
+        }
+        assert_eq!(upstreams.list_preferred(), expected_order);
+    }
+}

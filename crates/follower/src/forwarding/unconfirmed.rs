@@ -13,6 +13,7 @@ use jonquil_types::{
 
 use super::ended_predecessors::EndedPredecessors;
 use super::get_charged_size;
+use super::known_nonces::KnownNonces;
 use crate::wire::OrderedTransaction;
 
 /// Current and post-dated transactions each have this limit. Further ones are refused.
@@ -88,6 +89,7 @@ pub(super) struct UnconfirmedSet {
     /// Each has `next_number` at that refusal.
     refused: BTreeMap<(Address, u64), (TransactionId, u64)>,
     ended_predecessors: EndedPredecessors,
+    pub known_nonces: KnownNonces,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
     byte_counts: [usize; 2],
@@ -115,6 +117,7 @@ impl UnconfirmedSet {
             implied_order: BTreeMap::new(),
             refused: BTreeMap::new(),
             ended_predecessors: EndedPredecessors::default(),
+            known_nonces: KnownNonces::new(),
             nonce_holders: HashMap::default(),
             next_number: 0,
             byte_counts: [0; 2],
@@ -172,6 +175,7 @@ impl UnconfirmedSet {
             min_resend_height: Height(0),
         };
         self.entries.insert(transaction.get_id(), entry);
+        self.known_nonces.add_unconfirmed(transaction);
         true
     }
 
@@ -379,6 +383,7 @@ impl UnconfirmedSet {
     fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
         self.leave_order(id);
         let entry = self.entries.remove(&id)?;
+        self.known_nonces.remove_unconfirmed(&entry.transaction);
         self.byte_counts[usize::from(entry.is_post_dated)] -= get_charged_size(&entry.transaction);
         entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
         Some(entry)
@@ -388,6 +393,7 @@ impl UnconfirmedSet {
     /// which it returns by upstream.
     pub fn record_block(&mut self, block: &Block, now: Timestamp) -> Vec<Overdue> {
         self.block_time = block.get_header().time;
+        self.known_nonces.record_block(block);
         // A snapshot or a full queue skips blocks.
         if std::mem::replace(&mut self.height, block.get_height()) + 1 != block.get_height() {
             self.entries.values_mut().for_each(|entry| entry.may_be_committed = true);

@@ -46,7 +46,7 @@ use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
 pub use self::queues::SortKey;
 use self::quota::Quota;
-use self::replay::ReplaySet;
+pub use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
 use self::undecided::UndecidedBlock;
 use self::unverified::UNVERIFIED_SLOT_OFFSET;
@@ -123,6 +123,9 @@ pub enum AdmissionError {
     InsufficientFee,
     #[error("this node has neither accepted nor committed the predecessor of the transaction")]
     PredecessorMissing,
+    /// Only a follower reports it.
+    #[error("an upstream refuses the nonce, but this node has seen no other transaction with it")]
+    NonceUnverified,
 }
 
 /// What a transaction takes of the two resources that limit admission.

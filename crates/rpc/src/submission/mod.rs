@@ -108,13 +108,15 @@ impl RefusalMeaning for Refusal {
                 MempoolFull => ErrorKind::MempoolFull,
                 AccountLimit => ErrorKind::RateLimited,
                 PredecessorMissing => ErrorKind::PredecessorMissing,
+                NonceUnverified => ErrorKind::NodeBehind,
             },
         };
         kind.with_message(self)
     }
 
     fn matches_resend(self) -> bool {
-        self == AdmissionError::NonceUsed.into() || self == AdmissionError::Expired.into()
+        use AdmissionError::{Expired, NonceUnverified, NonceUsed};
+        matches!(self, Self::Refused(NonceUsed | NonceUnverified | Expired))
     }
 
     fn may_hide_commit(self) -> bool {
@@ -443,8 +445,8 @@ impl Submissions {
         receiver
     }
 
-    /// Sets the result of each of `candidates`. Returns those to hold: before a read barrier, the uncommitted ones that
-    /// are refused for their nonces.
+    /// Sets the result of each of `candidates`. Returns those to hold: the uncommitted ones that are refused for their nonces,
+    /// before a read barrier or on the word of an upstream.
     async fn record_admission<'a>(
         &self,
         Admission { height, results: decisions }: Admission,
@@ -453,7 +455,7 @@ impl Submissions {
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
     ) -> Vec<Candidate<'a>> {
-        use AdmissionError::{NonceConflict, NonceUsed, PredecessorMissing};
+        use AdmissionError::{NonceConflict, NonceUnverified, NonceUsed, PredecessorMissing};
         let (mut possible_resends, mut contested) = (Vec::new(), Vec::new());
         for (candidate, decision) in candidates.into_iter().zip(decisions) {
             let Candidate { index, ref transaction, max_pending_height, .. } = candidate;
@@ -478,8 +480,8 @@ impl Submissions {
                 possible_resends.push(PossibleResend { index, transaction, refusal, is_indexed: false });
             }
             match decision {
-                Err(Refusal::Refused(hold_cause @ (NonceUsed | NonceConflict)))
-                    if barrier_height.is_none() =>
+                Err(Refusal::Refused(hold_cause @ (NonceUsed | NonceConflict | NonceUnverified)))
+                    if barrier_height.is_none() || hold_cause == NonceUnverified =>
                 {
                     contested.push(Candidate { hold_cause, ..candidate })
                 }

@@ -106,6 +106,17 @@ async fn an_active_node_denies_no_transaction_that_was_confirmed_before_the_call
 }
 
 #[tokio::test]
+async fn a_nonce_that_only_an_upstream_refuses_is_no_final_refusal() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().refusal = Some(AdmissionError::NonceUnverified.into());
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let response = connection.call_until_admitted("sendTransaction", build_submission(&chain.sign_transfer(1))).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind");
+    assert!(node.backend.submitted_ids.lock().len() >= 2, "the transaction was not held");
+}
+
+#[tokio::test]
 async fn a_refusal_for_the_nonce_is_final_only_if_it_is_repeated_after_a_read_barrier() {
     for cause in [AdmissionError::NonceUsed, AdmissionError::NonceConflict] {
         for expected in ["pending", "InvalidTransaction"] {

@@ -97,6 +97,20 @@ fn resends_of_another_origins_transactions_are_published_once_before_a_new_one()
 }
 
 #[test]
+fn commit_checks_a_bounded_number_of_resends_and_no_committed_one_is_published() {
+    let (mut fixture, transactions) = (Fixture::new(100_000), sign_payloads(0, 0..3001, b""));
+    transactions[..3000].chunks(500).for_each(|chunk| _ = fixture.deliver_transactions(ORIGIN.0, chunk));
+    fixture.run_jobs();
+    fixture.submit_transactions(&transactions[..3000]);
+    assert_eq!(fixture.ingress.resends.get_count(), 3000);
+    fixture.commit_block(&transactions[..2999]);
+    assert!((1976..=1977).contains(&fixture.ingress.resends.get_count()));
+    assert_eq!(list_transactions(&fixture.publish_transactions(&transactions[3000..])), transactions[2999..]);
+    (0..2).for_each(|_| fixture.commit_block(&[]));
+    assert_eq!(fixture.ingress.resends.get_count(), 1);
+}
+
+#[test]
 fn timeout_also_refuses_the_later_submissions_of_the_signer() {
     let (mut fixture, transactions) = (Fixture::new(1), sign_payloads(0, 0..3, b""));
     fixture.submit_transactions(&transactions[..2]);
