@@ -99,7 +99,7 @@ fn resends_of_another_origins_transactions_are_published_once_before_a_new_one()
 #[test]
 fn commit_checks_a_bounded_number_of_resends_and_no_committed_one_is_published() {
     let (mut fixture, transactions) = (Fixture::new(100_000), sign_payloads(0, 0..3001, b""));
-    transactions[..3000].chunks(500).for_each(|chunk| _ = fixture.deliver_transactions(ORIGIN.0, chunk));
+    transactions[..3000].chunks(500).for_each(|chunk| fixture.deliver_transactions(ORIGIN.0, chunk));
     fixture.run_jobs();
     fixture.submit_transactions(&transactions[..3000]);
     assert_eq!(fixture.ingress.resends.get_count(), 3000);
