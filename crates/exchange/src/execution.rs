@@ -60,6 +60,17 @@ impl Application for Exchange {
     /// # Panics
     /// If the block has a transaction and the state does not descend from [`crate::build_genesis_state`].
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
+        Self::execute_filtered_block(block, overlay, |_, _, _| true)
+    }
+}
+
+impl Exchange {
+    /// A request for which `may_execute` is false fails as unpaid. Its last argument is the fee.
+    pub(crate) fn execute_filtered_block(
+        block: &Block,
+        overlay: &mut OverlayBuilder<'_>,
+        mut may_execute: impl FnMut(&mut Ledger<'_, '_>, &Request, u64) -> bool,
+    ) -> Receipts {
         let mut ledger = Ledger::new(overlay);
         if block.get_rules_version() >= RulesVersion::V2 {
             begin_version_2_block(&mut ledger, block);
@@ -79,7 +90,12 @@ impl Application for Exchange {
             for (request, transaction) in requests.iter().zip(batch) {
                 let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
                 let missing_accounts = ledger.list_missing_accounts(list_addresses);
-                let receipt = execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from);
+                let receipt = require_condition(
+                    may_execute(&mut ledger, request, parameters.fee),
+                    FailureReason::InsufficientFee,
+                )
+                .and_then(|()| execute_request(&mut ledger, parameters, request))
+                .unwrap_or_else(Receipt::from);
                 receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
                 ledger.inherit_cancel_floors(missing_accounts);
                 ledger.transaction_index += 1;

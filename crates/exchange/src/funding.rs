@@ -6,6 +6,7 @@ use jonquil_state::{Application, BlockDebits, OverlayBuilder, ScanCounts, State}
 use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
 
 use crate::budget::{MAX_BLOCK_SKIPS, RESERVE_DIVISOR, compute_reserve_share};
+use crate::draft_order::DraftOrder;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
@@ -181,14 +182,6 @@ pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], b
         return vec![false; verdicts.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
-    let (mut passed_flags, has_fee) = (Vec::with_capacity(verdicts.len()), get_fee(state) > 0);
-    visit_requests(&mut Ledger::new(&mut overlay), block.get_transactions(), |ledger, request, payer| {
-        passed_flags.push(has_fee && ledger.is_passed_as_unpaid(request, payer));
-    });
-    // These would pay, and could so make others seem unpaid. The caller checks the rest again.
-    if passed_flags.contains(&true) {
-        return passed_flags;
-    }
     let is_unpaid = |(receipt, is_covered): (&[u8], bool)| {
         match Receipt::from_bytes(receipt).ok().and_then(|receipt| receipt.get_failure_reason()) {
             Some(FailureReason::InsufficientFee) => true,
@@ -197,5 +190,9 @@ pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], b
             _ => false,
         }
     };
-    Exchange::execute_block(block, &mut overlay).iter_receipts().zip(verdicts).map(is_unpaid).collect()
+    let mut order = DraftOrder::default();
+    let receipts = Exchange::execute_filtered_block(block, &mut overlay, |ledger, request, fee| {
+        order.check_request(ledger, request, fee)
+    });
+    receipts.iter_receipts().zip(verdicts).map(is_unpaid).collect()
 }

@@ -12,6 +12,7 @@ mod cancel_floor;
 mod cancel_log;
 mod cost;
 mod deadlines;
+mod draft_order;
 mod events;
 mod execution;
 mod fee;
