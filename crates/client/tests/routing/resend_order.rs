@@ -293,3 +293,19 @@ fn transaction_that_can_pay_passes_a_run_of_invalid_ones_in_one_resend() {
     assert_eq!(fixture.answer_call(&replies[10..]).len(), 11);
     assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (vec![(10, None)], 0));
 }
+
+#[test]
+fn blocked_cancel_waits_for_the_resend_of_its_stream() {
+    let mut fixture = Fixture::new(&[0]);
+    let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    fixture.submit_transaction(0);
+    fixture.answer_call(&[ACCEPTANCE]);
+    fixture.submit_payload(1, &cancel, Duration::ZERO);
+    let replies = [ErrorKind::RateLimited, ErrorKind::PredecessorMissing].map(build_refusal);
+    fixture.answer_call(&replies[1..]);
+    fixture.answer_call(&replies);
+    assert_eq!(
+        (fixture.advance_time(Duration::from_secs(1)), fixture.refused_count),
+        (vec![(0, None), (1, Some(0))], 0)
+    );
+}

@@ -168,8 +168,10 @@ fn build_refusal_reply(transaction_count: usize, refusal: Refusal) -> oneshot::R
     receiver
 }
 
+/// A client would take `RateLimited` for an overload of the node, and hold back its other signers.
 fn build_overtaken_error(hold_cause: AdmissionError) -> RpcError {
-    let error = ErrorKind::RateLimited.with_message("a later transaction of its signer has been accepted");
+    let error =
+        ErrorKind::PredecessorMissing.with_message("a later transaction of its signer has been accepted");
     build_hold_error(hold_cause, &error)
 }
 

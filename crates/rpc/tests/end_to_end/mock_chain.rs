@@ -89,6 +89,8 @@ pub struct Behavior {
     pub skips_signatures: bool,
     /// Gives `refusal` even to a committed transaction, at the height of its own state.
     pub is_unaware_of_nonces: bool,
+    /// The transaction that it refuses for its fee.
+    pub unpaid_id: Option<TransactionId>,
     pub is_nonmember: bool,
     /// Acts as a follower whose upstream accepts even a committed transaction.
     pub has_stale_upstream: bool,
@@ -419,6 +421,8 @@ impl Backend for MockBackend {
         let admit_transaction = |item: Transaction| {
             if !behavior.skips_signatures && is_forged(&item) {
                 return Err(Refusal::InvalidSignature);
+            } else if behavior.unpaid_id == Some(item.get_id()) {
+                return Err(AdmissionError::InsufficientFee.into());
             } else if item.get_window().expires_at <= block_time {
                 return Err(AdmissionError::Expired.into());
             } else if ledger.used_nonces.contains(&item.get_nonce_key()) {

@@ -106,12 +106,25 @@ async fn an_active_node_denies_no_transaction_that_was_confirmed_before_the_call
 }
 
 #[tokio::test]
+async fn a_held_transaction_that_a_later_one_has_overtaken_is_not_reported_as_an_overload() {
+    let chain = Chain::new(1);
+    let (node, transactions) = (start_indexed_node(&chain).await, [(); 2].map(|()| chain.sign_transfer(1)));
+    node.backend.behavior.lock().unpaid_id = Some(transactions[0].get_id());
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transactions": transactions.each_ref().map(encode_transaction)});
+    let results = &connection.call_until_admitted("sendTransactions", parameters).await["result"];
+    assert_eq!(results[0]["error"]["data"]["name"], "PredecessorMissing", "{results}");
+    assert_eq!(results[1]["result"]["status"], "pending");
+}
+
+#[tokio::test]
 async fn a_nonce_that_only_an_upstream_refuses_is_no_final_refusal() {
     let chain = Chain::new(1);
     let node = start_indexed_node(&chain).await;
     node.backend.behavior.lock().refusal = Some(AdmissionError::NonceUnverified.into());
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
-    let response = connection.call_until_admitted("sendTransaction", build_submission(&chain.sign_transfer(1))).await;
+    let response =
+        connection.call_until_admitted("sendTransaction", build_submission(&chain.sign_transfer(1))).await;
     assert_eq!(response["error"]["data"]["name"], "NodeBehind");
     assert!(node.backend.submitted_ids.lock().len() >= 2, "the transaction was not held");
 }
