@@ -147,3 +147,46 @@ fn one_commit_leads_to_the_removal_of_all_expired_transactions() {
     fixture.commit_block(&[]);
     assert_eq!(fixture.ingress.mempool.get_transaction_count(), 0);
 }
+
+/// Returns a fixture with a fee, in whose state no payer has a balance, and 10 transactions that it has got by gossip.
+fn build_fixture_with_unfunded_gossip() -> (Fixture, Vec<Transaction>) {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..10, b""));
+    fixture.ingress.mempool.set_fee(1);
+    fixture.balance = 0;
+    fixture.deliver_transactions(1, &transactions);
+    fixture.run_jobs();
+    (fixture, transactions)
+}
+
+#[test]
+fn audit_of_a_lagging_state_removes_no_gossip() {
+    for lag_cause in ["no certificate", "missing blocks", "slow execution"] {
+        let (mut fixture, transactions) = build_fixture_with_unfunded_gossip();
+        for height in (1..=15).map(Height) {
+            if lag_cause == "missing blocks" {
+                fixture.ingress.mempool.record_certified_height(height + 20, fixture.context.now.monotonic);
+                fixture.commit_block(&[]);
+            } else if lag_cause == "slow execution" {
+                fixture.conditions.height = height - 1;
+                fixture.commit_block(&[]);
+                fixture.conditions.height = Height(0);
+            }
+            fixture.advance_time(Duration::from_millis(200));
+        }
+        assert_eq!(fixture.list_pending(&transactions), transactions, "{lag_cause}");
+        assert_eq!(fixture.ingress.mempool.get_selectable_count(), 0, "{lag_cause}");
+        fixture.balance = 10;
+        fixture.advance_time(Duration::from_millis(300));
+        assert_eq!(fixture.ingress.mempool.get_selectable_count(), 10, "{lag_cause}");
+    }
+}
+
+#[test]
+fn audit_removes_unpayable_gossip_once_the_state_is_one_second_newer() {
+    let (mut fixture, transactions) = build_fixture_with_unfunded_gossip();
+    for _ in 0..7 {
+        fixture.advance_time(Duration::from_millis(200));
+        fixture.commit_block(&[]);
+    }
+    assert_eq!(fixture.list_pending(&transactions), []);
+}

@@ -14,7 +14,7 @@ use jonquil_types::{MonotonicTime, ValidatorIndex};
 use crate::pool::containers::{Arena, Slot};
 use crate::pool::queues::Entry;
 
-/// Each transaction that stays pending for this long is audited. An active node has by then committed the
+/// Each transaction that stays pending for this long is audited. A node has by then seen a certificate for the
 /// height at which the origin admitted it.
 pub const AUDIT_AGE: Duration = Duration::from_secs(1);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(50);

@@ -5,6 +5,7 @@
 
 mod audit_schedule;
 mod draft;
+mod height_times;
 mod reservations;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use jonquil_types::{Block, BlockId, Funding, Height, MonotonicTime, TransactionI
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 pub use self::draft::ProposalDraft;
+use self::height_times::HeightTimes;
 pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
 use super::Mempool;
@@ -62,6 +64,7 @@ pub struct FundingList {
 pub(super) struct FeeState {
     reservations: Reservations,
     schedule: AuditSchedule,
+    height_times: HeightTimes,
     /// The entries of the running audit.
     audited_ids: Vec<EntryId>,
     removed_count: u64,
@@ -97,6 +100,7 @@ impl Mempool {
         self.fees = (fee > 0).then(|| FeeState {
             reservations: Reservations::new(fee, self.seed),
             schedule: AuditSchedule::new(self.seed),
+            height_times: HeightTimes::default(),
             audited_ids: Vec::new(),
             removed_count: 0,
         });
@@ -117,6 +121,13 @@ impl Mempool {
         }
     }
 
+    /// Takes the highest height for which this node has seen a commit certificate. Call it after each event.
+    pub fn record_certified_height(&mut self, height: Height, now: MonotonicTime) {
+        if let Some(fees) = &mut self.fees {
+            fees.height_times.record_height(height.max(self.committed_height), now);
+        }
+    }
+
     /// Returns the audit that is due. Call it after each event, and at least 20 times a second.
     pub fn poll_audit(&mut self, now: MonotonicTime) -> Option<FeeJob> {
         let (fees, entries) = (self.fees.as_mut()?, &self.queues.entries);
@@ -133,6 +144,7 @@ impl Mempool {
         self.release_settled(funding.height);
         let (Some(fees), entries) = (&mut self.fees, &mut self.queues.entries) else { return };
         fees.schedule.end_audit();
+        let state_time = fees.height_times.find_state_time(funding.height, now);
         let mut audited: Vec<_> = fees.audited_ids.drain(..).zip(&funding.items).collect();
         audited.retain(|(id, _)| id.find_entry(entries).is_some());
         for reservation in audited.iter().filter_map(|(id, _)| entries[id.slot].reservation.take()) {
@@ -141,15 +153,17 @@ impl Mempool {
         for (id, item) in &audited {
             entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
         }
-        audited.into_iter().for_each(|(id, _)| self.apply_audit_result(id, now));
+        audited.into_iter().for_each(|(id, _)| self.apply_audit_result(id, state_time, now));
     }
 
-    fn apply_audit_result(&mut self, id: EntryId, now: MonotonicTime) {
+    fn apply_audit_result(&mut self, id: EntryId, state_time: Option<MonotonicTime>, now: MonotonicTime) {
         let slot = id.slot;
         let Entry { reservation, arrived_at, origin, .. } = self.queues.entries[slot];
+        // Only the state that admitted an own transaction is certainly no newer than the audited one.
+        let state_time = if self.own_index == Some(origin) { Some(now) } else { state_time };
         if reservation.is_some() {
             self.set_suspended(slot, false);
-        } else if arrived_at + AUDIT_AGE <= now {
+        } else if Some(arrived_at + AUDIT_AGE) <= state_time {
             self.remove_unpayable(slot, now);
         } else if let Some(fees) = &mut self.fees {
             // The origin may have seen a payment that this node has not committed yet.
