@@ -97,9 +97,15 @@ fn needs_ordering(transaction: &Transaction, context: &Context) -> bool {
     transaction.get_window().valid_from <= context.now.wall + MAX_ORDERED_LEAD
 }
 
+/// Returns the origin under which the pool and `UnverifiedGossip` account for the transactions of `validator`. They
+/// outlast an epoch, so they use the mesh index, which no change of the validator set passes to another key.
+fn get_origin(validator: ValidatorIndex, context: &Context) -> ValidatorIndex {
+    context.get_peer_table().get_mesh_index(validator).expect("an origin is in the peer table")
+}
+
 fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
     let config = context.config.gossip.scale_tick(context.get_topology().get_validator_count());
-    mempool.set_local_origin(context.get_own_index(), config.tick);
+    mempool.set_local_origin(get_origin(context.get_own_index(), context), config.tick);
     let membership = Membership {
         committee: context.get_peer_table().get_committee().clone(),
         topology: context.get_topology().clone(),
@@ -227,10 +233,10 @@ impl Ingress {
                 GossipAction::Send { to, message } => context.send_message(to, Message::Gossip(message)),
                 GossipAction::Deliver(delivery) => self.hold_delivery(delivery, conditions, context),
                 GossipAction::Release { origin, digest } => {
-                    self.unverified.release_batch(origin, digest, context.now.monotonic)
+                    self.unverified.release_batch(get_origin(origin, context), digest, context.now.monotonic)
                 }
                 GossipAction::Discard { origin, digest } => {
-                    self.unverified.discard_batch(origin, digest, &mut self.mempool)
+                    self.unverified.discard_batch(get_origin(origin, context), digest, &mut self.mempool)
                 }
                 GossipAction::ReportSuspension { relay, ends_at } => {
                     context.peers.get_peer_mut(relay).relay_suspension_ends_at = ends_at
@@ -248,7 +254,7 @@ impl Ingress {
         if conditions.is_far_behind || context.is_quarantined(origin) {
             return;
         }
-        if !self.unverified.has_capacity(origin, self.gossip.is_next_batch(&delivery.batch))
+        if !self.unverified.has_capacity(get_origin(origin, context), self.gossip.is_next_batch(&delivery.batch))
             || self.credit.get_demand(origin, now) > conditions.max_work_rate * ORIGIN_RATE_SLACK
         {
             context.metrics.verification_dropped_txs += delivery.batch.transactions.len() as u64;
@@ -267,7 +273,7 @@ impl Ingress {
         }
         let mut actions = Vec::new();
         self.gossip.confirm_delivery(&delivery, now, &mut actions);
-        self.unverified.hold_batch(delivery, transactions, work, &mut self.mempool, now);
+        self.unverified.hold_batch(get_origin(origin, context), delivery, transactions, work, &mut self.mempool, now);
         self.perform_gossip_actions(actions, conditions, context);
     }
 

@@ -195,7 +195,7 @@ impl Ingress {
                 .for_each(|ticket| self.finish_unpublished(ticket, Err(refusal), context));
         }
         let predecessors: Vec<_> = tickets.iter().map(|ticket| ticket.predecessor).collect();
-        let (origin, now) = (context.get_own_index(), context.now);
+        let (origin, now) = (super::get_origin(context.get_own_index(), context), context.now);
         let results = self.mempool.insert_submissions(
             transactions.clone(),
             &predecessors,

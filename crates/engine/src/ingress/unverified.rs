@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use jonquil_gossip::{Delivery, Digest};
 use jonquil_mempool::Mempool;
-use jonquil_types::limits::MAX_VALIDATOR_COUNT;
 use jonquil_types::{
     Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
 };
@@ -30,6 +29,8 @@ const MAX_SHARED_BYTES: usize = 128 << 20;
 const RESERVED_ORIGIN_BYTES: usize = 256 << 10;
 
 struct HeldBatch {
+    /// The result of `get_origin`. The index in `delivery` is valid only in the epoch of its batch.
+    origin: ValidatorIndex,
     delivery: Delivery,
     /// The transactions of the batch that needed verification when it arrived.
     transactions: Vec<Transaction>,
@@ -97,6 +98,7 @@ impl UnverifiedGossip {
     /// delay it by sending a copy first.
     pub(super) fn hold_batch(
         &mut self,
+        origin: ValidatorIndex,
         delivery: Delivery,
         transactions: Vec<Transaction>,
         work: u64,
@@ -108,11 +110,11 @@ impl UnverifiedGossip {
             return;
         }
         let (queue, size) =
-            (self.queues.entry(delivery.batch.origin).or_default(), delivery.batch.get_size());
+            (self.queues.entry(origin).or_default(), delivery.batch.get_size());
         queue.byte_count += size;
         self.byte_count += size;
         let (digest, height) = (delivery.digest, mempool.get_committed_height());
-        queue.unreleased.insert(digest, HeldBatch { delivery, transactions, work, received_at: now, height });
+        queue.unreleased.insert(digest, HeldBatch { origin, delivery, transactions, work, received_at: now, height });
     }
 
     pub(super) fn release_batch(&mut self, origin: ValidatorIndex, digest: Digest, now: MonotonicTime) {
@@ -144,7 +146,7 @@ impl UnverifiedGossip {
     pub(super) fn discard_unreleased(&mut self, mempool: &mut Mempool) {
         let batches = self.queues.values().flat_map(|queue| queue.unreleased.values());
         for (origin, digest) in
-            Vec::from_iter(batches.map(|it| (it.delivery.batch.origin, it.delivery.digest)))
+            Vec::from_iter(batches.map(|it| (it.origin, it.delivery.digest)))
         {
             self.discard_batch(origin, digest, mempool);
         }
@@ -192,12 +194,12 @@ impl UnverifiedGossip {
         }
     }
 
-    /// Returns the work in the pool and in the jobs, indexed by origin.
+    /// Returns the work in the pool and in the jobs, indexed by origin. Trailing origins may be left out.
     fn sum_origin_works(&self, mempool: &Mempool) -> Vec<u64> {
         let mut works = mempool.get_origin_works().to_vec();
-        works.resize(MAX_VALIDATOR_COUNT.max(works.len()), 0);
         for (batch, _) in self.jobs.values().flat_map(|job| &job.batches) {
-            works[batch.delivery.batch.origin.to_usize()] += batch.work;
+            works.resize(works.len().max(batch.origin.to_usize() + 1), 0);
+            works[batch.origin.to_usize()] += batch.work;
         }
         works
     }
@@ -213,7 +215,7 @@ impl UnverifiedGossip {
         queues.sort_by_key(|(_, queue)| queue.byte_count);
         let (mut batches, mut taken_count, mut taken_bytes) = (Vec::new(), 0, 0);
         for (origin, queue) in queues {
-            let mut origin_work = origin_works[origin.to_usize()];
+            let mut origin_work = origin_works.get(origin.to_usize()).copied().unwrap_or(0);
             while taken_count < MAX_JOB_SIGNATURES && taken_bytes < MAX_JOB_BYTES {
                 let max_work = (window / validator_count as f64).max(2.0 * window - total_work as f64);
                 let Some(batch) = queue.batches.pop_front_if(|_| origin_work as f64 <= max_work) else {
@@ -261,12 +263,12 @@ fn insert_batches(
 ) {
     results.iter().filter_map(|result| result.as_ref().err()).for_each(|id| mempool.release_unverified(id));
     let (mut remaining, mut arrivals) = (results.iter(), Vec::with_capacity(batches.len()));
-    for (HeldBatch { delivery, received_at, .. }, count) in batches {
+    for (HeldBatch { origin, delivery, received_at, .. }, count) in batches {
         let valid_count = remaining.by_ref().take(count).flatten().count();
         if valid_count < count && delivery.batch.epoch == context.get_committee().epoch {
             context.quarantine_peer(delivery.find_forger(context.get_committee()), Misbehavior::ForgedGossip);
         }
-        let arrival = (delivery.batch.origin, Now { monotonic: received_at, ..context.now });
+        let arrival = (origin, Now { monotonic: received_at, ..context.now });
         arrivals.push(std::iter::repeat_n(arrival, valid_count));
     }
     mempool.insert_gossip(

@@ -190,3 +190,23 @@ fn audit_removes_unpayable_gossip_once_the_state_is_one_second_newer() {
     }
     assert_eq!(fixture.list_pending(&transactions), []);
 }
+
+#[test]
+fn backlog_of_a_removed_origin_does_not_pass_to_the_validator_that_gets_its_index() {
+    let (mut fixture, flood) = (Fixture::new(100), sign_payloads(0, 0..1000, b""));
+    fixture.advance_time(TICK_INTERVAL);
+    flood.chunks(10).for_each(|chunk| fixture.deliver_transactions(1, chunk));
+    fixture.run_jobs();
+    let mut history = fixture.context.get_history().clone();
+    let (committee, removed_key) = (history.get_latest(), derive_validator_key(0, ValidatorIndex(1)));
+    let change = ValidatorChange::new(committee, vec![removed_key.get_public_key()], Vec::new());
+    history.add_block(&testing::certify_empty_block(0, committee, Height(1), Some(change))).unwrap();
+    fixture.context.enter_epoch(history);
+    fixture.context.drain_actions();
+    fixture.ingress.enter_epoch(&fixture.context);
+
+    let honest = sign_payloads(1, 0..50, b"");
+    honest.chunks(10).for_each(|chunk| fixture.deliver_transactions(1, chunk));
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!((fixture.list_pending(&flood).len(), fixture.list_pending(&honest).len()), (100, 50));
+}
