@@ -391,10 +391,11 @@ impl Assembly {
         Block::from_fragments(&self.header, std::mem::take(&mut self.metadata), fragments.collect())
     }
 
-    /// Whether an honest validator with `keyed_bits` would not have announced `block` with these short IDs.
-    pub fn has_false_short_ids(&self, block: &Block, keyed_bits: u8) -> bool {
+    /// Whether an honest validator with `prefix_bits` and `keyed_bits` would not have announced `block` with these short IDs.
+    pub fn has_false_short_ids(&self, block: &Block, prefix_bits: u32, keyed_bits: u8) -> bool {
         let is_false = |(short_id, transaction): (&ShortId, &Transaction)| {
-            self.scheme.keyed_bits < keyed_bits.min(u32::BITS as u8)
+            u32::from(self.scheme.prefix_bits) < prefix_bits
+                || self.scheme.keyed_bits < keyed_bits.min(u32::BITS as u8)
                 || *short_id != self.scheme.compute_short_id(&transaction.get_id())
         };
         self.short_ids.iter().zip(block.get_transactions()).any(is_false)

@@ -5,6 +5,7 @@ mod support;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_propagation::*;
 use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
 use jonquil_types::{Block, BlockId, Height, Round, encode_value};
@@ -451,4 +452,19 @@ fn extreme_indexes_and_lengths_do_not_disturb_a_reconstruction() {
     network.run_for_millis(1000);
     network.assert_ready(&block, 1..16);
     assert!(network.sum_counter("rejected_copies") > 0);
+}
+
+/// Such short IDs are true, but the index of a mempool finds no transaction for them.
+#[test]
+fn signer_of_short_ids_with_a_narrow_prefix_is_reported() {
+    for (prefix_bits, expected) in [(32, vec![]), (16, vec![to_index(0)])] {
+        let (mut network, block) = (Network::new(4), build_block(get_transactions(100)));
+        network.fill_mempools(get_transactions(100), |_, position| position > 0);
+        let mempool = Mempool::new(MempoolConfig { prefix_bits, ..MempoolConfig::default() }, |_| Priority::Normal, 0);
+        let encoded = network.nodes[0].propagator.encode_announcement(block.clone(), &mempool);
+        network.propose_announcement(0, block.get_id(), encoded);
+        network.run_for_millis(1000);
+        network.assert_ready(&block, 1..4);
+        assert!(network.nodes[1..].iter().all(|node| node.false_announcers == expected), "{prefix_bits} bits");
+    }
 }

@@ -55,6 +55,7 @@ pub struct Node {
     pub decoded_at: Option<Duration>,
     pub ready_blocks: BTreeMap<BlockId, (Duration, Arc<Block>)>,
     pub invalid_block_ids: Vec<BlockId>,
+    pub false_announcers: Vec<ValidatorIndex>,
     pub verified_count: usize,
     pub sent_bytes: usize,
     pub sent_message_count: usize,
@@ -93,6 +94,7 @@ impl Network {
             decoded_at: None,
             ready_blocks: BTreeMap::new(),
             invalid_block_ids: Vec::new(),
+            false_announcers: Vec::new(),
             verified_count: 0,
             sent_bytes: 0,
             sent_message_count: 0,
@@ -193,7 +195,7 @@ impl Network {
                 self.schedule_event(finished_at, node, Event::Verification { block_id, transactions });
             }
             PropagationAction::AnnouncementDecoded { .. } => self.nodes[node].decoded_at = Some(elapsed),
-            PropagationAction::FalseShortIds { .. } => {}
+            PropagationAction::FalseShortIds { signer, .. } => self.nodes[node].false_announcers.push(signer),
             PropagationAction::BlockReady(block) => {
                 self.broadcast_prevote(node, block.get_id());
                 let previous = self.nodes[node].ready_blocks.insert(block.get_id(), (elapsed, block));
