@@ -252,7 +252,11 @@ impl Reconstruction {
             return Some(Outcome::Invalid);
         };
         if let Some(signer) = self.announcer.filter(|_| self.has_sent_request)
-            && assembly.has_false_short_ids(&block, context.mempool.get_prefix_bits(), environment.config.short_id_keyed_bits)
+            && assembly.has_false_short_ids(
+                &block,
+                context.mempool.get_prefix_bits(),
+                environment.config.short_id_keyed_bits,
+            )
         {
             context.actions.push(PropagationAction::FalseShortIds { block_id: self.key.block_id, signer });
         }

@@ -460,11 +460,15 @@ fn signer_of_short_ids_with_a_narrow_prefix_is_reported() {
     for (prefix_bits, expected) in [(32, vec![]), (16, vec![to_index(0)])] {
         let (mut network, block) = (Network::new(4), build_block(get_transactions(100)));
         network.fill_mempools(get_transactions(100), |_, position| position > 0);
-        let mempool = Mempool::new(MempoolConfig { prefix_bits, ..MempoolConfig::default() }, |_| Priority::Normal, 0);
+        let mempool =
+            Mempool::new(MempoolConfig { prefix_bits, ..MempoolConfig::default() }, |_| Priority::Normal, 0);
         let encoded = network.nodes[0].propagator.encode_announcement(block.clone(), &mempool);
         network.propose_announcement(0, block.get_id(), encoded);
         network.run_for_millis(1000);
         network.assert_ready(&block, 1..4);
-        assert!(network.nodes[1..].iter().all(|node| node.false_announcers == expected), "{prefix_bits} bits");
+        assert!(
+            network.nodes[1..].iter().all(|node| node.false_announcers == expected),
+            "{prefix_bits} bits"
+        );
     }
 }

@@ -254,7 +254,9 @@ impl Ingress {
         if conditions.is_far_behind || context.is_quarantined(origin) {
             return;
         }
-        if !self.unverified.has_capacity(get_origin(origin, context), self.gossip.is_next_batch(&delivery.batch))
+        if !self
+            .unverified
+            .has_capacity(get_origin(origin, context), self.gossip.is_next_batch(&delivery.batch))
             || self.credit.get_demand(origin, now) > conditions.max_work_rate * ORIGIN_RATE_SLACK
         {
             context.metrics.verification_dropped_txs += delivery.batch.transactions.len() as u64;
@@ -273,7 +275,14 @@ impl Ingress {
         }
         let mut actions = Vec::new();
         self.gossip.confirm_delivery(&delivery, now, &mut actions);
-        self.unverified.hold_batch(get_origin(origin, context), delivery, transactions, work, &mut self.mempool, now);
+        self.unverified.hold_batch(
+            get_origin(origin, context),
+            delivery,
+            transactions,
+            work,
+            &mut self.mempool,
+            now,
+        );
         self.perform_gossip_actions(actions, conditions, context);
     }
 

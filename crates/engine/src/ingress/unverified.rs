@@ -109,12 +109,13 @@ impl UnverifiedGossip {
         if transactions.is_empty() {
             return;
         }
-        let (queue, size) =
-            (self.queues.entry(origin).or_default(), delivery.batch.get_size());
+        let (queue, size) = (self.queues.entry(origin).or_default(), delivery.batch.get_size());
         queue.byte_count += size;
         self.byte_count += size;
         let (digest, height) = (delivery.digest, mempool.get_committed_height());
-        queue.unreleased.insert(digest, HeldBatch { origin, delivery, transactions, work, received_at: now, height });
+        queue
+            .unreleased
+            .insert(digest, HeldBatch { origin, delivery, transactions, work, received_at: now, height });
     }
 
     pub(super) fn release_batch(&mut self, origin: ValidatorIndex, digest: Digest, now: MonotonicTime) {
@@ -145,9 +146,7 @@ impl UnverifiedGossip {
 
     pub(super) fn discard_unreleased(&mut self, mempool: &mut Mempool) {
         let batches = self.queues.values().flat_map(|queue| queue.unreleased.values());
-        for (origin, digest) in
-            Vec::from_iter(batches.map(|it| (it.origin, it.delivery.digest)))
-        {
+        for (origin, digest) in Vec::from_iter(batches.map(|it| (it.origin, it.delivery.digest))) {
             self.discard_batch(origin, digest, mempool);
         }
     }

@@ -75,6 +75,25 @@ fn flood_behind_a_gap_holds_bounded_memory_and_leaves_room_for_the_missing_batch
 }
 
 #[test]
+fn batches_behind_a_gap_and_released_ones_share_the_byte_limit_of_their_origin() {
+    let mut receiver = Fixture::new(1);
+    receiver.advance_time(TICK_INTERVAL);
+    let (transactions, key) = (sign_payloads(1, 0..30, &[0; 8000]), derive_validator_key(0, ORIGIN));
+    let template = receiver.sign_batch(ORIGIN.0, &transactions);
+    let batches = Vec::from_iter((0..500).map(|index| {
+        let transactions = forge_transactions(&transactions[0], index * 30 + 30..index * 30 + 60);
+        let batch =
+            Batch { previous_digest: (index % 2 == 1).then_some(index), transactions, ..template.clone() };
+        let batch = Arc::new(batch.add_signature(&key, receiver.context.get_committee()));
+        let Fixture { ingress, conditions, context, .. } = &mut receiver;
+        let delivery = Delivery { sender: ORIGIN, digest: batch.compute_digest(), batch: batch.clone() };
+        ingress.hold_delivery(delivery, conditions, context);
+        Arc::downgrade(&batch)
+    }));
+    assert_eq!(batches.iter().filter_map(|it| Some(it.upgrade()?.get_size())).sum::<usize>() >> 20, 32);
+}
+
+#[test]
 fn new_epoch_starts_with_all_own_pending_transactions_in_order() {
     let (mut fixture, transactions) = (Fixture::new(100_000), sign_payloads(0, 0..17_000, b""));
     fixture.publish_transactions(&transactions[..10]);
