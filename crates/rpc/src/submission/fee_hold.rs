@@ -26,8 +26,8 @@ use crate::outbox::Priority;
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// A transaction counts as at least this size, which also bounds the repeated submissions per block.
 const MIN_CHARGED_BYTES: usize = 2048;
-/// How long a follower retries a transaction that its upstreams refuse although its own state can pay for it. The value
-/// is below the request timeout of the client library.
+/// How long a follower retries a transaction that its upstreams refuse although its own state can pay for it, and how
+/// long any node waits to pass the barrier. The value is below the request timeout of the client library.
 const UPSTREAM_LAG_TIMEOUT: Duration = Duration::from_millis(1250);
 
 /// What the holds of all calls share.
@@ -39,7 +39,8 @@ pub struct HoldCapacity {
 
 enum Barrier {
     NotStarted,
-    Started(BarrierResult),
+    /// The hold fails at this time.
+    Started(BarrierResult, Instant),
     /// The state has reached this height.
     Passed(Height),
 }
@@ -142,7 +143,10 @@ impl<'a> FeeHold<'a> {
     ) -> Result<bool, RpcError> {
         // A call that waits behind another also starts it, so that their barriers do not add up.
         if matches!(self.barrier, Barrier::NotStarted) {
-            self.barrier = Barrier::Started(start_barrier(&*self.submissions.backend));
+            self.barrier = Barrier::Started(
+                start_barrier(&*self.submissions.backend),
+                Instant::now() + UPSTREAM_LAG_TIMEOUT,
+            );
         }
         let deadline = self.deadline;
         let wait = async {
@@ -186,7 +190,7 @@ impl<'a> FeeHold<'a> {
         let (tip, previous_height) = (&self.submissions.tip, self.submission_height);
         let mut heights = tip.watch_dispatched_height();
         let wait_for_block = async { drop(heights.wait_for(|height| *height > previous_height).await) };
-        let Barrier::Started(receiver) = &mut self.barrier else {
+        let Barrier::Started(receiver, expires_at) = &mut self.barrier else {
             let reason = "the upstreams of this node may lack the latest blocks";
             return tokio::select! {
                 biased;
@@ -198,10 +202,11 @@ impl<'a> FeeHold<'a> {
         };
         let height = tokio::select! {
             biased;
-            result = receiver => result.map_err(|_| build_lag_error())?,
+            result = timeout_at(*expires_at, receiver) => result.ok().and_then(Result::ok).ok_or_else(build_lag_error)?,
             () = wait_for_block, if awaits_payment => return Ok(()),
         };
-        self.barrier = Barrier::Passed(tip.wait_for_height(height).await.map_err(|_| build_lag_error())?);
+        let result = timeout_at(*expires_at, tip.wait_for_height(height)).await;
+        self.barrier = Barrier::Passed(result.ok().and_then(Result::ok).ok_or_else(build_lag_error)?);
         Ok(())
     }
 }

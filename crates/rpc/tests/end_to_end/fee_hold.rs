@@ -139,3 +139,48 @@ async fn a_hold_ends_at_the_timeout_of_a_waiting_call() {
     let response = client.call_method("sendTransactionAndWait", parameters).await;
     assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
 }
+
+#[tokio::test]
+async fn a_hold_without_a_final_refusal_ends_after_1250_ms() {
+    for cause in ["open barrier", "missing block", "lagging upstream"] {
+        let (chain, is_follower) = (Chain::new(4), cause == "lagging upstream");
+        let node = start_refusing_node(&chain).await;
+        let transaction = chain.sign_transfer(1);
+        let open_barriers = node.backend.behavior.lock().open_barriers.take();
+        assert_eq!(
+            fetch_verdict(&node, "getTransaction", json!({"id": transaction.get_id()})).await,
+            "unknown"
+        );
+        node.backend.behavior.lock().open_barriers = open_barriers;
+        node.backend.behavior.lock().has_stale_upstream = is_follower;
+        let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+        let mut status_client = RawConnection::connect_to(&node.get_endpoint()).await;
+
+        // While a blocking task runs, only `advance` moves a paused clock.
+        let (guard, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
+        tokio::time::pause();
+        let parameters = json!({"transaction": encode_transaction(&transaction)});
+        let call = tokio::spawn(async move { client.call_method("sendTransaction", parameters).await });
+        let barrier = loop {
+            status_client.call_method("getStatus", json!({})).await;
+            if let Some(barrier) = node.backend.behavior.lock().open_barriers.as_mut().unwrap().pop() {
+                break barrier;
+            }
+        };
+        tokio::time::advance(Duration::from_millis(1000)).await;
+        if cause != "open barrier" {
+            barrier.send(node.backend.get_status().height + u64::from(!is_follower)).unwrap();
+        }
+        for duration_ms in [0, 248, 0] {
+            tokio::time::advance(Duration::from_millis(duration_ms)).await;
+            status_client.call_method("getStatus", json!({})).await;
+        }
+        assert!(!call.is_finished(), "{cause}");
+        tokio::time::advance(Duration::from_millis(4)).await;
+        let response = tokio::time::timeout(Duration::from_millis(10), call).await.expect(cause).unwrap();
+        assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{cause}: {response}");
+        tokio::time::resume();
+        drop(guard);
+    }
+}
