@@ -93,8 +93,6 @@ fn refusals_end_two_seconds_after_a_fivefold_overload() {
 }
 
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "a cancel within the fair share was refused")]
 fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
     let latencies = FIVEFOLD_OVERLOAD.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
     assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");

@@ -25,6 +25,10 @@ impl Application for Exchange {
         crate::classify_payload(payload)
     }
 
+    fn is_removal(payload: &[u8]) -> bool {
+        crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.is_removal())
+    }
+
     fn compute_cost(payload: &[u8]) -> u32 {
         crate::compute_cost(payload)
     }

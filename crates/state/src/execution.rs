@@ -24,6 +24,11 @@ pub trait Application {
     /// Returns the priority of a transaction with `payload`, which is untrusted.
     fn classify_payload(payload: &[u8]) -> Priority;
 
+    /// Whether a transaction with the untrusted `payload` only withdraws earlier ones. An overload admits it first.
+    fn is_removal(_payload: &[u8]) -> bool {
+        false
+    }
+
     /// Returns what a transaction with the untrusted `payload` counts toward
     /// [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST): at least 1, and far below that limit.
     fn compute_cost(_payload: &[u8]) -> u32 {

@@ -95,7 +95,8 @@ impl ChainCursor {
         parent_id: Option<BlockId>,
     ) -> Self {
         let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed)
-            .with_cost_function(A::compute_cost);
+            .with_cost_function(A::compute_cost)
+            .with_removal_function(A::is_removal);
         Self {
             history_start,
             next_height: history_start,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use jonquil_mempool::{Charge, Mempool};
 use jonquil_types::{MonotonicTime, TransactionId, ValidatorIndex};
 
+use super::queue::Ticket;
 use crate::decaying_sum::DecayingSum;
 
 /// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
@@ -21,6 +22,7 @@ type Demand = DecayingSum<1200>;
 struct Publication {
     id: TransactionId,
     work: u64,
+    uses_reserve: bool,
     /// No commit returns the credit of a post-dated transaction, so it returns at this time.
     release_at: Option<MonotonicTime>,
 }
@@ -43,6 +45,8 @@ pub(super) struct Credit {
     /// The part of `outstanding_work` that is being verified.
     unpublished_work: u64,
     unpublished_space: u64,
+    /// The part of `outstanding_work` that is from the reserve for removals.
+    reserved_work: u64,
 }
 
 impl Credit {
@@ -59,6 +63,7 @@ impl Credit {
             outstanding_work: 0,
             unpublished_work: 0,
             unpublished_space: 0,
+            reserved_work: 0,
         }
     }
 
@@ -106,7 +111,8 @@ impl Credit {
 
     /// Returns what is left of this origin's share of `total_window`, or of the whole window while that has not
     /// been full recently. `pending_count` covers the transactions of all origins. `undecided_count` has those that an
-    /// upcoming proposer has found in undecided blocks. They take room, but show no congestion: a failed round leaves as many.
+    /// upcoming proposer has found in undecided blocks. They take room and prolong a congestion, but begin none: a failed
+    /// round leaves as many.
     pub(super) fn compute_available_work(
         &mut self,
         total_window: f64,
@@ -128,16 +134,25 @@ impl Credit {
         if compute_spare_work(pending_count as f64) <= 0.0 {
             self.congested_until = now + CONGESTION_DURATION;
             self.full_commit_count = self.full_commit_count.saturating_add(has_committed.into());
+        } else if spare_work <= 0.0 && now < self.congested_until {
+            // Otherwise every origin would take a whole window while the previous one still waits for its execution.
+            self.congested_until = now + CONGESTION_DURATION;
         }
         let own_work =
             ((total_window * self.compute_share(now)).ceil() as u64).saturating_sub(self.outstanding_work);
         if now < self.congested_until { own_work } else { own_work.max(spare_work as u64) }
     }
 
-    /// Returns the work that is available to the cancels of small accounts, which may overdraw the share.
+    /// Returns the work that is available to the `High` transactions of small accounts, which may overdraw the share.
     pub(super) fn compute_urgent_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
         ((total_window * self.compute_share(now) * OVERDRAFT_FACTOR) as u64)
             .saturating_sub(self.outstanding_work)
+    }
+
+    /// Returns what is left of the reserve for removals, which is one more share of `total_window`. At the onset of an
+    /// overload the other submissions take far more than a saturated chain allows, so no other credit returns for seconds.
+    pub(super) fn compute_reserve_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
+        ((total_window * self.compute_share(now)) as u64).saturating_sub(self.reserved_work)
     }
 
     pub(super) fn is_saturated(&self) -> bool {
@@ -149,13 +164,15 @@ impl Credit {
         self.full_commit_count = SATURATION_COMMIT_COUNT;
     }
 
-    pub(super) fn charge_work(&mut self, charge: Charge) {
+    pub(super) fn charge_work(&mut self, Ticket { charge, uses_reserve, .. }: Ticket) {
+        self.reserved_work += charge.work * u64::from(uses_reserve);
         self.outstanding_work += charge.work;
         self.unpublished_work += charge.work;
         self.unpublished_space += charge.space;
     }
 
-    pub(super) fn refund_work(&mut self, charge: Charge) {
+    pub(super) fn refund_work(&mut self, Ticket { charge, uses_reserve, .. }: Ticket) {
+        self.reserved_work -= charge.work * u64::from(uses_reserve);
         self.outstanding_work -= charge.work;
         self.unpublished_work -= charge.work;
         self.unpublished_space -= charge.space;
@@ -165,7 +182,7 @@ impl Credit {
     pub(super) fn record_publication(
         &mut self,
         id: TransactionId,
-        Charge { work, space }: Charge,
+        Ticket { charge: Charge { work, space }, uses_reserve, .. }: Ticket,
         release_at: Option<MonotonicTime>,
         now: MonotonicTime,
     ) {
@@ -173,7 +190,7 @@ impl Credit {
         self.unpublished_space -= space;
         self.record_space(space, now);
         self.record_demand(self.own_index, work, 1, now);
-        self.publications.push(Publication { id, work, release_at });
+        self.publications.push(Publication { id, work, uses_reserve, release_at });
     }
 
     /// Refunds each transaction that has left the pool, through a commit or because none can include it.
@@ -182,7 +199,10 @@ impl Credit {
             publication.release_at.is_some_and(|time| time <= now)
                 || mempool.get_arrival_time(&publication.id).is_none()
         };
-        self.outstanding_work -= self.publications.extract_if(.., is_finished).map(|it| it.work).sum::<u64>();
+        for Publication { work, uses_reserve, .. } in self.publications.extract_if(.., is_finished) {
+            self.outstanding_work -= work;
+            self.reserved_work -= work * u64::from(uses_reserve);
+        }
     }
 }
 

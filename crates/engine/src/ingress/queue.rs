@@ -21,6 +21,8 @@ pub(super) struct Ticket {
     pub(super) call_number: u64,
     pub(super) index: usize,
     pub(super) charge: Charge,
+    /// Whether its credit is from the reserve for removals.
+    pub(super) uses_reserve: bool,
     pub(super) predecessor: Option<PredecessorId>,
 }
 
@@ -29,6 +31,7 @@ pub(super) struct Submission {
     pub(super) connection_id: u64,
     pub(super) transaction: Transaction,
     pub(super) priority: Priority,
+    pub(super) is_removal: bool,
     pub(super) arrived_at: MonotonicTime,
 }
 
@@ -46,6 +49,13 @@ struct AccountQueue {
     submissions: VecDeque<Submission>,
     high_count: usize,
     is_small: bool,
+}
+
+/// The number and the work of an account's first submissions.
+#[derive(Clone, Copy, Default)]
+struct Prefix {
+    length: usize,
+    work: u64,
 }
 
 #[derive(Default)]
@@ -72,6 +82,9 @@ impl SubmissionQueue {
     /// Removes submissions until they have used `available_work`, or `urgent_work` for small accounts with a `High`
     /// transaction. The last one may exceed it.
     pub(super) fn take_submissions(&mut self, available_work: u64, urgent_work: u64) -> Vec<Submission> {
+        if available_work.max(urgent_work) == 0 {
+            return Vec::new();
+        }
         let Self { submissions, work } = std::mem::take(self);
         if work <= available_work {
             return submissions;
@@ -115,6 +128,36 @@ impl SubmissionQueue {
             .flat_map(|queue| queue.submissions)
             .for_each(|it| self.push_submission(it));
         taken
+    }
+
+    /// Removes the submissions of small accounts up to their last removals, the account with the least work first, until
+    /// they have used `available_work`. The last account may exceed it.
+    pub(super) fn take_removals(&mut self, available_work: u64) -> Vec<Submission> {
+        let removals = self.submissions.iter().filter(|it| it.is_removal && available_work > 0);
+        // Each account has the prefix of all its submissions, and that up to its last removal.
+        let mut accounts =
+            BTreeMap::from_iter(removals.map(|it| (it.get_account_key(), [Prefix::default(); 2])));
+        for submission in &self.submissions {
+            if let Some([whole, urgent]) = accounts.get_mut(&submission.get_account_key()) {
+                *whole =
+                    Prefix { length: whole.length + 1, work: whole.work + submission.ticket.charge.work };
+                *urgent = if submission.is_removal { *whole } else { *urgent };
+            }
+        }
+        accounts.retain(|_, [whole, _]| whole.length <= MAX_SMALL_ACCOUNT_LENGTH);
+        let mut prefixes = Vec::from_iter(accounts.into_iter().map(|(key, [_, urgent])| (key, urgent)));
+        prefixes.sort_by_key(|(_, prefix)| prefix.work);
+        let (mut lengths, mut taken_work) = (BTreeMap::new(), 0);
+        for (key, prefix) in prefixes {
+            if taken_work < available_work {
+                taken_work += prefix.work;
+                lengths.insert(key, 0..prefix.length);
+            }
+        }
+        self.work -= taken_work;
+        let is_taken =
+            |it: &mut Submission| lengths.get_mut(&it.get_account_key()).and_then(Iterator::next).is_some();
+        self.submissions.extract_if(.., is_taken).collect()
     }
 
     /// Removes from a full queue the quarter that would be served last.
@@ -176,13 +219,19 @@ mod tests {
         let arrivals = [(0, Normal), (0, Normal), (0, Normal), (1, Normal), (2, Normal), (2, High)];
         for (index, (account, priority)) in arrivals.into_iter().enumerate() {
             let transaction = sign_transaction(ChainId::default(), account, index as u64, Timestamp(0), b"");
-            let ticket =
-                Ticket { call_number: 0, index, charge: Charge { work: 1, space: 1 }, predecessor: None };
+            let ticket = Ticket {
+                call_number: 0,
+                index,
+                charge: Charge { work: 1, space: 1 },
+                uses_reserve: false,
+                predecessor: None,
+            };
             queue.push_submission(Submission {
                 ticket,
                 connection_id: 0,
                 transaction,
                 priority,
+                is_removal: false,
                 arrived_at: MonotonicTime(0),
             });
         }

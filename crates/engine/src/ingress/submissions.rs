@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_mempool::{Charge, FeeJob, FundingList, Inserted};
-use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
+use jonquil_mempool::{FeeJob, FundingList, Inserted};
+use jonquil_types::{Priority, Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
@@ -43,8 +43,13 @@ impl Ingress {
         self.calls.set_height(conditions.height);
         for (index, transaction) in transactions.into_iter().enumerate() {
             let predecessor = predecessors.get(index).copied().flatten();
-            let ticket =
-                Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction), predecessor };
+            let ticket = Ticket {
+                call_number,
+                index,
+                charge: self.mempool.compute_charge(&transaction),
+                uses_reserve: false,
+                predecessor,
+            };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = self.mempool.find_known_result(&transaction) {
                 self.mempool.accept_resend(&transaction, predecessor);
@@ -56,6 +61,7 @@ impl Ingress {
                 self.queue.push_submission(Submission {
                     ticket,
                     connection_id,
+                    is_removal: priority == Priority::High && self.mempool.is_removal(&transaction),
                     transaction,
                     priority,
                     arrived_at,
@@ -93,17 +99,33 @@ impl Ingress {
             has_committed,
             context.now.monotonic,
         );
-        let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
-        let urgent_work = if available_work < self.queue.get_work() {
-            self.credit.compute_urgent_work(window, context.now.monotonic).min(max_work)
-        } else {
-            0
-        };
-        self.awaits_verifier = available_work > max_work;
-        for Submission { ticket, transaction, .. } in
-            self.queue.take_submissions(available_work.min(max_work), urgent_work)
-        {
-            self.credit.charge_work(ticket.charge);
+        self.awaits_verifier = available_work > self.get_verifier_work();
+        let (now, earlier_work) = (context.now.monotonic, self.queue.get_work());
+        let mut urgent_work = 0;
+        if available_work < earlier_work {
+            let window_of_reserve =
+                self.credit.limit_window(conditions.total_window, conditions.space_window, now);
+            let reserve_work = self.credit.compute_reserve_work(window_of_reserve, now);
+            let removals = self.queue.take_removals(reserve_work.min(self.get_verifier_work()));
+            self.grant_submissions(removals, true);
+            urgent_work = self.credit.compute_urgent_work(window, now);
+        }
+        let available_work = available_work.saturating_sub(earlier_work - self.queue.get_work());
+        let max_work = self.get_verifier_work();
+        let submissions =
+            self.queue.take_submissions(available_work.min(max_work), urgent_work.min(max_work));
+        self.grant_submissions(submissions, false);
+    }
+
+    /// Returns the work that may still wait for the verifier.
+    fn get_verifier_work(&self) -> u64 {
+        MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK
+    }
+
+    fn grant_submissions(&mut self, submissions: Vec<Submission>, uses_reserve: bool) {
+        for Submission { ticket, transaction, .. } in submissions {
+            let ticket = Ticket { uses_reserve, ..ticket };
+            self.credit.charge_work(ticket);
             self.granted.push_back((ticket, transaction));
         }
     }
@@ -205,7 +227,7 @@ impl Ingress {
         );
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
             if result == Ok(Inserted::New) {
-                self.publish_transaction(transaction.into_inner(), ticket.charge, context);
+                self.publish_transaction(transaction.into_inner(), ticket, context);
                 self.calls.record_result(ticket, Ok(Inserted::New), context);
             } else {
                 self.record_resend(&transaction, context);
@@ -226,14 +248,14 @@ impl Ingress {
         result: Result<Inserted, Refusal>,
         context: &mut Context,
     ) {
-        self.credit.refund_work(ticket.charge);
+        self.credit.refund_work(ticket);
         self.calls.record_result(ticket, result, context);
     }
 
-    fn publish_transaction(&mut self, transaction: Transaction, charge: Charge, context: &Context) {
+    fn publish_transaction(&mut self, transaction: Transaction, ticket: Ticket, context: &Context) {
         let is_post_dated = transaction.get_window().valid_from > context.now.wall;
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(transaction.get_id(), charge, release_at, context.now.monotonic);
+        self.credit.record_publication(transaction.get_id(), ticket, release_at, context.now.monotonic);
         for resend in self.resends.take_unpublished(transaction.get_signer(), &self.mempool) {
             self.gossip.publish_transaction(resend, context.now);
         }

@@ -141,6 +141,7 @@ pub struct Mempool {
     config: MempoolConfig,
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
+    removal_function: fn(&[u8]) -> bool,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
@@ -186,6 +187,7 @@ impl Mempool {
         Self {
             classify,
             cost_function: |_| 1,
+            removal_function: |_| false,
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
@@ -215,6 +217,16 @@ impl Mempool {
     /// `cost_function` takes the payload. Without it every transaction costs 1.
     pub fn with_cost_function(self, cost_function: fn(&[u8]) -> u32) -> Self {
         Self { cost_function, ..self }
+    }
+
+    /// `removal_function` takes the payload. Without it no transaction is a removal.
+    pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
+        Self { removal_function, ..self }
+    }
+
+    /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
+    pub fn is_removal(&self, transaction: &Transaction) -> bool {
+        (self.removal_function)(transaction.get_payload())
     }
 
     /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).

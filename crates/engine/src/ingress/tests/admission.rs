@@ -240,6 +240,41 @@ fn cancels_of_many_small_accounts_overdraw_the_share_by_at_most_40_percent() {
 }
 
 #[test]
+fn removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up() {
+    const REMOVAL_PAYLOAD: &[u8] = b"removal";
+    let mut fixture = Fixture::new(100);
+    let classify = |payload: &[u8]| if payload.is_empty() { Priority::Normal } else { Priority::High };
+    fixture.ingress.mempool = Mempool::new(MempoolConfig::default(), classify, 0)
+        .with_removal_function(|payload| payload == REMOVAL_PAYLOAD);
+    fixture.submit_transactions(&sign_payloads(0, 0..100, b""));
+    let quotes = Vec::from_iter((1..=60).flat_map(|account| sign_payloads(account, 0..1, b"quote")));
+    fixture.submit_transactions(&quotes);
+    assert_eq!(fixture.list_pending(&quotes).len(), 40);
+
+    // The account is served up to its last removal, and the one with 41 waiting is not small.
+    let ordered = [
+        sign_payloads(100, 0..2, b""),
+        sign_payloads(100, 2..3, REMOVAL_PAYLOAD),
+        sign_payloads(100, 3..4, b""),
+    ]
+    .concat();
+    let large = sign_payloads(101, 0..41, REMOVAL_PAYLOAD);
+    fixture.submit_transactions(&[&large[..], &ordered].concat());
+    fixture.advance_time(TICK_INTERVAL);
+    assert_eq!(
+        (fixture.list_pending(&ordered), fixture.list_pending(&large)),
+        (ordered[..3].to_vec(), vec![])
+    );
+
+    let flood = Vec::from_iter((200..400).flat_map(|account| sign_payloads(account, 0..1, REMOVAL_PAYLOAD)));
+    fixture.submit_transactions(&flood);
+    fixture.advance_time(TICK_INTERVAL * 2);
+    assert_eq!(fixture.list_pending(&flood).len(), 97);
+    fixture.commit_block(&ordered[..3]);
+    assert_eq!(fixture.list_pending(&flood).len(), 100);
+}
+
+#[test]
 fn block_space_limits_the_window_of_costly_transactions() {
     for (cost_function, expected_count) in [((|_| 1) as fn(&[u8]) -> u32, 1000), (|_| 200, 100)] {
         let (mut fixture, transactions) = (Fixture::new(1_000_000), sign_payloads(0, 0..1000, b""));
@@ -282,6 +317,21 @@ fn wait_before_the_engine_counts_toward_the_timeout() {
         fixture.advance_time(Duration::from_millis(remaining_ms));
         assert_eq!(fixture.answers[&token], [Err(Refusal::Overloaded)]);
     }
+}
+
+#[test]
+fn saturation_lasts_while_undecided_blocks_fill_the_window() {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..200, b""));
+    fixture.conditions.saturated_window = (37 * WORK) as f64;
+    fixture.submit_transactions(&transactions[..101]);
+    fixture.advance_time(Duration::from_millis(600));
+    let position = BlockPosition { height: Height(2), ..Default::default() };
+    let block = Block::new(position, BlockMetadata::default(), transactions[50..100].to_vec());
+    fixture.ingress.mempool.record_undecided(Arc::new(block));
+    fixture.commit_block(&transactions[..50]);
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.submit_transactions(&transactions[101..]);
+    assert_eq!(fixture.list_pending(&transactions[101..]), []);
 }
 
 #[test]
