@@ -101,13 +101,18 @@ impl<'a> FeeHold<'a> {
     }
 
     /// Returns whether the refusal is final for each of `transactions`, which the latest submission could not pay for.
-    /// An upstream may lag or lie, so a follower requires that its own state cannot pay either.
+    /// An upstream may lag or lie, so a follower requires that its own state cannot pay either. A validator requires that
+    /// of a removal: its refusal may rest on the reservations of pending transactions, after which it needs no balance.
     pub async fn check_refusals(&self, transactions: Vec<Transaction>) -> Vec<bool> {
-        let (has_passed, count) = (self.get_barrier_height().is_some(), transactions.len());
-        if !has_passed || !self.submissions.backend.is_forwarding() || count == 0 {
-            return vec![has_passed; count];
+        if self.get_barrier_height().is_none() {
+            return vec![false; transactions.len()];
         }
-        self.find_unpayable(transactions).await
+        let is_forwarding = self.submissions.backend.is_forwarding();
+        let needs_proof = |it: &Transaction| is_forwarding || Exchange::is_removal(it.get_payload());
+        let checked = Vec::from_iter(transactions.iter().filter(|it| needs_proof(it)).cloned());
+        let mut verdicts =
+            if checked.is_empty() { Vec::new() } else { self.find_unpayable(checked).await }.into_iter();
+        transactions.iter().map(|it| !needs_proof(it) || verdicts.next() == Some(true)).collect()
     }
 
     /// Returns for each of `transactions` whether the committed state proves that it cannot pay.
@@ -191,12 +196,14 @@ impl<'a> FeeHold<'a> {
         let mut heights = tip.watch_dispatched_height();
         let wait_for_block = async { drop(heights.wait_for(|height| *height > previous_height).await) };
         let Barrier::Started(receiver, expires_at) = &mut self.barrier else {
-            let reason = "the upstreams of this node may lack the latest blocks";
+            let error = if self.submissions.backend.is_forwarding() {
+                ErrorKind::NodeBehind.with_message("the upstreams of this node may lack the latest blocks")
+            } else {
+                ErrorKind::RateLimited.with_message("earlier transactions of the payer are still pending")
+            };
             return tokio::select! {
                 biased;
-                () = sleep_until(self.started_at + UPSTREAM_LAG_TIMEOUT) => {
-                    Err(ErrorKind::NodeBehind.with_message(reason))
-                }
+                () = sleep_until(self.started_at + UPSTREAM_LAG_TIMEOUT) => Err(error),
                 () = wait_for_block => Ok(()),
             };
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use jonquil_exchange::Operation;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Backend;
 use jonquil_types::Timestamp;
@@ -182,5 +183,23 @@ async fn a_hold_without_a_final_refusal_ends_after_1250_ms() {
         assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{cause}: {response}");
         tokio::time::resume();
         drop(guard);
+    }
+}
+
+/// The backend refuses as a pool does whose pending transactions have reserved the balance, or claimed the order.
+#[tokio::test]
+async fn a_refusal_of_a_removal_is_final_only_if_the_committed_state_cannot_pay() {
+    let chain = Chain::with_fee(4, 10);
+    let node = start_refusing_node(&chain).await;
+    node.backend.behavior.lock().open_barriers = None;
+    let cancel_all = || Operation::CancelAll { market: None, from_order_id: 0 };
+    for (account, operation, expected) in [
+        (1, build_transfer(1), "InvalidTransaction"),
+        (ACCOUNT_COUNT, cancel_all(), "InvalidTransaction"),
+        (1, cancel_all(), "RateLimited"),
+    ] {
+        let transaction = chain.build_signer(account).sign_operation(operation, &[]).unwrap();
+        let parameters = json!({"transaction": encode_transaction(&transaction)});
+        assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, expected);
     }
 }
