@@ -13,6 +13,9 @@ use crate::decaying_sum::DecayingSum;
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
 const OVERDRAFT_FACTOR: f64 = 1.4;
+/// The reserve for removals, in shares of the unsaturated window. At the onset of an overload the other submissions take
+/// far more than a saturated chain allows, so no other credit returns for several windows.
+const RESERVE_FACTOR: f64 = 1.5;
 /// The chain is saturated once this many commits have left the window full. The first one drains a burst or a failed round.
 const SATURATION_COMMIT_COUNT: u32 = 2;
 
@@ -149,10 +152,9 @@ impl Credit {
             .saturating_sub(self.outstanding_work)
     }
 
-    /// Returns what is left of the reserve for removals, which is one more share of `total_window`. At the onset of an
-    /// overload the other submissions take far more than a saturated chain allows, so no other credit returns for seconds.
+    /// Returns what is left of the reserve for removals.
     pub(super) fn compute_reserve_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
-        ((total_window * self.compute_share(now)) as u64).saturating_sub(self.reserved_work)
+        ((total_window * self.compute_share(now) * RESERVE_FACTOR) as u64).saturating_sub(self.reserved_work)
     }
 
     pub(super) fn is_saturated(&self) -> bool {

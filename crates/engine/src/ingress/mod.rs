@@ -21,7 +21,7 @@ use jonquil_types::{
 
 use self::calls::OpenCalls;
 use self::credit::Credit;
-use self::queue::{SubmissionQueue, Ticket};
+use self::queue::{Submission, SubmissionQueue, Ticket};
 use self::resends::Resends;
 use self::unverified::UnverifiedGossip;
 use crate::chain::Chain;
@@ -75,7 +75,7 @@ pub(crate) struct Ingress {
     /// The last height whose commit has returned its credit.
     refunded_height: Height,
     /// The submissions that have credit, then those in the signature job, then those in fee jobs.
-    granted: VecDeque<(Ticket, Transaction)>,
+    granted: VecDeque<Submission>,
     verifying: Vec<Ticket>,
     verified: VecDeque<Ticket>,
     resends: Resends,

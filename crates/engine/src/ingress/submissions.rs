@@ -14,6 +14,8 @@ use crate::{Action, Refusal, Submitter, TransactionSource};
 
 /// The longest wait for credit, from the arrival of the call at the RPC server. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
+/// The same limit for the start of a signature job that follows another. It leaves time for a job to the last grants.
+const VERIFIER_TIMEOUT: Duration = Duration::from_millis(750);
 /// In a saturated queue, a commit refuses what has waited this long, because that delays its whole call.
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
@@ -100,21 +102,24 @@ impl Ingress {
             context.now.monotonic,
         );
         self.awaits_verifier = available_work > self.get_verifier_work();
-        let (now, earlier_work) = (context.now.monotonic, self.queue.get_work());
-        let mut urgent_work = 0;
-        if available_work < earlier_work {
-            let window_of_reserve =
-                self.credit.limit_window(conditions.total_window, conditions.space_window, now);
-            let reserve_work = self.credit.compute_reserve_work(window_of_reserve, now);
-            let removals = self.queue.take_removals(reserve_work.min(self.get_verifier_work()));
-            self.grant_submissions(removals, true);
+        let (now, mut urgent_work, mut removal_work) = (context.now.monotonic, 0, 0);
+        if available_work < self.queue.get_work() {
             urgent_work = self.credit.compute_urgent_work(window, now);
+            let unsaturated_window =
+                self.credit.limit_window(conditions.total_window, conditions.space_window, now);
+            let free_work = urgent_work.max(available_work);
+            let max_work = free_work + self.credit.compute_reserve_work(unsaturated_window, now);
+            for submission in self.queue.take_removals(max_work.min(self.get_verifier_work())) {
+                let uses_reserve = removal_work >= free_work;
+                removal_work += submission.ticket.charge.work;
+                self.grant_submission(submission, uses_reserve);
+            }
         }
-        let available_work = available_work.saturating_sub(earlier_work - self.queue.get_work());
-        let max_work = self.get_verifier_work();
-        let submissions =
-            self.queue.take_submissions(available_work.min(max_work), urgent_work.min(max_work));
-        self.grant_submissions(submissions, false);
+        let [available_work, urgent_work] = [available_work, urgent_work]
+            .map(|work| work.saturating_sub(removal_work).min(self.get_verifier_work()));
+        for submission in self.queue.take_submissions(available_work, urgent_work) {
+            self.grant_submission(submission, false);
+        }
     }
 
     /// Returns the work that may still wait for the verifier.
@@ -122,12 +127,10 @@ impl Ingress {
         MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK
     }
 
-    fn grant_submissions(&mut self, submissions: Vec<Submission>, uses_reserve: bool) {
-        for Submission { ticket, transaction, .. } in submissions {
-            let ticket = Ticket { uses_reserve, ..ticket };
-            self.credit.charge_work(ticket);
-            self.granted.push_back((ticket, transaction));
-        }
+    fn grant_submission(&mut self, mut submission: Submission, uses_reserve: bool) {
+        submission.ticket.uses_reserve = uses_reserve;
+        self.credit.charge_work(submission.ticket);
+        self.granted.push_back(submission);
     }
 
     /// Runs after each commit, and on each tick while none comes.
@@ -160,11 +163,34 @@ impl Ingress {
         }
     }
 
+    /// Refuses what has credit and has waited too long for the verifier, and the later submissions of those accounts.
+    fn refuse_overdue_grants(&mut self, context: &mut Context) {
+        let (now, mut accounts) = (context.now.monotonic, BTreeSet::new());
+        for submission in std::mem::take(&mut self.granted) {
+            if now - submission.arrived_at >= VERIFIER_TIMEOUT
+                || accounts.contains(&submission.get_account_key())
+            {
+                accounts.insert(submission.get_account_key());
+                self.finish_unpublished(submission.ticket, Err(Refusal::Overloaded), context);
+            } else {
+                self.granted.push_back(submission);
+            }
+        }
+        if !accounts.is_empty() {
+            for ticket in self.queue.remove_submissions(|it| accounts.contains(&it.get_account_key())) {
+                self.calls.record_result(ticket, Err(Refusal::Overloaded), context);
+            }
+        }
+    }
+
     /// One job at a time keeps the order, and the jobs grow with the load.
     fn verify_granted(&mut self, context: &mut Context) {
         if self.verifying.is_empty() && !self.granted.is_empty() {
-            let (tickets, transactions) =
-                self.granted.drain(..self.granted.len().min(MAX_JOB_SIGNATURES)).unzip();
+            let (tickets, transactions) = self
+                .granted
+                .drain(..self.granted.len().min(MAX_JOB_SIGNATURES))
+                .map(|it| (it.ticket, it.transaction))
+                .unzip();
             self.verifying = tickets;
             context.metrics.verification_batches += 1;
             context.push_action(Action::VerifyTransactions {
@@ -190,6 +216,7 @@ impl Ingress {
                 Err(_) => self.finish_unpublished(ticket, Err(Refusal::InvalidSignature), context),
             }
         }
+        self.refuse_overdue_grants(context);
         if self.awaits_verifier && self.granted.is_empty() && !self.queue.is_empty() {
             self.grant_credit(false, conditions, context);
         }

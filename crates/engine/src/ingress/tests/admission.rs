@@ -124,6 +124,28 @@ fn backlog_of_the_verifier_times_out_and_a_cancel_passes_it() {
 }
 
 #[test]
+fn submissions_with_credit_wait_for_no_further_job_after_their_timeout() {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..3, b""));
+    let others = sign_payloads(1, 0..1, b"");
+    let submit_call = |fixture: &mut Fixture, token, transactions: &[Transaction]| {
+        let Fixture { ingress, conditions, context, .. } = fixture;
+        ingress.handle_submission(token, Submitter::default(), transactions.to_vec(), conditions, context);
+    };
+    submit_call(&mut fixture, 0, &transactions[..1]);
+    submit_call(&mut fixture, 1, &transactions[1..2]);
+    let slow_job = fixture.context.drain_actions().remove(0);
+    fixture.advance_time(Duration::from_millis(750));
+    submit_call(&mut fixture, 2, &[&transactions[2..], &others].concat());
+    fixture.perform_action(slow_job);
+    fixture.run_jobs();
+    let (accepted, refused) = (Ok(Inserted::New), Err(Refusal::Overloaded));
+    assert_eq!(
+        Vec::from_iter(fixture.answers.into_values().flatten()),
+        [accepted, refused, refused, accepted]
+    );
+}
+
+#[test]
 fn chain_with_slow_blocks_refuses_the_excess_at_once() {
     let mut fixture = Fixture::new(1);
     fixture.context.block_interval = Duration::from_secs(2);
@@ -269,9 +291,9 @@ fn removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up() {
     let flood = Vec::from_iter((200..400).flat_map(|account| sign_payloads(account, 0..1, REMOVAL_PAYLOAD)));
     fixture.submit_transactions(&flood);
     fixture.advance_time(TICK_INTERVAL * 2);
-    assert_eq!(fixture.list_pending(&flood).len(), 97);
+    assert_eq!(fixture.list_pending(&flood).len(), 147);
     fixture.commit_block(&ordered[..3]);
-    assert_eq!(fixture.list_pending(&flood).len(), 100);
+    assert_eq!(fixture.list_pending(&flood).len(), 150);
 }
 
 #[test]
