@@ -205,11 +205,14 @@ impl UnverifiedGossip {
 
     /// Serves the origins with the smallest backlogs first, so that a flood delays only itself. An origin is paused
     /// once its work exceeds both an equal share of the window and what all origins have left of two windows.
-    /// One origin can thus have a whole window, as its credit allows, and all together fewer than three.
+    /// One origin can thus have a whole window, as its credit allows, and all together fewer than three. It is also paused
+    /// while it has its share of the pool's capacity.
     fn take_batches(&mut self, mempool: &Mempool, validator_count: usize) -> Vec<HeldBatch> {
         let (origin_works, window) =
             (self.sum_origin_works(mempool), self.total_window.unwrap_or(f64::INFINITY));
         let mut total_work: u64 = origin_works.iter().sum();
+        let (job_count, job_bytes) = (self.jobs.values().flat_map(|job| &job.batches))
+            .fold((0, 0), |sum, (batch, count)| (sum.0 + count, sum.1 + batch.delivery.batch.get_size()));
         let mut queues: Vec<_> = self.queues.iter_mut().filter(|(_, queue)| !queue.is_paused).collect();
         queues.sort_by_key(|(_, queue)| queue.byte_count);
         let (mut batches, mut taken_count, mut taken_bytes) = (Vec::new(), 0, 0);
@@ -217,7 +220,9 @@ impl UnverifiedGossip {
             let mut origin_work = origin_works.get(origin.to_usize()).copied().unwrap_or(0);
             while taken_count < MAX_JOB_SIGNATURES && taken_bytes < MAX_JOB_BYTES {
                 let max_work = (window / validator_count as f64).max(2.0 * window - total_work as f64);
-                let Some(batch) = queue.batches.pop_front_if(|_| origin_work as f64 <= max_work) else {
+                let has_space = origin_work as f64 <= max_work
+                    && mempool.has_gossip_space(*origin, job_count + taken_count, job_bytes + taken_bytes);
+                let Some(batch) = queue.batches.pop_front_if(|_| has_space) else {
                     queue.is_paused = !queue.batches.is_empty();
                     self.transaction_count -= queue.count_transactions();
                     break;

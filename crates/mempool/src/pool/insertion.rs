@@ -18,12 +18,14 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// A transaction is post-dated if it arrives more than this long before its `valid_from`.
 const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 
-/// What only a client's submission has to satisfy.
+/// The checks that differ between a client's submission and gossip.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Requirements<'a> {
     /// Without it, the fee is left to audits and to the check of own blocks.
     pub funding: Option<&'a Funding>,
     pub predecessor: Option<PredecessorId>,
+    /// The caller has checked [`Mempool::has_gossip_space`], so only a post-dated transaction is refused for space.
+    pub is_space_checked: bool,
 }
 
 impl Mempool {
@@ -31,7 +33,7 @@ impl Mempool {
     pub(super) fn insert_entry(
         &mut self,
         transaction: VerifiedTransaction,
-        Requirements { funding, predecessor }: Requirements<'_>,
+        Requirements { funding, predecessor, is_space_checked }: Requirements<'_>,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
@@ -46,7 +48,7 @@ impl Mempool {
             }
             return verdict;
         }
-        let location = self.choose_location(&transaction, origin, now)?;
+        let location = self.choose_location(&transaction, origin, is_space_checked, now)?;
         let reservation = (self.fees.as_mut().zip(funding))
             .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
             .transpose()?;
@@ -79,6 +81,7 @@ impl Mempool {
         &mut self,
         transaction: &Transaction,
         origin: ValidatorIndex,
+        is_space_checked: bool,
         now: Now,
     ) -> Result<Location, AdmissionError> {
         let (signer, is_local) = (transaction.get_signer(), self.own_index == Some(origin));
@@ -96,7 +99,7 @@ impl Mempool {
             return Ok(Location::PostDated);
         }
         // While one account may hold all that is pending, admission does not need the account's weight.
-        if check_usage(&self.quota, self.quota.get_used_weight()).is_ok() {
+        if is_space_checked || check_usage(&self.quota, self.quota.get_used_weight()).is_ok() {
             self.enqueue_overdue(now.monotonic);
             return Ok(Location::Deferred(self.deferred.get_next_position()));
         }

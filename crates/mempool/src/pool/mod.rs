@@ -360,9 +360,15 @@ impl Mempool {
         self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
     }
 
+    /// Whether more gossip of `origin` may follow `count` transactions of `byte_count` bytes that are about to be inserted.
+    /// Otherwise it must wait: if the pool refused some of it, a signer's later transactions would overtake those.
+    pub fn has_gossip_space(&self, origin: ValidatorIndex, count: usize, byte_count: usize) -> bool {
+        self.quota.has_space(origin, count, byte_count)
+    }
+
     /// Moves held gossip into the pool. `arrivals` has the origin and the arrival time of each of `transactions`.
     /// They passed [`Self::filter_unverified`] when the committed height was `filtered_height`.
-    /// A refused transaction is repaired from peers if a block includes it.
+    /// The caller obeys [`Self::has_gossip_space`]. A refused transaction is repaired from peers if a block includes it.
     pub fn insert_gossip(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
@@ -374,7 +380,8 @@ impl Mempool {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
             mempool.release_unverified(&transaction.get_id());
             if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
-                _ = mempool.insert_entry(transaction, Requirements::default(), origin, arrived_at);
+                let requirements = Requirements { is_space_checked: true, ..Requirements::default() };
+                _ = mempool.insert_entry(transaction, requirements, origin, arrived_at);
             }
         });
     }

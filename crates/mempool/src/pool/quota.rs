@@ -67,8 +67,15 @@ impl Quota {
         size.max(self.min_weight)
     }
 
+    /// Whether `origin` is within its share after `count` more transactions that have `byte_count` bytes.
+    pub fn has_space(&self, origin: ValidatorIndex, count: usize, byte_count: usize) -> bool {
+        let weight = byte_count.max(count * self.min_weight);
+        let origin_weight = self.origin_weights.get(origin.to_usize()).unwrap_or(&0) + weight;
+        origin_weight / ORIGIN_MULTIPLIER < self.capacity.saturating_sub(self.used_weight + weight)
+    }
+
     pub fn check_usage(&self, usage: Usage) -> Result<(), AdmissionError> {
-        let free_weight = self.capacity - self.used_weight;
+        let free_weight = self.capacity.saturating_sub(self.used_weight);
         let available_weight = if usage.is_local {
             free_weight
                 .saturating_sub(self.capacity / HEADROOM_DIVISOR)

@@ -29,6 +29,7 @@ impl Mempool {
             let requirements = Requirements {
                 funding: funding.and_then(|list| list.items.get(results.len())),
                 predecessor: predecessors.get(results.len()).copied().flatten(),
+                is_space_checked: false,
             };
             results.push(mempool.insert_submission(transaction, requirements, funding_height, origin, now));
         });

@@ -210,3 +210,17 @@ fn backlog_of_a_removed_origin_does_not_pass_to_the_validator_that_gets_its_inde
     fixture.advance_time(Duration::from_secs(1));
     assert_eq!((fixture.list_pending(&flood).len(), fixture.list_pending(&honest).len()), (100, 50));
 }
+
+#[test]
+fn gossip_beyond_the_capacity_of_the_pool_waits_in_order() {
+    let (mut fixture, transactions) = (Fixture::new(100_000), sign_payloads(0, 0..300, b""));
+    let config = MempoolConfig { max_transaction_count: 100, ..MempoolConfig::default() };
+    fixture.ingress.mempool = Mempool::new(config, |_| Priority::Normal, 0);
+    transactions.chunks(10).for_each(|chunk| fixture.deliver_transactions(1, chunk));
+    fixture.run_jobs();
+    for start in [0, 90, 180] {
+        assert_eq!(fixture.list_pending(&transactions), transactions[start..start + 90]);
+        fixture.commit_block(&transactions[start..start + 90]);
+    }
+    assert_eq!(fixture.list_pending(&transactions), transactions[270..]);
+}
