@@ -8,7 +8,7 @@ use std::time::Duration;
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_propagation::*;
 use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
-use jonquil_types::{Block, BlockId, Height, Round, encode_value};
+use jonquil_types::{Block, BlockId, Height, Priority, Round, encode_value};
 use support::fixtures::*;
 use support::{Network, deliver_message, to_index};
 

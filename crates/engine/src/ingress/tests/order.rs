@@ -86,7 +86,7 @@ fn batches_behind_a_gap_and_released_ones_share_the_byte_limit_of_their_origin()
             Batch { previous_digest: (index % 2 == 1).then_some(index), transactions, ..template.clone() };
         let batch = Arc::new(batch.add_signature(&key, receiver.context.get_committee()));
         let Fixture { ingress, conditions, context, .. } = &mut receiver;
-        let delivery = Delivery { sender: ORIGIN, digest: batch.compute_digest(), batch: batch.clone() };
+        let delivery = Delivery { sender: ORIGIN, digest: index + 1000, batch: batch.clone() };
         ingress.hold_delivery(delivery, conditions, context);
         Arc::downgrade(&batch)
     }));
