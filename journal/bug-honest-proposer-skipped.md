@@ -12,6 +12,5 @@ An earlier attempt only excused the next block, with which liars sheltered each 
 **Test:** `false_short_ids_get_their_proposers_skipped_and_no_other` in `crates/chaos/tests/latency.rs`.
 
 **Not covered:** A liar with true short IDs could still serve the repairs of private transactions to some regions only. No behaviour of `jonquil-chaos` does exactly that; `trickling-repair` got no honest validator skipped in three seeds.
-By a reading of the code, a liar may also escape the complaint with true short IDs whose prefix is too narrow.
 
-**Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` alone draws complaints.
+**Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` or [`prefix_bits`](bug-narrow-prefix-avoids-complaint.md) alone draws complaints.

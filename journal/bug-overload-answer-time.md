@@ -18,4 +18,4 @@ scenario at five times the capacity has not been measured again.
 Refusals [end within 2 s](bug-refusals-outlast-overload.md) of the surge.
 The outage of 1.9 s is that of two validators of seven, because a node without a quorum refuses with `ChainStalled`.
 
-Over 1% of the cancels within the fair share are still refused in such a surge, as at cbbbf93, so that test is expected to fail.
+[No cancel within the fair share](bug-fair-cancels-refused.md) is refused.

@@ -19,5 +19,4 @@ goodput in an overload.
 | 35,000 tx/s on two cores | No refusal | No refusal |
 | The same after 3 s at 100,000 tx/s: refusals after the first second | 0 | 3,135, within 2 s |
 
-**Still open.** In the same surge, over 1% of the cancels within the fair share are refused, throughout and not only at its onset. A separate overdraft of 40% of
-the unsaturated share did not reduce that, and was dropped. The likely cause is that the cancels and the orders before them exceed the credit.
+Undecided blocks now also [prolong a congestion](bug-fair-cancels-refused.md).

@@ -25,3 +25,14 @@ A pull also makes a silent origin announce that its batches have committed (`a_s
 receiver that had lost all four replies kept discarding and pulling the later batches.
 
 **Not covered.** A transaction that is more than 4 s before its `valid_from` holds back no gossip, because it could do so for two minutes.
+
+## Two bounds of the earlier gossip tests
+
+**A gap that no pull can fill delayed its successors by at most 60 ms.** That contradicts a signer's order whenever the lost transaction stays pending for longer: the
+receiver would propose the successor without it. It cannot hold back only that signer, because it does not know the signers of a batch that it lacks, and in that test all
+transactions have one signer. `an_unrecoverable_gap_blocks_until_its_transactions_commit` requires the release with the first batch after the commit. That is the old 60 ms, or less, for a
+commit after 100 ms, and up to 260 ms for one after 300 ms.
+
+**A flood behind gaps held at most 512 KiB of an origin in `gossip`,** which passed the excess on, out of order, to the 32 MiB of unverified gossip. An origin could thus
+hold 32.5 MiB. Held and released batches now share the 32 MiB, as `batches_behind_a_gap_and_released_ones_share_the_byte_limit_of_their_origin` requires, and `gossip` keeps no batch, only
+the digests of 1,024. A limit of 512 KiB for the held ones would drop most of what an honest origin sends during one pull at 20,000 tx/s, which is 2 MB.
