@@ -10,7 +10,7 @@
 2. Post-only orders have the priority of cancels, and used up the overdraft whenever it returned.
 3. The saturation ended once the backlog had moved into undecided blocks. Every origin then took a whole window again, so the first cause recurred every 3 to 4 s.
 
-**Fix.** Removals of small accounts go first, with the transactions before them, and have a reserve of their own. A congestion lasts while undecided blocks fill the window.
+**Fix.** Removals of accounts with at most 120 waiting go first, with the transactions before them, and have a reserve of their own. A congestion lasts while undecided blocks fill the window.
 
 **Tried.** Refused fair cancels in `predict`, one run per seed:
 
@@ -22,9 +22,12 @@
 | The same, deferring accounts with many orders before their cancel as the reserve shrinks | 2 to 521 |
 | A reserve of 1 share after the ordinary credit | 0 to 15 |
 | The same for accounts with at most 20 waiting | 40 to 137 |
-| A reserve of 1.5 shares after the ordinary credit, kept | 0 to 1 |
+| A reserve of 1.5 shares, for accounts with at most 40 waiting | 0 to 58 |
+| The same with at most 250 waiting | 0 to 2 |
+| The same with at most 120 waiting, kept | 0 during the surge, in four seeds |
 
-The last one per run is the client's: it reported a cancel whose stream was waiting for a resend.
+A limit of 40 failed because the client resends a paused stream at once, which made a fair signer too large at every node. The client also reported a cancel
+whose stream was waiting for a resend, and now keeps it.
 
 **Tests.** `fivefold_overload_refuses_no_cancel_within_the_fair_share`, `removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up` and
 `saturation_lasts_while_undecided_blocks_fill_the_window`.

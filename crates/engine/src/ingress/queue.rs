@@ -14,6 +14,8 @@ const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 
 /// An account with at most this many waiting transactions is no cause of an overload.
 const MAX_SMALL_ACCOUNT_LENGTH: usize = 40;
+/// The same limit for its removals. After refusals, a client resends up to 2 s of a signer's fair rate at once.
+const MAX_REMOVING_ACCOUNT_LENGTH: usize = 120;
 
 /// Identifies the result that a submission is waiting for, what it is charged, and what must precede it.
 #[derive(Clone, Copy)]
@@ -130,7 +132,7 @@ impl SubmissionQueue {
         taken
     }
 
-    /// Removes the submissions of small accounts up to their last removals, the account with the least work first, until
+    /// Removes the submissions of accounts with few waiting, each up to its last removal and the least work first, until
     /// they have used `available_work`. The last account may exceed it.
     pub(super) fn take_removals(&mut self, available_work: u64) -> Vec<Submission> {
         let removals = self.submissions.iter().filter(|it| it.is_removal && available_work > 0);
@@ -144,7 +146,7 @@ impl SubmissionQueue {
                 *urgent = if submission.is_removal { *whole } else { *urgent };
             }
         }
-        accounts.retain(|_, [whole, _]| whole.length <= MAX_SMALL_ACCOUNT_LENGTH);
+        accounts.retain(|_, [whole, _]| whole.length <= MAX_REMOVING_ACCOUNT_LENGTH);
         let mut prefixes = Vec::from_iter(accounts.into_iter().map(|(key, [_, urgent])| (key, urgent)));
         prefixes.sort_by_key(|(_, prefix)| prefix.work);
         let (mut lengths, mut taken_work) = (BTreeMap::new(), 0);

@@ -273,14 +273,14 @@ fn removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up() {
     fixture.submit_transactions(&quotes);
     assert_eq!(fixture.list_pending(&quotes).len(), 40);
 
-    // The account is served up to its last removal, and the one with 41 waiting is not small.
+    // The account is served up to its last removal, and the one with 121 waiting not at all.
     let ordered = [
         sign_payloads(100, 0..2, b""),
         sign_payloads(100, 2..3, REMOVAL_PAYLOAD),
         sign_payloads(100, 3..4, b""),
     ]
     .concat();
-    let large = sign_payloads(101, 0..41, REMOVAL_PAYLOAD);
+    let large = sign_payloads(101, 0..121, REMOVAL_PAYLOAD);
     fixture.submit_transactions(&[&large[..], &ordered].concat());
     fixture.advance_time(TICK_INTERVAL);
     assert_eq!(
