@@ -196,7 +196,7 @@ impl<'a> FeeHold<'a> {
         let mut heights = tip.watch_dispatched_height();
         let wait_for_block = async { drop(heights.wait_for(|height| *height > previous_height).await) };
         let Barrier::Started(receiver, expires_at) = &mut self.barrier else {
-            let error = if self.submissions.backend.is_forwarding() {
+            let error = if self.submissions.backend.is_forwarding() || !awaits_payment {
                 ErrorKind::NodeBehind.with_message("the upstreams of this node may lack the latest blocks")
             } else {
                 ErrorKind::RateLimited.with_message("earlier transactions of the payer are still pending")
