@@ -16,7 +16,7 @@ The cancel of 2 was confirmed with `order_not_found`, the replacement had no out
 
 None covers a link that expires: the cancel's bytes do not name the old order, so no execution rule can reach it. A batch of cancels that names the ID of each unconfirmed link does, as does a cancel-all.
 
-**What was fixed.** The first version of the fix for [unpaid payments](bug-unpaid-payment-executes-after-later-ones.md) kept such a replacement unpaid for good, also when the cancel of the bid had freed the balance.
+**Partial fix.** The first version of the fix for [unpaid payments](bug-unpaid-payment-executes-after-later-ones.md) kept such a replacement unpaid for good, also when the cancel of the bid had freed the balance.
 Replacements are exempt from that rule, so one that can pay later still executes, out of order, and ends its order.
 
 **Tests.** `checks/known_issues/dropped-replacement-leaves-order-open`, and `replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order` for the exemption.
