@@ -126,7 +126,8 @@ async fn a_nonce_that_only_an_upstream_refuses_is_no_final_refusal() {
     let response =
         connection.call_until_admitted("sendTransaction", build_submission(&chain.sign_transfer(1))).await;
     assert_eq!(response["error"]["data"]["name"], "NodeBehind");
-    assert!(node.backend.submitted_ids.lock().len() >= 2, "the transaction was not held");
+    let message = response["error"]["message"].as_str().unwrap();
+    assert!(message.ends_with("may lack the latest blocks"), "the hold has not reached its end: {message}");
 }
 
 #[tokio::test]

@@ -1,0 +1,14 @@
+# A replacement or removal that could not pay executes after its signer's later cancel
+
+**Found by** a model developer, as what remains of the [unpaid payment](bug-unpaid-payment-executes-after-later-ones.md). It needs no fault, and **is still open**.
+
+**Symptom.** A trader submits a bid that holds its whole balance, a replacement, and the cancel of the bid. The replacement executes after the cancel, for 5 of 5 traders. So does a cancel that found no order.
+
+**Cause.** Both are exempt from the rule that keeps a passed transaction unpaid, and the other proposers still hold them.
+
+**What was tried.** Without the exemption the order holds, but the replacement [leaves its old order open](bug-dropped-replacement-leaves-order-open.md), which is the worse error. A removal that another has
+overtaken must still take effect, and nothing tells it from one that found no order at its position. Including either in its position as unpaid would be free work without a bound.
+
+**Test.** `checks/known_issues/unpaid-replacement-executes-late`, also with `--removal`.
+
+**Cost.** None, since nothing was changed.
