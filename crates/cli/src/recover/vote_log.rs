@@ -8,22 +8,26 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use jonquil_api::Encoded;
 use jonquil_node::{KEY_FILE_NAME, find_vote_log_key, read_key_file};
-use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, VoteLog, VoteLogContent};
+use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, VoteLog, VoteLogContent};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Ballot, Block, ChainId, ChangeProof, Committee, Height, Lock, ProposalRoundBound, PublicKey, Round,
-    SignatureCheck, SigningKey, SigningState, ValidatorChange, ValidatorHistory, Vote, encode_value,
-    read_json_file,
+    SignatureCheck, SigningKey, SigningState, Timestamp, ValidatorChange, ValidatorHistory, Vote,
+    encode_value, read_json_file,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::StoppedNode;
 use crate::output::print_output;
+
+/// Limits the exports that are left from an earlier stall, if no other exporter has a later block.
+const MAX_EXPORT_AGE: Duration = Duration::from_hours(24);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -36,6 +40,9 @@ struct VoteExport {
     locked_change: Option<ValidatorChange>,
     /// The exporter cannot tell whether that block has a change, as after a rebuild that adopted the lock.
     lacks_locked_block: bool,
+    exported_at: Timestamp,
+    /// `None` without a readable last block, and if its time is ahead of the exporter's clock.
+    last_block_time: Option<Timestamp>,
 }
 
 #[derive(Clone)]
@@ -70,9 +77,9 @@ fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
 }
 
 /// Returns the block of the lowest lock, and whether it is missing although its height is uncommitted.
-fn read_locked_block(disk: Arc<dyn Disk>, state: &SigningState) -> Result<(Option<Arc<Block>>, bool)> {
+fn read_locked_block(log: &BlockLog, state: &SigningState) -> Result<(Option<Arc<Block>>, bool)> {
     let Some(lock) = state.locks.first() else { return Ok((None, false)) };
-    let (log, block_id) = (BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?, lock.decision.block_id);
+    let block_id = lock.decision.block_id;
     // The proof of a committed change is missing from a damaged `validators.dat`, so its block is read too.
     if let Some(committed) = log.get_reader().read_block(lock.get_height())? {
         return Ok((Some(committed.block).filter(|block| block.get_id() == block_id), false));
@@ -110,7 +117,10 @@ pub fn export_votes(home: &Path) -> Result<()> {
     // No signature may leave before it is durable.
     log.persist_file()?;
     state.remove_ended_locks(&history);
-    let (locked_block, lacks_locked_block) = read_locked_block(node.disk, &state)?;
+    let block_log = BlockLog::open_log(node.disk, DEFAULT_SEGMENT_BYTES)?;
+    let (locked_block, lacks_locked_block) = read_locked_block(&block_log, &state)?;
+    let (blocks, exported_at) = (block_log.get_reader(), Timestamp::read_system_clock());
+    let last_commit = blocks.read_commit(blocks.find_stored_height(Height(u64::MAX))).ok().flatten();
     let export = VoteExport {
         chain_id: node.genesis.compute_chain_id(),
         public_key: key.get_public_key(),
@@ -123,6 +133,8 @@ pub fn export_votes(home: &Path) -> Result<()> {
             .and_then(|block| block.get_metadata().validator_change.as_ref())
             .map(|signed| signed.change.clone()),
         lacks_locked_block,
+        exported_at,
+        last_block_time: last_commit.map(|commit| commit.header.time).filter(|time| *time <= exported_at),
     };
     print_output(true, &export, "")
 }
@@ -169,6 +181,18 @@ fn verify_export(export: &VoteExport, history: &ValidatorHistory) -> Result<Veri
     })
 }
 
+/// An exporter that has voted again may hold the only lock of a committed block, which its export lacks.
+fn check_recency(export: &VoteExport, last_block_time: Option<Timestamp>) -> Result<()> {
+    let advice = "stop every validator and export it again, or omit it if that vote log is lost";
+    ensure!(
+        Some(export.exported_at) >= last_block_time,
+        "it predates the last block of another export; {advice}"
+    );
+    let age = Timestamp::read_system_clock() - export.exported_at;
+    ensure!(age <= MAX_EXPORT_AGE, "it is {} hours old; {advice}", age.as_secs() / 3600);
+    Ok(())
+}
+
 /// Adds the validator changes of all exports to `history`. No result depends on the order of `paths`.
 fn read_exports(paths: &[PathBuf], history: &mut ValidatorHistory) -> Result<Vec<VerifiedExport>> {
     let describe_file = |path: &Path| format!("export {}", path.display());
@@ -179,7 +203,9 @@ fn read_exports(paths: &[PathBuf], history: &mut ValidatorHistory) -> Result<Vec
     exports.sort_by_cached_key(|(export, _)| {
         (export.public_key, export.signing_state.decode_value().ok().map(|state| encode_value(&state)))
     });
+    let last_block_time = exports.iter().filter_map(|(export, _)| export.last_block_time).max();
     for (export, path) in &exports {
+        check_recency(export, last_block_time).with_context(|| describe_file(path))?;
         add_validator_changes(export, history).with_context(|| describe_file(path))?;
     }
     exports
@@ -314,8 +340,6 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use jonquil_types::testing::{
         build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
     };

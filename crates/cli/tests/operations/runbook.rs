@@ -1,6 +1,9 @@
 //! The repairs of the runbook.
 
 use std::fs;
+use std::time::Duration;
+
+use jonquil_types::{Timestamp, read_json_file};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -247,6 +250,38 @@ fn chain_resumes_after_every_vote_log_was_rebuilt_within_one_window() {
             workspace.run_json(&format!("recover vote-log --home {home} --from {paths}"));
         }
         run_until_height(&mut network, halt_height);
+    }
+}
+
+/// The old export of validator 3 would hide a lock that only its log has now.
+#[test]
+fn export_from_before_the_last_stop_is_refused() {
+    let mut network = Network::create_homes();
+    let export_votes = |network: &Network, home: &str| {
+        let output = network.workspace.run_command(&format!("recover export-votes --home {home}"));
+        fs::write(network.workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
+    };
+    run_until_height(&mut network, 5);
+    export_votes(&network, "v3");
+    run_until_height(&mut network, 20);
+    export_votes(&network, "v2");
+    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
+    fs::remove_dir_all(workspace.get_path("v0/data")).unwrap();
+    workspace.assert_failure(command, "v3.votes: it predates the last block of another export");
+
+    export_votes(&network, "v3");
+    let paths = ["v2.votes", "v3.votes"].map(|name| workspace.get_path(name));
+    let exports = paths.each_ref().map(|path| read_json_file::<serde_json::Value>(path).unwrap());
+    for age_hours in [25, 23] {
+        for (path, mut export) in paths.iter().zip(exports.clone()) {
+            let time = serde_json::json!(Timestamp::read_system_clock() - Duration::from_hours(age_hours));
+            (export["exportedAt"], export["lastBlockTime"]) = (time, serde_json::Value::Null);
+            fs::write(path, export.to_string()).unwrap();
+        }
+        match age_hours {
+            25 => workspace.assert_failure(command, "it is 25 hours old"),
+            _ => assert!(workspace.run_json(command)["height"].as_u64() >= Some(20)),
+        }
     }
 }
 
