@@ -8,6 +8,7 @@ mod decision_poll;
 mod download;
 mod handshake;
 mod history;
+mod restore_pace;
 mod snapshot;
 mod tip_check;
 

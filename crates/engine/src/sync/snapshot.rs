@@ -2,6 +2,7 @@
 //!
 //! The blocks go first, because the peers' retention deletes them. The chain waits at its tip until the restore ends.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use jonquil_types::{Decision, Hash, HeaderChain, Height, MonotonicTime, Validato
 use super::blocks::get_lag;
 use super::decision_poll::DecisionPoll;
 use super::history::SnapshotHistory;
+use super::restore_pace::{ChunkPace, RestoreEstimates};
 use super::tip_check::{TipCheck, TipVerdict};
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
@@ -40,6 +42,7 @@ pub(super) struct SnapshotSync {
     manifests: BTreeMap<ValidatorIndex, Arc<SnapshotManifest>>,
     distrusted_peers: BTreeSet<ValidatorIndex>,
     inconclusive_count: u32,
+    estimates: RestoreEstimates,
     /// The height of a restored state whose checkpoint is not durable yet.
     unsynced_height: Option<Height>,
 }
@@ -60,6 +63,9 @@ struct Restore {
     /// The chunks in the window, each with its sender while it is being verified.
     open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
     next_chunk_index: u32,
+    /// The senders of valid chunks. One that connected after the choice is not among `sources`.
+    chunk_senders: BTreeSet<ValidatorIndex>,
+    pace: ChunkPace,
     history: SnapshotHistory,
     /// Set until the peers have answered, if a gap lies between the tip and the history.
     tip_check: Option<TipCheck>,
@@ -80,8 +86,8 @@ impl Restore {
         self.manifest.checkpoint.header.height
     }
 
-    fn has_all_chunks(&self) -> bool {
-        self.open_chunks.is_empty() && self.next_chunk_index == self.manifest.chunk_count
+    fn count_missing_chunks(&self) -> u32 {
+        self.manifest.chunk_count - self.next_chunk_index + self.open_chunks.len() as u32
     }
 }
 
@@ -174,7 +180,29 @@ impl SnapshotSync {
             {
                 self.choose_manifest(pipeline, context)
             }
+            Stage::Restoring(_) if context.role == Role::Follower => self.leave_slow_sources(context),
             _ => {}
+        }
+    }
+
+    fn leave_slow_sources(&mut self, context: &mut Context) {
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        // The blocks of the history go first, and any upstream can send them.
+        if !restore.history.get_missing_heights().is_empty() {
+            return;
+        }
+        let missing_count = restore.count_missing_chunks();
+        let Some(chunk_duration) = restore.pace.update_sample(missing_count, context.now.monotonic) else {
+            return;
+        };
+        let (sources, mut alternatives): (Vec<_>, Vec<_>) = (context.peers.list_connected().into_iter())
+            .partition(|peer| restore.sources.contains(peer) || restore.chunk_senders.contains(peer));
+        alternatives.retain(|peer| context.peers.get_peer(*peer).progress.height > restore.get_height());
+        let [remaining, total] =
+            [missing_count, restore.manifest.chunk_count].map(|count| chunk_duration * count);
+        if let Some(peer) = self.estimates.select_alternative(&sources, &alternatives, remaining, total) {
+            self.distrusted_peers.remove(&peer);
+            self.abort_restore(context);
         }
     }
 
@@ -246,7 +274,8 @@ impl SnapshotSync {
         let rank_offer = |sources: &Vec<ValidatorIndex>| {
             let source_count = if is_validator { sources.len() } else { 0 };
             let has_honest_source = source_count > context.get_fault_tolerance();
-            (has_honest_source, !has_padded_history(&manifests[&sources[0]]), source_count)
+            let estimate = Reverse(self.estimates.get_estimate(sources));
+            (has_honest_source, estimate, !has_padded_history(&manifests[&sources[0]]), source_count)
         };
         let Some(sources) = offers.into_values().max_by_key(rank_offer) else {
             return self.set_stage(Stage::Idle, RETRY_DELAY, context);
@@ -274,6 +303,8 @@ impl SnapshotSync {
             sources,
             open_chunks: BTreeMap::new(),
             next_chunk_index: 0,
+            chunk_senders: BTreeSet::new(),
+            pace: ChunkPace::default(),
             initial_proven_height: context.get_proven_height(),
         };
         self.set_stage(Stage::Restoring(Box::new(restore)), RESTORE_TIMEOUT, context);
@@ -387,6 +418,7 @@ impl SnapshotSync {
         let sender = restore.open_chunks.get_mut(&index)?.take()?;
         if is_valid {
             restore.open_chunks.remove(&index);
+            restore.chunk_senders.insert(sender);
             self.record_progress(now);
         }
         Some(sender)
@@ -409,7 +441,7 @@ impl SnapshotSync {
     ) -> Option<(SnapshotHistory, u64)> {
         match std::mem::take(&mut self.stage) {
             Stage::Restoring(restore)
-                if restore.has_all_chunks()
+                if restore.count_missing_chunks() == 0
                     && restore.is_result_confirmed
                     && restore.history.get_missing_heights().is_empty()
                     && pipeline.get_block_log().is_synced() =>
@@ -423,7 +455,8 @@ impl SnapshotSync {
                         "no peer has the header after this node's tip, so a fork below the snapshot cannot be excluded"
                     );
                 }
-                self.unsynced_height = Some(restore.get_height());
+                (self.unsynced_height, self.estimates) =
+                    (Some(restore.get_height()), RestoreEstimates::default());
                 self.set_stage(Stage::Idle, RETRY_DELAY, context);
                 Some((restore.history, (context.get_proven_height() - restore.initial_proven_height.0).0))
             }

@@ -1,3 +1,4 @@
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_engine::{Message, SyncResponse};
@@ -129,6 +130,27 @@ fn pushed_body_with_a_change_older_rules_or_an_excessive_cost_is_not_executed() 
     simulation.follow_source(&mut source, 10);
     simulation.run_for(&mut source, Duration::from_secs(1));
     assert_eq!((simulation.node.get_checked_height(), simulation.executions.len()), (10, 10));
+}
+
+/// Only the slow upstream has the newer checkpoint, whose chunks would take a minute.
+#[test]
+fn follower_leaves_the_snapshot_of_a_slow_upstream() {
+    let mut chain = Chain::new(44, 500_000);
+    let [disk, slow_disk] = [35, 40].map(|interval| {
+        chain.config.checkpoint_interval = NonZeroU64::new(interval);
+        chain.build_disk(43)
+    });
+    let mut source = chain.boot_node(&disk);
+    let mut simulation =
+        Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[SlowChunks, Honest], 20));
+    let slow_source = simulation.slow_source.insert(chain.boot_node(&slow_disk));
+    assert!(slow_source.request_manifest().unwrap().chunk_count >= 20);
+    // Both upstreams connect before the first certificate.
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    simulation.follow_source(&mut source, 44);
+    simulation.run_for(&mut source, Duration::from_secs(25));
+    assert!(simulation.slow_chunk_count >= 4, "{}", simulation.slow_chunk_count);
+    assert_eq!(simulation.node.get_checked_height(), 44);
 }
 
 #[test]

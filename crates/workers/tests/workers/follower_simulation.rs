@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::harness::{Chain, Node};
 
 const MAX_DELAY_MS: u64 = 40;
+const SLOW_CHUNK_INTERVAL: Duration = Duration::from_secs(2);
 const EXPENSIVE_PAYLOAD: &[u8] = b"expensive";
 
 /// How an upstream alters the feed of the honest source.
@@ -30,6 +31,8 @@ pub enum Behavior {
     FalsePruning,
     ForgedChunks,
     FalseChunkCount,
+    /// Answers from `Simulation::slow_source`, with one chunk per `SLOW_CHUNK_INTERVAL`.
+    SlowChunks,
     /// Serves other certified blocks below `Options::trusted_height`.
     ForgedAncestors,
 }
@@ -51,6 +54,9 @@ pub struct Simulation<'a> {
     /// The time and the height of each execution.
     pub executions: Vec<(MonotonicTime, Height)>,
     pub rejected_behaviors: Vec<Behavior>,
+    pub slow_source: Option<Node<'a>>,
+    pub slow_chunk_count: u32,
+    next_slow_chunk_at: MonotonicTime,
     chain: &'a Chain,
     behaviors: Vec<Behavior>,
     trusted_height: Height,
@@ -93,6 +99,9 @@ impl<'a> Simulation<'a> {
             node: chain.boot_node(disk),
             executions: Vec::new(),
             rejected_behaviors: Vec::new(),
+            slow_source: None,
+            slow_chunk_count: 0,
+            next_slow_chunk_at: MonotonicTime(0),
             chain,
             behaviors,
             trusted_height,
@@ -195,21 +204,33 @@ impl<'a> Simulation<'a> {
         }
     }
 
+    fn answer_request(&mut self, upstream: ValidatorIndex, request: SyncRequest, source: &mut Node) {
+        let response = match (self.behaviors[upstream.to_usize()], request) {
+            (Behavior::ForgedAncestors, SyncRequest::Block(height)) if height < self.trusted_height => {
+                let block = self.chain.build_block(height.0, b"forged");
+                SyncResponse::Block(self.chain.certify_block(block, Hash::default()))
+            }
+            (Behavior::SlowChunks, _) => {
+                if matches!(request, SyncRequest::Chunk { .. }) {
+                    if self.now.monotonic < self.next_slow_chunk_at {
+                        return;
+                    }
+                    self.next_slow_chunk_at = self.now.monotonic + SLOW_CHUNK_INTERVAL;
+                    self.slow_chunk_count += 1;
+                }
+                self.slow_source.as_mut().unwrap().workers.serving.handle_request(request)
+            }
+            _ => source.workers.serving.handle_request(request),
+        };
+        if let Some(response) = alter_response(self.behaviors[upstream.to_usize()], response) {
+            self.queue_message(upstream, Message::SyncResponse(response));
+        }
+    }
+
     fn perform_action(&mut self, action: Action, source: &mut Node) {
         match action {
             Action::Send { to, message: Message::SyncRequest(request) } => {
-                let response = match (self.behaviors[to[0].to_usize()], request) {
-                    (Behavior::ForgedAncestors, SyncRequest::Block(height))
-                        if height < self.trusted_height =>
-                    {
-                        let block = self.chain.build_block(height.0, b"forged");
-                        SyncResponse::Block(self.chain.certify_block(block, Hash::default()))
-                    }
-                    _ => source.workers.serving.handle_request(request),
-                };
-                if let Some(response) = alter_response(self.behaviors[to[0].to_usize()], response) {
-                    self.queue_message(to[0], Message::SyncResponse(response));
-                }
+                to.into_iter().for_each(|upstream| self.answer_request(upstream, request, source))
             }
             Action::Execute(job) => {
                 if let ExecutionJob::Execute(block) = &job {
