@@ -151,9 +151,15 @@ impl Peers {
         self.peers[index.to_usize()].is_connected
     }
 
-    /// Whether `index` is this validator, or is reachable and has voted during its current connection.
-    pub(crate) fn is_voting(&self, index: ValidatorIndex) -> bool {
-        index == self.own_index || self.reachable[index.to_usize()] && self.get_peer(index).voted_at.is_some()
+    /// Whether `index` is this validator, or is reachable and not halted, and has voted during its current connection
+    /// at most a window below `certified_height`.
+    pub(crate) fn is_voting(&self, index: ValidatorIndex, certified_height: Height) -> bool {
+        let peer = self.get_peer(index);
+        let is_recent = |(_, committed): (_, Height)| committed + 2 * self.height_window >= certified_height;
+        index == self.own_index
+            || self.reachable[index.to_usize()]
+                && !peer.progress.is_halted
+                && peer.voted_at.is_some_and(is_recent)
     }
 
     /// Whether gossip avoids the peer because it has withheld batches.
@@ -319,6 +325,19 @@ mod tests {
     use jonquil_types::{Ballot, Round, Signature, Vote};
 
     use super::*;
+
+    #[test]
+    fn peer_is_voting_until_it_halts_or_falls_a_window_behind() {
+        let (mut peers, signer, now) =
+            (Peers::new(2, 2, ValidatorIndex(0), 3), ValidatorIndex(1), MonotonicTime(0));
+        peers.set_connected(signer, true, now);
+        assert!(!peers.is_voting(signer, Height(0)));
+        let vote = Vote { height: Height(7), round: Round(0), ballot: Ballot::Prevote(None) };
+        peers.record_vote(SignedVote { vote, signer, signature: Signature([0; 64]) }, now);
+        assert_eq!([10, 11].map(|height| peers.is_voting(signer, Height(height))), [true, false]);
+        peers.get_peer_mut(signer).progress.is_halted = true;
+        assert!(!peers.is_voting(signer, Height(7)));
+    }
 
     #[test]
     fn vote_shows_committed_blocks_until_it_is_old_or_the_peer_reconnects() {

@@ -21,7 +21,10 @@ fn keeps_enough_voters(signed: &SignedChange, context: &Context) -> bool {
     let remaining =
         validators.filter(|(_, validator)| !signed.change.removed.contains(&validator.public_key));
     let remaining: Vec<ValidatorIndex> = remaining.map(|(index, _)| index).collect();
-    let voter_count = remaining.iter().filter(|index| context.peers.is_voting(**index)).count();
+    let voter_count = remaining
+        .iter()
+        .filter(|index| context.peers.is_voting(**index, context.get_certified_height()))
+        .count();
     voter_count == remaining.len()
         || signed.change.build_next_set(committee).is_ok_and(|next| voter_count >= next.get_quorum())
 }
