@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
 use jonquil_api::{
@@ -27,6 +28,8 @@ use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
 const MAX_CONCURRENT_READS: usize = 1024;
 /// Lookups of the confirmations that one response had no room for. The value is below a node's queue of disk reads.
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
+/// A retry hint covers one call, but all concurrent lookups wait for it.
+const MIN_LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct EndpointState {
     connector: Connector,
@@ -237,13 +240,21 @@ impl Endpoint {
                 known_heights: Vec::new(),
             };
             lookups.push(async move {
-                let answer = self
-                    .call_method::<TransactionResult>(
+                let look_up = || {
+                    self.call_method::<TransactionResult>(
                         Purpose::Interactive,
                         methods::GET_TRANSACTION,
-                        parameters,
+                        &parameters,
                     )
-                    .await;
+                };
+                let mut answer = look_up().await;
+                // So many calls can exceed the request rate of this address.
+                while let Some(delay) =
+                    answer.as_ref().err().and_then(|error| error.get_rpc_error()?.retry_after)
+                {
+                    sleep(delay.max(MIN_LOOKUP_RETRY_DELAY)).await;
+                    answer = look_up().await;
+                }
                 if let Some(confirmed) = answer.ok().filter(|it| it.status == TransactionStatus::Confirmed) {
                     *result = SubmissionResult::Result(confirmed);
                 }

@@ -10,13 +10,16 @@ use foldhash::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_api::locks::Mutex;
 use jonquil_api::{BlockDetail, ErrorKind, GetBlockParameters, methods};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
 
 use crate::{Client, ClientError};
 
 /// 64 MB. Past either limit, the oldest insertions are evicted, so that a repeated scan finds its own lists.
 const MAX_CACHED_IDS: usize = 8 << 20;
-const MAX_CACHED_LISTS: usize = 4096;
+/// The blocks of the longest window at an interval of 1 ms. A scan that a rate limit interrupts starts again from the
+/// first block, so it would never end if the cache could not hold its window.
+const MAX_CACHED_LISTS: usize = MAX_VALIDITY_WINDOW.as_millis() as usize;
 /// A window has hundreds of blocks, so one round trip for each could exceed `expiry_timeout`.
 const CONCURRENT_DOWNLOAD_COUNT: usize = 20;
 
@@ -186,6 +189,15 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_cache_holds_the_longest_window_at_a_short_interval() {
+        let cache = IdListCache::default();
+        for height in 1..=MAX_VALIDITY_WINDOW.as_millis() as u64 / 5 {
+            cache.insert_list((Epoch(0), Height(height)), &[]);
+        }
+        assert!(cache.get_list((Epoch(0), Height(1))).is_some());
+    }
 
     #[test]
     fn a_full_cache_keeps_a_new_list_of_an_old_height() {

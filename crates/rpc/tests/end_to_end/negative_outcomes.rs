@@ -136,9 +136,14 @@ async fn resubmitted_payments_of_more_old_blocks_than_one_call_loads_are_confirm
     let sign_transfer = |_| chain.build_signer(0).sign_in_window(build_transfer(1), &[], window).unwrap();
     let payments = Vec::from_iter((0..100).map(sign_transfer));
     payments.iter().for_each(|payment| _ = chain.commit_block(vec![payment.clone()]));
+    // The lookups exceed this rate, but not the first call and its setup.
+    chain.limits.lock().exempt_addresses.clear();
+    chain.limits.lock().client_requests_per_second = 40.try_into().ok();
     let node = chain.start_node().await;
     let client = build_client_without_timeouts(&chain, &[node.get_endpoint()]);
     wait_until(async || client.get_transaction(chain.sign_transfer(1).get_id()).await.is_ok()).await;
+    // That wait may have used up the rate.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let outcomes =
         futures_util::future::join_all(payments.into_iter().map(|it| client.resubmit_transaction(it))).await;
     assert!(outcomes.into_iter().map(|outcome| expect_confirmed(outcome).get_height().0).eq(1..=100));
