@@ -36,6 +36,8 @@ pub struct MemoryPool {
     /// A block of rules version 1 can exceed any sensible limit, so one huge value at a time is exempt from the limits.
     /// This is the time at which the present one was encoded.
     huge_value_time: Mutex<Option<Instant>>,
+    /// That value, once it is complete.
+    huge_value: Mutex<Weak<JsonBuffer>>,
     eviction_count: AtomicU64,
 }
 
@@ -50,6 +52,7 @@ pub struct MemoryAccount {
     client: Arc<ByteLimit>,
     used_bytes: AtomicUsize,
     huge_value_count: AtomicUsize,
+    windowed_value_count: AtomicUsize,
     /// The size of the newest huge value, and the bytes that the socket has accepted since it was added.
     huge_value_bytes: AtomicUsize,
     sent_bytes: AtomicUsize,
@@ -64,6 +67,7 @@ pub struct Charge {
     /// The size of the [`Json`] values that it refers to. The total counts each once, whoever shares it.
     shared_bytes: usize,
     huge_value_count: usize,
+    windowed_value_count: usize,
 }
 
 #[derive(Clone)]
@@ -87,6 +91,11 @@ struct JsonBuffer {
     is_huge: bool,
 }
 
+struct HugeBuffer(Arc<JsonBuffer>);
+
+/// Holds the bytes that are still expected, and fails at the first other one.
+struct ComparingWriter<'a>(&'a [u8]);
+
 impl ByteLimit {
     pub fn new(max_bytes: usize) -> Self {
         Self { max_bytes, used_bytes: 0.into() }
@@ -106,6 +115,7 @@ impl MemoryPool {
             total: ByteLimit::new(max_bytes),
             accounts: Mutex::default(),
             huge_value_time: Mutex::default(),
+            huge_value: Mutex::default(),
             eviction_count: 0.into(),
         })
     }
@@ -125,6 +135,7 @@ impl MemoryPool {
             client,
             used_bytes,
             huge_value_count,
+            windowed_value_count: 0.into(),
             huge_value_bytes,
             sent_bytes,
             close_signal,
@@ -156,11 +167,26 @@ impl MemoryPool {
         if buffer.is_large {
             buffer.bytes.shrink_to_fit();
         }
-        if !buffer.is_huge {
-            buffer.charged_bytes = buffer.bytes.capacity();
-            self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
+        if buffer.is_huge {
+            let buffer = Arc::new(buffer);
+            *self.huge_value.lock() = Arc::downgrade(&buffer);
+            return Ok(HugeBuffer(buffer).into_json());
         }
-        Ok(Json::Buffered { is_huge: buffer.is_huge, bytes: Bytes::from_owner(buffer) })
+        buffer.charged_bytes = buffer.bytes.capacity();
+        self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
+        Ok(Json::Buffered { is_huge: false, bytes: Bytes::from_owner(buffer) })
+    }
+
+    /// Returns the exempt value if it is the encoding of `value`, so that any number of readers share one copy.
+    pub fn find_huge_value(&self, value: &impl Serialize) -> Option<Json> {
+        let buffer = self.huge_value.lock().upgrade()?;
+        let mut comparison = ComparingWriter(&buffer.bytes);
+        let is_equal = serde_json::to_writer(&mut comparison, value).is_ok() && comparison.0.is_empty();
+        is_equal.then(|| HugeBuffer(buffer).into_json())
+    }
+
+    pub fn has_huge_value(&self) -> bool {
+        self.huge_value_time.lock().is_some()
     }
 
     #[cold]
@@ -226,7 +252,17 @@ impl MemoryAccount {
     }
 
     pub fn create_charge(self: &Arc<Self>) -> Charge {
-        Charge { account: self.clone(), owned_bytes: 0, shared_bytes: 0, huge_value_count: 0 }
+        Charge {
+            account: self.clone(),
+            owned_bytes: 0,
+            shared_bytes: 0,
+            huge_value_count: 0,
+            windowed_value_count: 0,
+        }
+    }
+
+    pub fn count_windowed_values(&self) -> usize {
+        self.windowed_value_count.load(Relaxed)
     }
 
     pub fn record_sent_bytes(&self, byte_count: usize) {
@@ -277,7 +313,11 @@ impl Charge {
     }
 
     pub fn add_json(&mut self, json: &Json) {
-        let Json::Buffered { is_huge, .. } = json else { return };
+        let Json::Buffered { is_huge, .. } = json else {
+            self.windowed_value_count += 1;
+            self.account.windowed_value_count.fetch_add(1, Relaxed);
+            return;
+        };
         if *is_huge {
             self.huge_value_count += 1;
             self.account.huge_value_bytes.store(json.get_size(), Relaxed);
@@ -297,6 +337,7 @@ impl Drop for Charge {
         client.used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
         used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
         huge_value_count.fetch_sub(self.huge_value_count, Relaxed);
+        self.account.windowed_value_count.fetch_sub(self.windowed_value_count, Relaxed);
     }
 }
 
@@ -349,6 +390,29 @@ impl io::Write for JsonBuffer {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+impl io::Write for ComparingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 = self.0.strip_prefix(bytes).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl HugeBuffer {
+    fn into_json(self) -> Json {
+        Json::Buffered { is_huge: true, bytes: Bytes::from_owner(self) }
+    }
+}
+
+impl AsRef<[u8]> for HugeBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.bytes
     }
 }
 
@@ -428,6 +492,17 @@ mod tests {
         assert_eq!((results.len(), pool.eviction_count.load(Relaxed)), (3, 0));
         results.pop();
         assert!(send_result().is_some());
+    }
+
+    #[test]
+    fn only_an_equal_value_shares_the_huge_value_and_keeps_it() {
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
+        let json = pool.encode_json(&text).unwrap();
+        let shared = pool.find_huge_value(&text).unwrap();
+        drop(json);
+        assert!(pool.find_huge_value(&text[1..].to_owned()).is_none() && pool.has_huge_value());
+        drop(shared);
+        assert!(pool.find_huge_value(&text).is_none() && !pool.has_huge_value());
     }
 
     #[tokio::test(start_paused = true)]

@@ -161,6 +161,8 @@ impl Stream {
 
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.
     async fn send_message(&mut self, subscription: Subscription, json: Json) -> bool {
+        // The node sets the pace of a windowed value, so only `TRANSFER_TIMEOUT` applies to a client with one unsent.
+        let is_paced_by_node = self.connection.memory.count_windowed_values() > 0;
         // Built before the wait, during which this stream may hold the only reference to `json`.
         let message = self.connection.build_notification(subscription, json);
         let mut dispatched_height = self.service.tip.watch_dispatched_height();
@@ -171,9 +173,12 @@ impl Stream {
         let has_capacity = tokio::select! {
             biased;
             () = self.connection.outbox.wait_for_capacity() => true,
-            _ = dispatched_height.wait_for(|height| *height > max_height) => false,
-            () = sleep(STREAM_BLOCKED_TIMEOUT) => false,
+            _ = dispatched_height.wait_for(|height| *height > max_height), if !is_paced_by_node => false,
+            () = sleep(STREAM_BLOCKED_TIMEOUT), if !is_paced_by_node => false,
         };
+        if is_paced_by_node {
+            self.min_lag = u64::MAX;
+        }
         if has_capacity {
             self.connection.outbox.push_message(Priority::Normal, message);
         } else {

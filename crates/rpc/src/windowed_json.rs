@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
-use jonquil_api::RpcError;
+use futures_util::{Stream, stream};
+use jonquil_api::{ErrorKind, RpcError};
 use serde::Serialize;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::blocks::BlockStore;
 use crate::memory::{Charge, Json, MemoryAccount, MemoryPool};
@@ -18,7 +18,13 @@ const MIN_WINDOW_BYTES: usize = 4 << 20;
 /// Bounds how often a value is encoded.
 const MAX_WINDOW_COUNT: usize = 16;
 
-type EncodeWindow = dyn Fn(&BlockStore, Range<usize>) -> Result<WindowWriter, RpcError> + Send + Sync;
+type EncodeWindow = dyn Fn(&BlockStore, Range<usize>) -> Result<Encoding, RpcError> + Send + Sync;
+
+enum Encoding {
+    Window(Box<WindowWriter>),
+    /// The memory now has room for the value.
+    Whole(Json),
+}
 
 pub struct WindowedJson {
     size: usize,
@@ -36,7 +42,7 @@ struct WindowWriter {
 }
 
 struct ChargedWindow {
-    bytes: Vec<u8>,
+    bytes: Bytes,
     _charge: Charge,
 }
 
@@ -77,10 +83,21 @@ impl MemoryPool {
         blocks: Arc<BlockStore>,
         read_again: impl Fn(&BlockStore) -> Result<T, RpcError> + Send + Sync + 'static,
     ) -> Json {
-        self.try_encode_json(value).unwrap_or_else(|_| {
-            let WindowWriter { size, hasher, .. } = WindowWriter::encode_value(value, 0..0);
-            let encode_window: Box<EncodeWindow> =
-                Box::new(move |blocks, range| Ok(WindowWriter::encode_value(&read_again(blocks)?, range)));
+        self.find_huge_value(value).or_else(|| self.try_encode_json(value).ok()).unwrap_or_else(|| {
+            let (WindowWriter { size, hasher, .. }, pool) =
+                (WindowWriter::encode_value(value, 0..0), self.clone());
+            let encode_window: Box<EncodeWindow> = Box::new(move |blocks, range| {
+                let value = read_again(blocks)?;
+                let whole = if pool.has_huge_value() {
+                    pool.find_huge_value(&value)
+                } else {
+                    pool.try_encode_json(&value).ok()
+                };
+                Ok(whole.map_or_else(
+                    || Encoding::Window(WindowWriter::encode_value(&value, range).into()),
+                    Encoding::Whole,
+                ))
+            });
             Json::Windowed(Arc::new(WindowedJson { size, checksum: hasher.digest(), blocks, encode_window }))
         })
     }
@@ -97,20 +114,41 @@ impl WindowedJson {
         self: Arc<Self>,
         account: Arc<MemoryAccount>,
     ) -> impl Stream<Item = io::Result<Bytes>> + Send {
-        let window_bytes = MIN_WINDOW_BYTES.max(self.size.div_ceil(MAX_WINDOW_COUNT));
-        stream::iter((0..self.size).step_by(window_bytes)).then(move |start| {
-            self.clone().read_window(start..self.size.min(start + window_bytes), account.create_charge())
+        stream::try_unfold(0, move |start| {
+            let (json, account) = (self.clone(), account.clone());
+            async move {
+                if start == json.size {
+                    return Ok(None);
+                }
+                let (window, charge) = (json.clone(), account.create_charge());
+                let read = json.blocks.read_window(move |blocks| window.read_window(blocks, start, charge));
+                let bytes = read.await.map_err(io::Error::other)?;
+                let end = start + bytes.len();
+                Ok(Some((bytes, end)))
+            }
         })
     }
 
-    async fn read_window(self: Arc<Self>, range: Range<usize>, mut charge: Charge) -> io::Result<Bytes> {
-        let json = self.clone();
-        let result = self.blocks.read_window(move |blocks| (json.encode_window)(blocks, range)).await;
-        let WindowWriter { bytes, size, hasher, .. } = result.map_err(io::Error::other)?;
-        if (size, hasher.digest()) != (self.size, self.checksum) {
-            return Err(io::Error::other("the stored block has changed since the first window"));
-        }
-        charge.add_bytes(bytes.len());
+    /// Returns the window from `start`, or all bytes from there if the whole value can be buffered. Blocks the thread.
+    fn read_window(&self, blocks: &BlockStore, start: usize, mut charge: Charge) -> Result<Bytes, RpcError> {
+        let end = self.size.min(start + MIN_WINDOW_BYTES.max(self.size.div_ceil(MAX_WINDOW_COUNT)));
+        let is_unchanged = |size, checksum| (size, checksum) == (self.size, self.checksum);
+        let bytes = match (self.encode_window)(blocks, start..end)? {
+            Encoding::Window(window) if is_unchanged(window.size, window.hasher.digest()) => {
+                charge.add_bytes(window.bytes.len());
+                window.bytes.into()
+            }
+            Encoding::Whole(ref json @ Json::Buffered { ref bytes, .. })
+                if is_unchanged(bytes.len(), xxh3_64(bytes)) =>
+            {
+                charge.add_json(json);
+                bytes.slice(start..)
+            }
+            _ => {
+                return Err(ErrorKind::InternalError
+                    .with_message("the stored block has changed since the first window"));
+            }
+        };
         Ok(Bytes::from_owner(ChargedWindow { bytes, _charge: charge }))
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use jonquil_client::{BlockDetail, Client, ClientConfig};
 use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
 use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
 use crate::mock_chain::*;
 use crate::protocol::post_request;
@@ -69,10 +69,15 @@ async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
     let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time, 1000));
     let node = chain.start_node().await;
     let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}});
-    let request = json!([call, call]).to_string();
+    // An equal result would share the buffer of the first.
+    let mut other_call = call.clone();
+    other_call["params"]["knownHeights"] = json!([height]);
+    let request = json!([call, other_call]).to_string();
     let response = post_request(&node.get_endpoint(), &request, request.len()).await;
     let [first, second]: [&RawValue; 2] =
         serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
     assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
-    assert!(first.get() == second.get(), "the second response starts with {:.200}", second.get());
+    let [mut first, second] = [first, second].map(|it| serde_json::from_str::<Value>(it.get()).unwrap());
+    first["result"].as_object_mut().unwrap().remove("certifiedHeader");
+    assert!(first == second, "the second result differs; its error is {}", second["error"]);
 }
