@@ -1,17 +1,32 @@
 # The RPC and follower tests under CPU load
 
-`lying_upstreams_cost_only_time` and three unnamed RPC tests had each failed once under load, with no output kept. A model repeated them on three cores
-of a shared machine, beside busy loops.
+`lying_upstreams_cost_only_time` and three unnamed RPC tests had each failed once under load. A model repeated them on three cores of a shared machine, beside
+busy loops. With 8 per core, all seven followers of that test stayed `recovering`. No wrong answer showed, and no limit of a test was changed.
+
+## Causes
+
+The model traced one validator and seven followers at 20 blocks a second, with the heights and each thread's wait for the scheduler.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| The feed answered one request for each two wake-ups of its threads, for all followers together | 8 blocks a second for each follower | One turn answers up to 16 requests or 256 KiB |
+| A follower executes one block for each wake-up of a thread that had nice 5 | 73 ms per wake-up, 14 blocks a second, and a restore every 5 s | A follower's execution and checkpoints have the normal priority |
+| A follower left `recovering` only at the newest certified height | By reading, and in a simulation | The height that its upstreams had first shown suffices, within the lag of an `active` node |
+
+With all three, the followers were `active` after 5 s and one restore.
+
+**Tests:** `one_turn_answers_the_queued_requests_within_its_limits` in `crates/follower/src/feed/server.rs`, and
+`follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown` in `crates/workers/tests`. No test covers the priority.
+
+**Cost:** A follower's execution competes equally with its RPC threads.
+
+## What still fails
 
 | Load | Result |
 |---|---|
-| 1 busy loop per core | All 13 follower tests passed three times |
-| 4 per core | `lying_upstreams_cost_only_time` passed |
-| 8 per core | It failed. All seven followers stayed `recovering`; the one that was traced advanced only by repeated restores |
-| 2 per core, with the RPC and the follower tests at once | 7 follower tests failed, on `NodeBehind`, repeated restores or a timeout. 2 of 167 RPC tests failed |
+| 8 busy loops per core | 14 of 15 follower tests passed. In the other, a validator with an empty disk did not vote within 60 s, at 25 blocks a second |
+| 2 per core, with the RPC and the follower tests at once | All follower tests passed. 2 of 178 RPC tests timed out, both on chains of over 4,000 blocks in `retired_sets.rs` |
 
-Both RPC tests timed out in a wait for the index writer, which has a lower priority than the busy loops. One no longer needs that wait. The other,
-`the_index_drops_the_entries_of_pruned_blocks`, tests the writer itself.
-
-The follower tests need seven followers to keep up with 20 blocks a second from one feed, whose thread also has a lower priority. Its starvation is the
-likely cause, but was not traced. No wrong answer showed, and no limit of a test was changed. `wait_for_phase` now prints each status, so that a further failure shows its cause.
+These were not traced. The likely cause is that a validator's execution, the index writer and the disk reads of RPC calls have lower priorities, which they keep so that no replay or
+rebuild delays a vote. A thread at nice 10 gets about 1% of a core beside 8 busy loops. A replay of 900 headers still ran at 75 to 117 heights a second there, so reading ahead was not
+added. A replay of an account reads and hashes whole blocks, and has missed the 30 s of the black-box check at such a load.

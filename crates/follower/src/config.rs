@@ -31,7 +31,7 @@ pub struct FeedConfig {
 pub struct FollowerConfig {
     /// `host:port` of the feeds of validators or followers, in order of preference.
     pub upstreams: Vec<String>,
-    /// Executes every block from genesis and never restores a snapshot, so that all receipts can be served.
+    /// Executes every block from genesis instead of restoring a snapshot, so that all receipts can be served.
     /// Off by default, because catching up then takes time in proportion to the chain's length; set it on
     /// nodes that serve the whole history. See `journal/followers.md`.
     pub archive: bool,
