@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_dial::{HostDialer, connect_socket};
-use jonquil_types::{ChainId, Channel, PublicKey, ValidatorIndex};
+use jonquil_types::{ChainId, Channel, Epoch, PublicKey, ValidatorIndex};
 use rustls::ServerConfig;
 use rustls::server::NoClientAuth;
 use socket2::{SockRef, TcpKeepalive};
@@ -123,7 +123,7 @@ impl Dialer {
         self.host.dial_host(CONNECT_TIMEOUT, |socket| self.open_session(socket)).await
     }
 
-    pub(crate) async fn dial_introduction(&self, introductions: &Introductions) -> io::Result<()> {
+    pub(crate) async fn dial_introduction(&self, introductions: &Introductions) -> io::Result<Epoch> {
         let send_proofs = |socket: TcpStream| async {
             configure_socket(&socket)?;
             let server_name = socket.peer_addr()?.ip().into();

@@ -48,14 +48,17 @@ impl Introductions {
         self.proofs.get_epoch() > Epoch(0)
     }
 
+    /// Returns the epoch of the listener, but at most the own one.
     pub(crate) async fn send_proofs(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> io::Result<()> {
-        let bytes = self.proofs.encode_proofs(Epoch(stream.read_u32_le().await?));
+    ) -> io::Result<Epoch> {
+        let epoch = Epoch(stream.read_u32_le().await?);
+        let bytes = self.proofs.encode_proofs(epoch);
         stream.write_u32_le(bytes.len() as u32).await?;
         stream.write_all(&bytes).await?;
-        stream.shutdown().await
+        stream.shutdown().await?;
+        Ok(epoch.min(self.proofs.get_epoch()))
     }
 
     pub(crate) async fn receive_proofs(

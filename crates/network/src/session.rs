@@ -132,7 +132,7 @@ impl PeerSessions {
     }
 
     async fn dial_address(&self, dialer: &Dialer, mut backoff: Backoff) -> [Stream; 2] {
-        let mut reported_error_kind = None;
+        let (mut reported_error_kind, mut peer_epoch) = (None, None);
         loop {
             let is_rejected = reported_error_kind == Some(ErrorKind::InvalidData);
             let delay = backoff.record_failure();
@@ -147,9 +147,18 @@ impl PeerSessions {
             }
             if error.kind() == ErrorKind::InvalidData
                 && let Some(introductions) = self.shared.introductions.as_ref().filter(|it| it.has_proofs())
-                && let Err(error) = dialer.dial_introduction(introductions).await
             {
-                tracing::debug!(peer = %self.peer.index, "cannot send the change proofs: {error}");
+                match dialer.dial_introduction(introductions).await {
+                    // The peer may need many pages of proofs. It can cause this only once per epoch.
+                    Ok(epoch) if Some(epoch) > peer_epoch => {
+                        peer_epoch = Some(epoch);
+                        backoff.reset_delay();
+                    }
+                    Ok(_) => {}
+                    Err(error) => {
+                        tracing::debug!(peer = %self.peer.index, "cannot send the change proofs: {error}")
+                    }
+                }
             }
         }
     }

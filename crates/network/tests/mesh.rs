@@ -6,7 +6,7 @@ mod ports;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -450,16 +450,16 @@ fn large_frames_on_a_slow_link_displace_no_vote() {
     assert_eq!(sizes, [9 << 18, 9 << 18, "vote".len()]);
 }
 
-/// Its first proofs are one byte too long. Each byte of them is the epoch of the receiver.
+/// Its first proofs are one byte too long. Each byte of them is the epoch of the receiver, which then advances.
 struct ProofRecorder {
-    epoch: Epoch,
+    epoch: AtomicU32,
     sent_count: AtomicU64,
     received: Sender<Vec<u8>>,
 }
 
 impl ProofExchange for ProofRecorder {
     fn get_epoch(&self) -> Epoch {
-        self.epoch
+        Epoch(self.epoch.load(Ordering::Relaxed))
     }
 
     fn encode_proofs(&self, first_epoch: Epoch) -> Vec<u8> {
@@ -468,6 +468,7 @@ impl ProofExchange for ProofRecorder {
     }
 
     fn handle_proofs(&self, bytes: &[u8]) {
+        self.epoch.fetch_add(1, Ordering::Relaxed);
         _ = self.received.send(bytes.to_vec());
     }
 }
@@ -475,12 +476,17 @@ impl ProofExchange for ProofRecorder {
 #[test]
 fn rejected_dialer_delivers_its_proofs_within_the_limit_and_gets_no_session() {
     let (addresses, (sender, received)) = (ports::reserve_addresses(2), unbounded());
-    let nodes = [(FIRST, 3), (SECOND, 5)].map(|(index, epoch)| {
+    let nodes = [(FIRST, 3), (SECOND, 100)].map(|(index, epoch)| {
         let mut config = build_config(&addresses, index);
         config.peers.retain(|peer| peer.index <= index);
-        let recorder = ProofRecorder { epoch: Epoch(epoch), sent_count: 0.into(), received: sender.clone() };
+        let recorder =
+            ProofRecorder { epoch: AtomicU32::new(epoch), sent_count: 0.into(), received: sender.clone() };
         TestNode::start_validator(NetworkConfig { proofs: Some(Arc::new(recorder)), ..config })
     });
-    assert!(received.recv_timeout(TIMEOUT).unwrap() == vec![3; MAX_INTRODUCTION_BYTES]);
+    // At the longest redial delay, these pages would take over a minute.
+    let deadline = Instant::now() + TIMEOUT;
+    for epoch in 3..33 {
+        assert!(received.recv_deadline(deadline).unwrap() == vec![epoch; MAX_INTRODUCTION_BYTES], "{epoch}");
+    }
     assert!(nodes.iter().all(|node| node.events.is_empty()));
 }
