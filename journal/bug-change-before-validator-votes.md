@@ -11,4 +11,7 @@ This is proposer policy: the validity of a block is unchanged.
 
 **Test:** `change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote` in `crates/engine/tests/signing_guard`. The set change test has no wait after the start.
 
+With 12 copies at once on five busy cores, 1 of 48 runs had `ChainStalled` refusals without the delay, and none of 48 with it. One further run of each series failed from the load: one with
+`QueueFull`, and one in which the rotated validator synced no faster than the chain's 20 blocks a second. The second is not traced; its execution thread runs at nice 5.
+
 **Cost:** A change whose quorum needs an added validator takes 10 s longer while a remaining validator is down.
