@@ -42,7 +42,7 @@ fn draft_comes_with_a_whole_window_of_committed_blocks() {
                     let output = ExecutionOutput { result: Default::default(), receipts: Default::default() };
                     Some(Event::Executed { block_id: block.get_id(), output: Arc::new(output) })
                 }
-                Action::CheckFees(FeeJob::Proposal { ancestors, draft }) => {
+                Action::CheckFees(FeeJob::Proposal { ancestors, draft, .. }) => {
                     last_draft_height = draft.get_height();
                     let heights = Vec::from_iter(ancestors.iter().map(|block| block.get_height().0));
                     let first_height = (last_draft_height - genesis.get_height_window()).0.max(1);

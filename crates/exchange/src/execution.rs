@@ -53,6 +53,10 @@ impl Application for Exchange {
         crate::funding::find_unpaid(state, ancestors, block)
     }
 
+    fn find_passed(state: &State, block: &Block, arrival_heights: &[jonquil_types::Height]) -> Vec<bool> {
+        crate::draft_order::find_passed(state, block, arrival_heights)
+    }
+
     fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
         crate::funding::find_changed_grants(ancestors, block)
     }
@@ -193,7 +197,7 @@ fn execute_request(
         )?;
         // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
-        ledger.overlay.record_unfunded_removal((request.signer, owner), request.valid_from);
+        ledger.overlay.record_unfunded_removal(request.signer, request.valid_from);
     }
     if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));

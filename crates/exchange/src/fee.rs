@@ -47,18 +47,6 @@ impl Ledger<'_, '_> {
         fee == 0 || self.transfer_amount(payer, fee_account, QUOTE_ASSET, fee).is_ok()
     }
 
-    /// Whether a removal that its signer signed later has found `payer` unable to pay. `request` could then not pay at its
-    /// position in the signer's order, and honest nodes treat it as unpaid so that it does not execute after that removal.
-    /// A replacement is exempt, because a later cancel of its new ID reaches the old order only through it.
-    pub fn is_passed_as_unpaid(&self, request: &Request, payer: Address) -> bool {
-        let is_exempt = |operation: &Operation| {
-            operation.is_removal()
-                || operation.get_items().iter().any(|item| matches!(item, Operation::Replace { .. }))
-        };
-        self.overlay.has_later_unfunded_removal((request.signer, payer), request.valid_from)
-            && !request.payload.as_ref().is_ok_and(|payload| is_exempt(&payload.operation))
-    }
-
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
     /// removal. It writes nothing. What it skips is subtracted from `skip_limit`, and the
     /// search for a cancel-all fails at 0.

@@ -75,8 +75,7 @@ fn check_bounds(
         };
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
         let is_covered = balance >= debits.get_amount(&payer) + u128::from(fee);
-        let is_passed = fee > 0 && ledger.is_passed_as_unpaid(request, payer);
-        verdicts.push(is_covered && !is_passed && !delegation.is_some_and(is_grant_changed));
+        verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
         add_debit(&mut debits, fee, request);
     });
     verdicts
@@ -141,7 +140,6 @@ pub(crate) fn read_funding(
             *scan_counts.by_payer.entry(payer).or_default() += shared_limit - skip_limit;
         }
         let removal = removed_key.map(|key| hash_parts(&[&key]));
-        let balance = if ledger.is_passed_as_unpaid(request, payer) { 0 } else { balance };
         items.push(Funding { payer, balance, transfer_amount, removal });
     });
     items

@@ -319,13 +319,16 @@ fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpai
         let (expected, debits) = ([is_unfunded, false, false], Exchange::sum_debits(&parent, FEE));
         assert_eq!(Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft), expected);
         chain.commit_block(&parent);
-        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), expected);
-        assert_eq!(Exchange::find_uncertain(&chain.state, &[], &draft)[0], is_unfunded);
+        let height = parent.get_height();
+        assert_eq!(Exchange::find_passed(&chain.state, &draft, &[height - 1; 3]), expected);
+        // What arrives after the removal can spend the released balance, whatever its `valid_from`.
+        assert_eq!(Exchange::find_passed(&chain.state, &draft, &[height; 3]), [false; 3]);
+        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), [false; 3]);
         let verified = Vec::from_iter(
             verify_transactions(ChainId::default(), transactions.clone()).into_iter().flatten(),
         );
         let items = Exchange::read_funding(&chain.state, &verified, &mut ScanCounts::default());
-        assert_eq!(Vec::from_iter(items.iter().map(|funding| funding.balance == 0)), expected);
+        assert!(items.iter().all(|funding| funding.balance >= FEE.into()));
     }
 }
 
@@ -341,6 +344,7 @@ fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order(
     let passing = [(1, build_order(6, Side::Buy, 1, 100 - FEE)), (3, build_cancel(6)), (4, build_cancel(2))];
     chain.commit_block(&chain.build_raw_block(passing.map(|it| sign_operation(it.0, it.1)).into()));
     let draft = chain.build_raw_block(vec![sign_operation(2, build_replacement(1, 2, 1))]);
+    assert_eq!(Exchange::find_passed(&chain.state, &draft, &[Default::default()]), [false]);
     assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), [false]);
     chain.commit_block(&draft);
     assert_eq!(chain.run_query(AccountQuery { address: signer }).get_balance(0).held, 0);

@@ -1,12 +1,12 @@
 //! The view of the state that an application executes against.
 
-use jonquil_types::Timestamp;
+use jonquil_types::{Address, Height, Timestamp};
 
 use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
 use crate::key_order::KeyOrder;
 use crate::record::is_within_limits;
 use crate::state::State;
-use crate::unfunded_removals::{PayerKey, UnfundedRemovals};
+use crate::unfunded_removals::UnfundedRemovals;
 
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
@@ -51,15 +51,13 @@ impl<'a> OverlayBuilder<'a> {
     }
 
     /// Notes a removal that executes while its payer cannot pay the fee. That affects no result.
-    pub fn record_unfunded_removal(&mut self, key: PayerKey, valid_from: Timestamp) {
-        self.unfunded_removals.record_removal(key, valid_from);
+    pub fn record_unfunded_removal(&mut self, signer: Address, valid_from: Timestamp) {
+        self.unfunded_removals.record_removal(signer, valid_from, Height(0));
     }
 
-    /// Whether such a removal of `key` has a greater `valid_from`. Nodes may differ in this, so only fee checks may ask.
-    pub fn has_later_unfunded_removal(&self, key: PayerKey, valid_from: Timestamp) -> bool {
-        [&self.unfunded_removals, &self.state.unfunded_removals]
-            .iter()
-            .any(|it| it.has_later_removal(key, valid_from))
+    /// Whether this builder has such a removal of `signer` with a greater `valid_from`.
+    pub fn has_later_unfunded_removal(&self, signer: Address, valid_from: Timestamp) -> bool {
+        self.unfunded_removals.find_later_removal(signer, valid_from).is_some()
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {

@@ -65,6 +65,12 @@ pub trait Application {
         Vec::new()
     }
 
+    /// Marks each transaction that was already pending when a later removal of its signer committed without a balance, and
+    /// so could not pay at its position. `arrival_heights` has the committed height at the arrival of each. The result may be empty.
+    fn find_passed(_state: &State, _block: &Block, _arrival_heights: &[Height]) -> Vec<bool> {
+        Vec::new()
+    }
+
     /// Marks each transaction of a key whose right to spend the ancestors or the block may change. Without those and
     /// the unpaid ones, the removal of further unpaid transactions changes no balance.
     fn find_changed_grants(_ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {

@@ -40,4 +40,3 @@ pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use restorer::SnapshotRestorer;
 pub use snapshot::{MAX_CHUNK_BYTES, Snapshot, SnapshotChunk, SnapshotError};
 pub use state::{ApplyError, EntryError, State};
-pub use unfunded_removals::PayerKey;

@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use jonquil_types::{BlockId, Certificate, Hash, Height};
+use jonquil_types::{BlockId, Certificate, Hash, Height, Transaction};
 
 use crate::delta::Delta;
 use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
@@ -186,8 +186,15 @@ impl State {
             return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
         }
         self.write_overlay(overlay);
-        self.unfunded_removals.add_removals(&overlay.delta.unfunded_removals);
+        self.unfunded_removals.add_removals(&overlay.delta.unfunded_removals, height);
         Ok(overlay.committed_output.clone())
+    }
+
+    /// Returns the height of a removal that found its payer unable to pay, and that has the signer of `transaction` and a
+    /// greater `valid_from`. Nodes may differ in this, so no result may depend on it.
+    pub fn find_later_unfunded_removal(&self, transaction: &Transaction) -> Option<Height> {
+        self.unfunded_removals
+            .find_later_removal(transaction.get_signer(), transaction.get_window().valid_from)
     }
 
     pub(crate) fn write_overlay(&mut self, overlay: &Overlay) {

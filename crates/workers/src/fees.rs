@@ -8,7 +8,7 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
 use jonquil_state::{Application, BlockDebits, ScanCounts, State};
-use jonquil_types::{Block, BlockId, Height};
+use jonquil_types::{Block, BlockId, Height, TransactionId};
 
 use crate::SharedState;
 
@@ -61,7 +61,9 @@ impl<A: Application> FeeWorker<A> {
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Preparation(_) => FeeReport::Preparation,
-            FeeJob::Proposal { ancestors, draft } => self.check_draft(state, &ancestors, draft),
+            FeeJob::Proposal { ancestors, draft, arrival_heights } => {
+                self.check_draft(state, &ancestors, draft, &arrival_heights)
+            }
         })
     }
 
@@ -74,7 +76,13 @@ impl<A: Application> FeeWorker<A> {
         }
     }
 
-    fn check_draft(&mut self, state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
+    fn check_draft(
+        &mut self,
+        state: &State,
+        ancestors: &[Arc<Block>],
+        draft: Arc<Block>,
+        arrival_heights: &[Height],
+    ) -> FeeReport {
         let fee = A::get_fee(state);
         self.sum_debits(ancestors, state.get_height(), fee);
         let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
@@ -89,14 +97,18 @@ impl<A: Application> FeeWorker<A> {
                 unpaid_ids,
             };
         }
+        let passed_flags = A::find_passed(state, &block, arrival_heights);
+        if passed_flags.contains(&true) {
+            unpaid_ids.extend(iter_marked_ids(&block, &passed_flags));
+            block = remove_transactions(&block, passed_flags);
+        }
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
             let verdicts = A::find_unpaid(state, &ancestors, &block);
             if !verdicts.contains(&true) {
                 return FeeReport::Proposal { draft_id, block, unpaid_ids };
             }
-            let pairs = block.get_transactions().iter().zip(&verdicts);
-            unpaid_ids.extend(pairs.filter(|(_, is_unpaid)| **is_unpaid).map(|(item, _)| item.get_id()));
+            unpaid_ids.extend(iter_marked_ids(&block, &verdicts));
             let pairs = verdicts.into_iter().zip(A::find_changed_grants(&ancestors, &block));
             block = remove_transactions(&block, pairs.map(|(is_unpaid, is_changed)| is_unpaid || is_changed));
         }
@@ -104,6 +116,15 @@ impl<A: Application> FeeWorker<A> {
         let block = remove_transactions(&block, A::find_uncertain(state, &ancestors, &block));
         FeeReport::Proposal { draft_id, block, unpaid_ids }
     }
+}
+
+fn iter_marked_ids(block: &Block, flags: &[bool]) -> impl Iterator<Item = TransactionId> {
+    block
+        .get_transactions()
+        .iter()
+        .zip(flags)
+        .filter(|(_, is_marked)| **is_marked)
+        .map(|(item, _)| item.get_id())
 }
 
 fn remove_transactions(block: &Block, is_removed: impl IntoIterator<Item = bool>) -> Arc<Block> {

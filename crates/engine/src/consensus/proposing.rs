@@ -171,7 +171,8 @@ impl Consensus {
         }
         let ancestors = list_fee_ancestors(&slot.branch, parts.pipeline);
         self.draft = ProposalDraft::Checking(draft.clone());
-        parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
+        let arrival_heights = parts.mempool.list_arrival_heights(&draft);
+        parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft, arrival_heights }));
         None
     }
 

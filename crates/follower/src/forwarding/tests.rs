@@ -322,3 +322,18 @@ async fn an_upstream_is_not_suspended_for_lack_of_a_named_predecessor() {
         assert_eq!(upstreams.list_preferred(), expected_order);
     }
 }
+
+#[tokio::test]
+async fn a_resend_keeps_the_chain_sum_of_its_predecessor() {
+    let (mut forwarder, predecessor) = (build_forwarder(), "7:30+5".parse().ok());
+    let transactions = vec![sign_current_transaction()];
+    forwarder.forward_transactions(
+        SubmissionSource::Client,
+        transactions,
+        vec![predecessor],
+        oneshot::channel().0,
+    );
+    answer_batch(&mut forwarder, &[ACCEPTED]).await;
+    assert!(forwarder.select_upstream(Some(1)));
+    assert_eq!(forwarder.deliveries.next().await.unwrap().0.transactions[0].1, predecessor);
+}

@@ -193,8 +193,7 @@ impl UnconfirmedSet {
         self.deliveries.remove(&(id, predecessor));
         let Some(entry) = self.entries.get_mut(&id) else { return };
         if entry.upstream.is_none() {
-            // A resend may come after the upstream has dropped the record that `chain_sum` requires.
-            entry.predecessor = predecessor.map(|it| PredecessorId { chain_sum: None, ..it });
+            entry.predecessor = predecessor;
         }
         entry.upstream = upstream.or(entry.upstream);
         if entry.upstream.is_none() || entry.is_passed || entry.resend_count == MAX_RESEND_COUNT {

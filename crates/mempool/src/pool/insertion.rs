@@ -67,6 +67,7 @@ impl Mempool {
             cost: self.compute_cost(&transaction),
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
+            arrival_height: self.committed_height,
             valid_from: transaction.get_window().valid_from,
             location,
             reservation,

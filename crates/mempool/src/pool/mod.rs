@@ -118,7 +118,7 @@ pub enum AdmissionError {
     AccountLimit,
     #[error(
         "the free balance of the payer in asset 0, less its pending transactions, is below the fee \
-         (a trade key without a current grant is its own payer), or was so at a removal that the signer signed later"
+         (a trade key without a current grant is its own payer)"
     )]
     InsufficientFee,
     #[error("this node has neither accepted nor committed the predecessor of the transaction")]

@@ -3,7 +3,9 @@
 
 use std::iter;
 
-use jonquil_types::{Address, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{
+    Address, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction,
+};
 
 use super::containers::{Arena, Slot, SlotIndex};
 use super::fees::Reservation;
@@ -53,6 +55,8 @@ pub struct Entry {
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.
     pub arrival_index: u64,
+    /// The committed height at its arrival.
+    pub arrival_height: Height,
     /// A copy, so that ordering entries does not read their transactions.
     pub valid_from: Timestamp,
     pub location: Location,

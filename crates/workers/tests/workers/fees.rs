@@ -18,7 +18,11 @@ fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
     for prepared in &parents {
         for (expected_count, parent) in parents.iter().enumerate() {
             worker.handle_job(FeeJob::Preparation(vec![prepared.clone()]));
-            let job = FeeJob::Proposal { ancestors: vec![parent.clone()], draft: chain.build_block(2, &[0]) };
+            let job = FeeJob::Proposal {
+                arrival_heights: Vec::new(),
+                ancestors: vec![parent.clone()],
+                draft: chain.build_block(2, &[0]),
+            };
             let Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids, .. }) = worker.handle_job(job)
             else {
                 panic!("expected FeeReport::Proposal");
@@ -43,7 +47,8 @@ fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
             (0..dependent_count).map(sign_dependent).chain(template.get_transactions().to_vec());
         let draft =
             Block::new(template.get_header().get_position(), Default::default(), transactions.collect());
-        let job = FeeJob::Proposal { ancestors: Vec::new(), draft: Arc::new(draft) };
+        let job =
+            FeeJob::Proposal { arrival_heights: Vec::new(), ancestors: Vec::new(), draft: Arc::new(draft) };
         let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(job) else {
             panic!("expected FeeReport::Proposal");
         };
@@ -66,7 +71,7 @@ fn two_removals_defer_no_transaction_that_pays() {
     let position = chain.build_block(1, &[0]).get_header().get_position();
     let draft = Arc::new(Block::new(position, Default::default(), transactions.clone()));
     let Event::FeesChecked(FeeReport::Proposal { block, .. }) =
-        worker.handle_job(FeeJob::Proposal { ancestors: Vec::new(), draft })
+        worker.handle_job(FeeJob::Proposal { arrival_heights: Vec::new(), ancestors: Vec::new(), draft })
     else {
         panic!("expected FeeReport::Proposal");
     };

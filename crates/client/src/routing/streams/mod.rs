@@ -78,6 +78,8 @@ struct Entry {
     has_valid_successor: bool,
     /// The current attempt was accepted as a new transaction, so that node had all earlier entries.
     was_new: bool,
+    /// The node of its first acceptance already had it, perhaps from another client.
+    was_known: bool,
     /// That of the predecessor of its latest send, or 0.
     chain_sum: u64,
     /// A later entry has been sent without it.
@@ -124,6 +126,8 @@ struct Stream {
     accepted_sequence: u64,
     /// The same for those that were accepted as new. Another client may have sent the others.
     admitted_sequence: u64,
+    /// The highest sequence that a notification has confirmed, with the time of its submission.
+    last_confirmed: (u64, MonotonicTime),
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -186,6 +190,7 @@ impl Stream {
             in_flight_count: 0,
             accepted_sequence: 0,
             admitted_sequence: 0,
+            last_confirmed: (0, now),
             mode: Mode::Open,
             tried: Vec::new(),
             moved_at: now,
@@ -274,6 +279,7 @@ impl<C> Streams<C> {
             is_invalid: false,
             has_valid_successor: false,
             was_new: false,
+            was_known: false,
             chain_sum: 0,
             is_passed: false,
             nonce_holder_id: None,
@@ -347,6 +353,13 @@ impl<C> Streams<C> {
         }
         self.return_stream(key, routes, now);
         self.streams[&key].ids.len()
+    }
+
+    /// Call it before a notification resolves `id`. A reply may instead confirm what committed before its submission.
+    pub fn record_notification(&mut self, id: TransactionId) {
+        let Some(entry) = self.entries.get(&id).filter(|entry| !entry.was_known) else { return };
+        let stream = self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
+        stream.last_confirmed = stream.last_confirmed.max((entry.sequence, entry.submitted_at));
     }
 
     /// Reports and forgets the transaction `id`, if it is unresolved.

@@ -6,7 +6,7 @@
 //!
 //! The client alone could not ensure this: a node may refuse one call and accept the next, and both answers may be lost.
 
-use jonquil_exchange::Payload;
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{MonotonicTime, PredecessorId, Timestamp, TransactionId};
 
 use super::{Attempt, Entry, State, Streams};
@@ -36,6 +36,14 @@ impl Predecessor {
 }
 
 impl Entry {
+    /// A removal must take effect, and a later cancel of a replacement's new ID reaches the old order only through it.
+    fn may_execute_late(&self) -> bool {
+        Payload::from_bytes(self.transaction.get_payload()).is_ok_and(|Payload { operation, .. }| {
+            operation.is_removal()
+                || operation.get_items().iter().any(|it| matches!(it, Operation::Replace { .. }))
+        })
+    }
+
     /// Whether `earlier` is invalid, and `self` need not wait for a deposit that may make it valid. A removal must work
     /// without a balance.
     fn can_pass_invalid(&self, earlier: &Self) -> bool {
@@ -70,19 +78,33 @@ impl<C> Streams<C> {
         })
     }
 
+    /// Whether `entry` was accepted, and a later one has executed without it. A proposer has then dropped it as unpaid.
+    fn is_overtaken_on_chain(&self, entry: &Entry) -> bool {
+        let (sequence, submitted_at) = self.streams[&entry.get_stream_key()].last_confirmed;
+        entry.sequence < sequence
+            && entry.accepted_at.is_some()
+            && entry.valid_at <= submitted_at
+            && !entry.may_execute_late()
+    }
+
     /// Whether a send of `entry` need not wait for `earlier`, even if that is valid.
-    fn can_skip(&self, entry: &Entry, earlier: &Entry, now: MonotonicTime) -> bool {
+    fn can_skip(&self, entry: &Entry, earlier: &Entry, is_copy: bool, now: MonotonicTime) -> bool {
         // Naming a post-dated one that the node takes is harmless, and ends the search through a long schedule.
+        // The node that gets a copy may lack it.
         let is_taken =
             earlier.state == State::Accepted || earlier.state == State::InFlight && !earlier.may_be_pending;
         earlier.is_passed
-            || earlier.valid_at > now && entry.valid_at <= now && !is_taken
+            || self.is_overtaken_on_chain(earlier)
+            || earlier.valid_at > now && entry.valid_at <= now && (is_copy || !is_taken)
             || self.has_window_ended(earlier, now)
             || self.find_nonce_holder(earlier, now).is_some()
     }
 
     /// Returns `attempt` with its predecessor. Call it for each send. A copy goes to another endpoint than its stream.
     pub fn name_predecessor(&mut self, attempt: Attempt, is_copy: bool, now: MonotonicTime) -> Attempt {
+        if self.is_overtaken_on_chain(&self.entries[&attempt.id]) {
+            self.entries.entry(attempt.id).and_modify(|entry| entry.is_passed = true);
+        }
         let entry = &self.entries[&attempt.id];
         // No node admits a transaction after one with its nonce, so this send only asks for a verdict or a confirmation.
         if let Some(holder) = self.find_nonce_holder(entry, now).or(entry.is_passed.then_some(entry)) {
@@ -110,7 +132,7 @@ impl<C> Streams<C> {
         let mut is_waiting = false;
         for (_, id) in self.streams[&entry.get_stream_key()].ids.range(..entry.sequence).rev() {
             let earlier = &self.entries[id];
-            if self.can_skip(entry, earlier, now) || !is_waiting && entry.can_pass_invalid(earlier) {
+            if self.can_skip(entry, earlier, is_copy, now) || !is_waiting && entry.can_pass_invalid(earlier) {
                 passed_ids.extend((earlier.valid_at <= now && !earlier.is_passed).then_some(*id));
                 continue;
             }

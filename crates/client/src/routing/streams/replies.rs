@@ -55,6 +55,7 @@ impl<C> Streams<C> {
                     self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
                 }
                 Reply::Pending { was_pending } => {
+                    entry.was_known |= was_pending && entry.accepted_at.is_none();
                     entry.may_be_pending = true;
                     entry.accepted_at.get_or_insert(now);
                     if is_current && !is_copy {

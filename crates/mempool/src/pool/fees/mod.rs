@@ -30,8 +30,9 @@ pub enum FeeJob {
     /// Shortens a later `Proposal` whose ancestors are among these blocks. It affects no result.
     Preparation(Vec<Arc<Block>>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
-    /// parent of `draft`, and include each block that the committed state may still lack.
-    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block> },
+    /// parent of `draft`, and include each block that the committed state may still lack. `arrival_heights` is
+    /// that of [`Mempool::list_arrival_heights`].
+    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block>, arrival_heights: Vec<Height> },
 }
 
 /// Answers the [`FeeJob`] of the same name.
@@ -186,6 +187,14 @@ impl Mempool {
         // In this order no entry has to search its account's queue.
         slots.sort_unstable();
         slots.into_iter().for_each(|(_, slot)| self.set_suspended(slot, false));
+    }
+
+    /// Returns for each transaction of `draft` the committed height at which it entered the pool.
+    pub fn list_arrival_heights(&self, draft: &Block) -> Vec<Height> {
+        let slots = draft.get_transactions().iter().map(|transaction| self.find_by_id(&transaction.get_id()));
+        slots
+            .map(|slot| slot.map_or(self.committed_height, |slot| self.queues.entries[slot].arrival_height))
+            .collect()
     }
 
     /// Removes the transactions that would have paid no fee in an own block, so that no later one selects them.

@@ -102,7 +102,7 @@ impl Validator {
                 (transactions.len(), FeeReport::Audit(build_funding(&transactions)))
             }
             FeeJob::Preparation(ancestors) => (count_unsummed(&ancestors), FeeReport::Preparation),
-            FeeJob::Proposal { ancestors, draft } => {
+            FeeJob::Proposal { ancestors, draft, .. } => {
                 let count = count_unsummed(&ancestors) + draft.get_transactions().len();
                 (
                     count,
