@@ -1,14 +1,17 @@
-# A transaction that was refused as unpaid executed after a later cancel
+# A late request executes a transaction that a later one has passed
 
-**Found by** a model developer, as a cost of the [signer order](bug-reorder-at-failover-in-overload.md).
+**Found by** a model developer, as a cost of the [signer order](bug-reorder-at-failover-in-overload.md). **It is still open.**
 
-**Symptom.** A paused validator held a payment and a cancel-all. The next one refused the payment, which could not pay its fee, and committed the cancel. The first
-resumed, and the payment executed after the cancel.
+**Symptom.** A paused validator holds a payment and a cancel-all. The next one refuses the payment, which cannot pay its fee, and commits the cancel. The first
+resumes, and the payment executes after the cancel.
 
-**Cause.** The library lets a cancel pass an unpaid transaction, and cannot withdraw the copy at the paused node. That was valid once the cancel had freed the balance.
+**Cause.** The library lets a later transaction pass an invalid one, and cannot withdraw the send that is still under way. That is valid once the cancel has freed the balance.
 
-**Fix.** The node that resumes executes the cancel, and so [learns that the payment was passed](bug-unpaid-payment-executes-after-later-ones.md). That file has the unit test and the cost.
+**What was tried.** The node that resumes executes the cancel, and can refuse what has a smaller `valid_from`. That passed the script, but it cannot tell a late request from a new one, and
+[refused funded payments](bug-funded-payment-refused-after-cancel.md), so it was undone. It also missed [deposits](bug-deposit-revives-passed-payment.md) and [released nonces](bug-released-nonce-revives-passed-payment.md).
 
-**Test.** `checks/reproductions/invalid-transaction-executes-after-cancel`. It now also accepts a refusal of the payment, and then verifies its expiry.
+**Possible fix, not tried.** Each send states the last block time at which a node may admit it, and a transaction is passed only after that time. It would cover all three, and delay such a cancel by about a request timeout.
 
-**Cost.** None of its own.
+**Test.** `checks/known_issues/invalid-transaction-executes-after-cancel`. It also accepts a refusal of the payment, and then verifies its expiry.
+
+**Cost.** None, since nothing remains changed.

@@ -6,11 +6,11 @@
 
 **Cause.** The proposer dropped the unpaid payment from its block and its own pool. The other pools kept it, and it could pay after the cancel.
 
-**Fix.** Execution notes each removal that finds its payer unable to pay. Every earlier transaction of that signer would have been unpaid at its position, so origins, audits and proposers treat it as
-unpaid from then on. The notes are outside the state root and change no result, so a faulty proposer gains nothing, and no rules version is needed.
+**Fix.** Execution notes each removal that finds its payer unable to pay. Every earlier transaction of that signer would have been unpaid at its position, so each proposer drops those that its pool held
+before that removal committed. The notes are outside the state root and change no result, so a faulty proposer gains nothing, and no rules version is needed.
 [Replacements are exempt](bug-dropped-replacement-leaves-order-open.md).
 
 **Test.** `removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpaid`, and `checks/reproductions/unpaid-payment-executes-after-later-ones`.
 
-**Cost.** A payment that was refused as unpaid cannot be submitted again after such a cancel: it has to expire, and be signed again. The notes take up to 10 MB. A node lacks those from before
+**Cost.** A pool entry has 8 more bytes. The notes take up to 10 MB. A node lacks those from before
 its checkpoint or snapshot, and keeps at least the last 32,768.

@@ -6,7 +6,7 @@ Three testers in turn found 16 bugs in the [predecessors](bug-reorder-at-failove
 |---|---|
 | Library and follower | A send names the previous transaction that may execute. One that it skips is *passed*, and no node can admit a later send of that |
 | Validator | It admits a transaction only after its predecessor, and with a [chain sum](bug-reorder-after-lost-refusal.md) only after all that precede it |
-| Fee checks | A removal that executes without a balance [leaves the earlier transactions unpaid](bug-unpaid-payment-executes-after-later-ones.md) |
+| Fee checks | A removal that executes without a balance [ends the earlier pending transactions](bug-unpaid-payment-executes-after-later-ones.md) |
 
 A passed transaction may have committed, so the library still sends it, as its own predecessor. That gets a confirmation or a refusal, and never an admission.
 

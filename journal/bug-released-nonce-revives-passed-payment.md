@@ -1,0 +1,11 @@
+# A released nonce lets a late request execute a passed payment
+
+**Found by** a model tester of the [signer order](signer-order.md). It needs no faulty node, and **is still open**.
+
+**Symptom.** One client link delays requests by 3 s. A payment repeats a nonce whose window soon ends, and a second payment passes it. The delayed first send arrives when the nonce is free, and executes second.
+
+**Cause.** That of the [late request](bug-invalid-transaction-executes-after-cancel.md), whose file has the attempt and a possible fix.
+
+**Test.** `checks/known_issues/released-nonce-revives-passed-payment`.
+
+**Cost.** None, since nothing was changed.
