@@ -231,7 +231,6 @@ impl<C> Router<C> {
             Event::Confirmed { endpoint, confirmations } => {
                 self.checks.record_confirmations(endpoint, confirmations.len());
                 for (id, confirmation) in confirmations {
-                    self.streams.record_notification(id);
                     self.streams.resolve_entry(
                         id,
                         Resolution::Confirmed(confirmation),

@@ -313,15 +313,18 @@ fn blocked_cancel_waits_for_the_resend_of_its_stream() {
 #[test]
 fn accepted_transaction_is_not_admitted_again_after_a_later_one_is_confirmed() {
     let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
-    for (payload, expected_predecessor) in [(Vec::new(), Some(0)), (cancel, None)] {
+    for (payload, answer_count, expected_predecessor) in
+        [(&[][..], 2, Some(0)), (&[], 0, Some(0)), (&cancel, 2, None)]
+    {
         let mut fixture = Fixture::new(&[0]);
         let window = build_default_window(fixture.now.wall);
         let later =
             Transaction::sign_externally(PublicKey([7; 32]), 1, window, b"", |_| Signature([0; 64])).unwrap();
-        fixture.submit_payload(0, &payload, Duration::ZERO);
+        fixture.submit_payload(0, payload, Duration::ZERO);
         fixture.handle_event(Event::Submitted { route: fixture.route, transaction: later.clone() });
-        (0..2).for_each(|_| _ = fixture.answer_call(&[ACCEPTANCE]));
+        (0..answer_count).for_each(|_| _ = fixture.answer_call(&[ACCEPTANCE]));
         fixture.handle_event(Event::Confirmed { endpoint: 0, confirmations: vec![(later.get_id(), ())] });
+        (answer_count..2).for_each(|_| _ = fixture.answer_call(&[ACCEPTANCE]));
         assert_eq!(fixture.advance_time(Duration::from_secs(2)), [(0, expected_predecessor)]);
     }
 }

@@ -78,8 +78,8 @@ struct Entry {
     has_valid_successor: bool,
     /// The current attempt was accepted as a new transaction, so that node had all earlier entries.
     was_new: bool,
-    /// The node of its first acceptance already had it, perhaps from another client.
-    was_known: bool,
+    /// The same for any attempt.
+    was_ever_new: bool,
     /// That of the predecessor of its latest send, or 0.
     chain_sum: u64,
     /// A later entry has been sent without it.
@@ -126,7 +126,7 @@ struct Stream {
     accepted_sequence: u64,
     /// The same for those that were accepted as new. Another client may have sent the others.
     admitted_sequence: u64,
-    /// The highest sequence that a notification has confirmed, with the time of its submission.
+    /// The highest sequence that was accepted as new and is confirmed, with the time of its submission.
     last_confirmed: (u64, MonotonicTime),
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
@@ -142,6 +142,8 @@ pub(super) struct Streams<C> {
     streams: HashMap<StreamKey, Stream>,
     /// The first entry with each nonce.
     nonce_holders: HashMap<(StreamKey, u64), TransactionId>,
+    /// What `Stream::last_confirmed` becomes if the next reply for this confirmed transaction says that it was new.
+    early_confirmations: HashMap<TransactionId, (StreamKey, (u64, MonotonicTime))>,
     outboxes: Vec<Outbox>,
     flush_times: FlushTimes,
     expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
@@ -229,6 +231,7 @@ impl<C> Streams<C> {
             entries: HashMap::default(),
             streams: HashMap::default(),
             nonce_holders: HashMap::default(),
+            early_confirmations: HashMap::default(),
             outboxes: endpoint_names.iter().map(|name| Outbox::new(name)).collect(),
             flush_times: FlushTimes::default(),
             expiry_times: BTreeMap::new(),
@@ -279,7 +282,7 @@ impl<C> Streams<C> {
             is_invalid: false,
             has_valid_successor: false,
             was_new: false,
-            was_known: false,
+            was_ever_new: false,
             chain_sum: 0,
             is_passed: false,
             nonce_holder_id: None,
@@ -355,13 +358,6 @@ impl<C> Streams<C> {
         self.streams[&key].ids.len()
     }
 
-    /// Call it before a notification resolves `id`. A reply may instead confirm what committed before its submission.
-    pub fn record_notification(&mut self, id: TransactionId) {
-        let Some(entry) = self.entries.get(&id).filter(|entry| !entry.was_known) else { return };
-        let stream = self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
-        stream.last_confirmed = stream.last_confirmed.max((entry.sequence, entry.submitted_at));
-    }
-
     /// Reports and forgets the transaction `id`, if it is unresolved.
     pub fn resolve_entry(
         &mut self,
@@ -382,6 +378,12 @@ impl<C> Streams<C> {
         if matches!(resolution, Resolution::Confirmed(_)) {
             stream.record_acceptance(&entry);
             stream.resume_delay.reset_delay();
+            let position = (entry.sequence, entry.submitted_at);
+            if entry.was_ever_new {
+                stream.last_confirmed = stream.last_confirmed.max(position);
+            } else if entry.open_call_count > 0 && stream.ids.range(..entry.sequence).next().is_some() {
+                self.early_confirmations.insert(id, (key, position));
+            }
             if entry.open_call_count == 1 && entry.send_count == 1 && !entry.may_be_pending {
                 self.outboxes[stream.endpoint].record_held_answer(now);
             }

@@ -44,6 +44,12 @@ impl<C> Streams<C> {
         let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
         let mut invalid_ids = HashMap::<StreamKey, Vec<TransactionId>>::default();
         for (attempt @ Attempt { id, number, .. }, reply) in call.attempts.into_iter().zip(replies) {
+            if let Some((key, position)) = self.early_confirmations.remove(&id)
+                && matches!(reply, Reply::Pending { was_pending: false })
+                && let Some(stream) = self.streams.get_mut(&key)
+            {
+                stream.last_confirmed = stream.last_confirmed.max(position);
+            }
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
                 continue;
@@ -55,7 +61,7 @@ impl<C> Streams<C> {
                     self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
                 }
                 Reply::Pending { was_pending } => {
-                    entry.was_known |= was_pending && entry.accepted_at.is_none();
+                    entry.was_ever_new |= !was_pending;
                     entry.may_be_pending = true;
                     entry.accepted_at.get_or_insert(now);
                     if is_current && !is_copy {
