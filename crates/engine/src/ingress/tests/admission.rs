@@ -373,3 +373,25 @@ fn transactions_of_an_undecided_block_still_fill_the_window() {
     fixture.submit_transactions(&transactions);
     assert_eq!(fixture.list_pending(&transactions).len(), 50, "only the share of this origin is left");
 }
+
+/// No block can include the flood, whose windows last 1 µs. Draining its payers before `valid_from` has the same effect.
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "a flood that pays no fee has taken the credit")]
+fn post_dated_flood_that_pays_no_fee_leaves_credit_to_a_payment() {
+    let (mut fixture, valid_from) = (Fixture::new(10), Timestamp(0) + Duration::from_secs(60));
+    fixture.ingress.mempool.set_fee(1);
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_micros(1) };
+    let sign_for_account = |account| {
+        let key = testing::derive_account_key(0, account);
+        Transaction::sign_payload(&key, ChainId::default(), 0, window, b"").unwrap()
+    };
+    fixture.submit_transactions(&Vec::from_iter((1..=200).map(sign_for_account)));
+    fixture.submitter.connection_id = 1;
+    let token = fixture.submit_transactions(&sign_payloads(0, 0..1, b""));
+    for _ in 0..5 {
+        fixture.advance_time(Duration::from_millis(200));
+        fixture.commit_block(&[]);
+    }
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New)], "a flood that pays no fee has taken the credit");
+}
