@@ -343,17 +343,25 @@ fn wait_before_the_engine_counts_toward_the_timeout() {
 
 #[test]
 fn saturation_lasts_while_undecided_blocks_fill_the_window() {
-    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..200, b""));
-    fixture.conditions.saturated_window = (37 * WORK) as f64;
-    fixture.submit_transactions(&transactions[..101]);
-    fixture.advance_time(Duration::from_millis(600));
-    let position = BlockPosition { height: Height(2), ..Default::default() };
-    let block = Block::new(position, BlockMetadata::default(), transactions[50..100].to_vec());
-    fixture.ingress.mempool.record_undecided(Arc::new(block));
-    fixture.commit_block(&transactions[..50]);
-    fixture.advance_time(Duration::from_secs(2));
-    fixture.submit_transactions(&transactions[101..]);
-    assert_eq!(fixture.list_pending(&transactions[101..]), []);
+    let (mut fixture, gossip) = (Fixture::new(100), sign_payloads(1, 0..100, b""));
+    fixture.conditions.saturated_window = (36 * WORK) as f64 - 0.5;
+    fixture.deliver_transactions(1, &gossip);
+    fixture.run_jobs();
+    (0..2).for_each(|_| fixture.commit_block(&[]));
+    let position = BlockPosition { height: Height(3), ..Default::default() };
+    fixture.ingress.mempool.record_undecided(Arc::new(Block::new(
+        position,
+        BlockMetadata::default(),
+        gossip,
+    )));
+    fixture.advance_time(Duration::from_secs(1));
+    let transactions = sign_payloads(0, 0..100, b"");
+    fixture.submit_transactions(&transactions);
+    assert_eq!(
+        fixture.list_pending(&transactions).len(),
+        18,
+        "only the share of the saturated window is left"
+    );
 }
 
 #[test]
