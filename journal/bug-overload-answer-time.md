@@ -4,13 +4,19 @@
 
 **Cause.** The timeout began when the engine took the call from its inbox, where the wait has no limit.
 
+A second cause was the wait for the verifier: up to three signature jobs followed the wait for credit, with no limit. A build that logged each stage showed up to 1.4 s
+there, on starved cores.
+
 **Fix, in part.** The timeout begins when the RPC server takes up the call. An older call gets the credit that is free, and is otherwise refused at once.
-The time in the client, in the socket and on a starved thread has no bound that a node could enforce, and `docs/overload.md` says so. The 1 s limit of the `overload`
-scenario at five times the capacity has not been measured again.
+A transaction with credit that still waits for an earlier job after 750 ms is refused. The engine therefore answers within 750 ms and one signature job, plus the fee check.
 
-**Test.** `wait_before_the_engine_counts_toward_the_timeout`.
+**Tests.** `wait_before_the_engine_counts_toward_the_timeout` and `submissions_with_credit_wait_for_no_further_job_after_their_timeout`.
 
-**Cost.** A call that has already waited in the server is refused sooner.
+**Still open.** Before the second fix, `scenario overload --validators 7` took 1,312 ms on 32 idle cores. With it, only a busy machine was available, where four validators got 0.7 cores each.
+The longest answer took 5.5 s at the client, but 1.6 s from the RPC server to the engine's decision, and that one was spent before the engine got the call. The rest was in the sockets, the one RPC thread
+or the load generator, which was itself up to 1.1 s late. A node can refuse only what it has read. `checks/known_issues/overload-answer-time` shows it.
+
+**Cost.** A call that has already waited in the server is refused sooner, and a slow verifier causes refusals where it caused late acceptances.
 
 ## The overload tests on several nodes
 
