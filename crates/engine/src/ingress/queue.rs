@@ -16,6 +16,8 @@ const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 const MAX_SMALL_ACCOUNT_LENGTH: usize = 40;
 /// The same limit for its removals. After refusals, a client resends up to 2 s of a signer's fair rate at once.
 const MAX_REMOVING_ACCOUNT_LENGTH: usize = 120;
+/// Limit on the work up to an account's last removal, so that a trailing cancel gives no priority to a flood of batches.
+const MAX_REMOVAL_PREFIX_WORK: u64 = 2 * MAX_REMOVING_ACCOUNT_LENGTH as u64 * TYPICAL_WORK;
 
 /// Identifies the result that a submission is waiting for, what it is charged, and what must precede it.
 #[derive(Clone, Copy)]
@@ -146,7 +148,9 @@ impl SubmissionQueue {
                 *urgent = if submission.is_removal { *whole } else { *urgent };
             }
         }
-        accounts.retain(|_, [whole, _]| whole.length <= MAX_REMOVING_ACCOUNT_LENGTH);
+        accounts.retain(|_, [whole, urgent]| {
+            whole.length <= MAX_REMOVING_ACCOUNT_LENGTH && urgent.work <= MAX_REMOVAL_PREFIX_WORK
+        });
         let mut prefixes = Vec::from_iter(accounts.into_iter().map(|(key, [_, urgent])| (key, urgent)));
         prefixes.sort_by_key(|(_, prefix)| prefix.work);
         let (mut lengths, mut taken_work) = (BTreeMap::new(), 0);

@@ -11,7 +11,7 @@ use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::Exchange;
 use jonquil_mempool::AdmissionError;
 use jonquil_state::{Application, ScanCounts};
-use jonquil_types::{Height, Transaction, verify_transactions};
+use jonquil_types::{Height, Timestamp, Transaction, verify_transactions};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -103,12 +103,15 @@ impl<'a> FeeHold<'a> {
     /// Returns whether the refusal is final for each of `transactions`, which the latest submission could not pay for.
     /// An upstream may lag or lie, so a follower requires that its own state cannot pay either. A validator requires that
     /// of a removal: its refusal may rest on the reservations of pending transactions, after which it needs no balance.
+    /// A post-dated one is exempt, because those that it competes with outlast the hold.
     pub async fn check_refusals(&self, transactions: Vec<Transaction>) -> Vec<bool> {
         if self.get_barrier_height().is_none() {
             return vec![false; transactions.len()];
         }
-        let is_forwarding = self.submissions.backend.is_forwarding();
-        let needs_proof = |it: &Transaction| is_forwarding || Exchange::is_removal(it.get_payload());
+        let (is_forwarding, now) = (self.submissions.backend.is_forwarding(), Timestamp::read_system_clock());
+        let needs_proof = |it: &Transaction| {
+            is_forwarding || it.get_window().valid_from <= now && Exchange::is_removal(it.get_payload())
+        };
         let checked = Vec::from_iter(transactions.iter().filter(|it| needs_proof(it)).cloned());
         let mut verdicts =
             if checked.is_empty() { Vec::new() } else { self.find_unpayable(checked).await }.into_iter();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use jonquil_exchange::Operation;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Backend;
-use jonquil_types::Timestamp;
+use jonquil_types::{Timestamp, ValidityWindow};
 use serde_json::json;
 
 use crate::mock_chain::*;
@@ -187,6 +187,19 @@ async fn a_hold_without_a_final_refusal_ends_after_1250_ms() {
 }
 
 /// The backend refuses as a pool does whose pending transactions have reserved the balance, or claimed the order.
+#[tokio::test]
+async fn a_validator_holds_no_post_dated_removal_beyond_the_barrier() {
+    let chain = Chain::with_fee(4, 10);
+    let node = start_refusing_node(&chain).await;
+    node.backend.behavior.lock().open_barriers = None;
+    let valid_from = Timestamp::read_system_clock() + Duration::from_secs(60);
+    let window = ValidityWindow { valid_from, valid_until: valid_from + Duration::from_secs(10) };
+    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+    let transaction = chain.build_signer(1).sign_in_window(cancel_all, &[], window).unwrap();
+    let parameters = json!({"transaction": encode_transaction(&transaction)});
+    assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, "InvalidTransaction");
+}
+
 #[tokio::test]
 async fn a_refusal_of_a_removal_is_final_only_if_the_committed_state_cannot_pay() {
     let chain = Chain::with_fee(4, 10);

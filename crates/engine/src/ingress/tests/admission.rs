@@ -297,6 +297,22 @@ fn removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up() {
 }
 
 #[test]
+fn reserve_for_removals_takes_no_costly_prefix() {
+    let mut fixture = Fixture::new(100);
+    let classify = |payload: &[u8]| if payload == CANCEL_PAYLOAD { Priority::High } else { Priority::Normal };
+    fixture.ingress.mempool = Mempool::new(MempoolConfig::default(), classify, 0)
+        .with_removal_function(|payload| payload == CANCEL_PAYLOAD)
+        .with_cost_function(|payload| if payload == b"batch" { 200 } else { 1 });
+    fixture.submit_transactions(&sign_payloads(0, 0..200, b""));
+    let [costly, typical] = [(1, &b"batch"[..]), (2, b"")].map(|(account, payload)| {
+        [sign_payloads(account, 0..100, payload), sign_payloads(account, 100..101, CANCEL_PAYLOAD)].concat()
+    });
+    fixture.submit_transactions(&[&costly[..], &typical].concat());
+    fixture.advance_time(TICK_INTERVAL);
+    assert_eq!([&costly, &typical].map(|items| fixture.list_pending(items).len()), [0, 101]);
+}
+
+#[test]
 fn block_space_limits_the_window_of_costly_transactions() {
     for (cost_function, expected_count) in [((|_| 1) as fn(&[u8]) -> u32, 1000), (|_| 200, 100)] {
         let (mut fixture, transactions) = (Fixture::new(1_000_000), sign_payloads(0, 0..1000, b""));
