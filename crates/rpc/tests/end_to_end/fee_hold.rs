@@ -193,7 +193,7 @@ async fn a_validator_holds_no_post_dated_removal_beyond_the_barrier() {
     let node = start_refusing_node(&chain).await;
     node.backend.behavior.lock().open_barriers = None;
     let valid_from = Timestamp::read_system_clock() + Duration::from_secs(60);
-    let window = ValidityWindow { valid_from, valid_until: valid_from + Duration::from_secs(10) };
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(10) };
     let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
     let transaction = chain.build_signer(1).sign_in_window(cancel_all, &[], window).unwrap();
     let parameters = json!({"transaction": encode_transaction(&transaction)});
