@@ -6,9 +6,11 @@
 
 **Cause, by reading.** Each pool drops an unpaid transaction by itself, so it can lose the first payment and keep the second. The library then resent the first.
 
-**Partial fix.** Once a transaction that a node accepted as new is confirmed, the library passes the accepted ones before it, except removals and replacements. One run then had 7 of 600. Those were not traced: a resend can
+**Partial fix.** Once a transaction that a node accepted as new is confirmed, the library passes the accepted ones before it, except removals and replacements. One run then had 2 of 600. Those were not traced: a resend can
 cross that confirmation, and another pool can still hold the first payment. A pool would also have to drop what follows an unpaid entry.
 
 **Tests.** `accepted_transaction_is_not_admitted_again_after_a_later_one_is_confirmed`, and `checks/known_issues/dropped-payment-is-resent-after-later-one`.
 
-**Cost.** If a faulty node accepts a transaction and gossips only a later one, the first expires instead of executing late.
+**Cost.** If a faulty node accepts a transaction and gossips only a later one, the first expires instead of executing late. And if another client gets a later transaction confirmed first, the
+library can pass one that is still pending, which then executes late. One of 4,000 seeds of `random_order` shows that, and none without shared transactions: the ignored test
+`order_holds_when_a_shared_transaction_is_confirmed_first`. It was not traced, nor shown on real processes.

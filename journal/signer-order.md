@@ -12,7 +12,7 @@ A passed transaction may have committed, so the library still sends it, as its o
 
 **Tests.** `random_order` in `crates/client/tests/routing` and `random_tests` in `crates/follower/src/forwarding` run on virtual time against model nodes that refuse, pause, crash and
 lose messages, with used and repeated nonces, unpaid and expired transactions and cancels; the first also has post-dated and shared ones. They check the order, that nothing is
-admitted after it was passed, and that each valid transaction is prompt once the faults have ended. The earlier code failed 36 of 400 seeds and 80 of 200. The new code passed 32,000 and 1,000 once.
+admitted after it was passed, and that each valid transaction is prompt once the faults have ended. The earlier code failed 36 of 400 seeds and 80 of 200. The new code failed [one](bug-dropped-payment-is-resent-after-later-one.md) of 4,000, and none of 1,000.
 
 **What lost.**
 

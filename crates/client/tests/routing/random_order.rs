@@ -461,3 +461,10 @@ fn check_run(seed: u64) {
 fn order_holds_and_irregular_transactions_delay_no_valid_one() {
     (0..400).for_each(check_run);
 }
+
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "executes after")]
+fn order_holds_when_a_shared_transaction_is_confirmed_first() {
+    check_run(727);
+}
