@@ -7,7 +7,7 @@
 **Cause:** One call loads at most 16 blocks from the disk, and answers `RateLimited` for the other transactions. The library took that for an overload.
 
 **Fix:** That error, and the one for too many receipt bytes, has a `retryAfterMs` of 0. The library then gets each confirmation from that node with `getTransaction`, before it routes the replies.
-It obeys the retry hints of those calls: without that, a model tester lost 210 of 900 confirmations to a follower's request rate (`resubmitted-payments-unknown-at-request-limit`).
+It [obeys the retry hints](bug-resubmitted-payments-unknown-at-request-limit.md) of those calls.
 
 **Test:** `resubmitted_payments_of_more_old_blocks_than_one_call_loads_are_confirmed` in `crates/rpc/tests/end_to_end/negative_outcomes.rs`.
 

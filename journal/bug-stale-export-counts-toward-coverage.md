@@ -8,7 +8,8 @@
 
 **Fix:** An export has its time, and that of its node's last block. One that predates another exporter's last block, or is over 24 hours old, is refused.
 
-**Limit:** An old export within those 24 hours passes if no other exporter has a later block.
+**Limit:** An old export within those 24 hours passes if no other exporter has a later block. The command is offline, and the disk that it rebuilds is lost, so no input shows that the
+chain has continued. `exports_that_all_predate_the_last_stop_are_refused` is expected to fail.
 
 **Test:** `export_from_before_the_last_stop_is_refused` in `crates/cli/tests/operations`.
 

@@ -1,13 +1,12 @@
 //! The repairs of the runbook.
 
 use std::fs;
-use std::time::Duration;
-
-use jonquil_types::{Timestamp, read_json_file};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use jonquil_storage::{FileSystemDisk, VoteLog};
+use jonquil_types::{Timestamp, read_json_file};
 
 use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
 use crate::support::{parse_output, wait_until};
@@ -253,14 +252,29 @@ fn chain_resumes_after_every_vote_log_was_rebuilt_within_one_window() {
     }
 }
 
+fn export_votes(network: &Network, home: &str) {
+    let output = network.workspace.run_command(&format!("recover export-votes --home {home}"));
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    fs::write(network.workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
+}
+
+#[test]
+#[ignore = "known issue: no given export shows that the chain has continued"]
+#[should_panic(expected = "the rebuild used outdated exports")]
+fn exports_that_all_predate_the_last_stop_are_refused() {
+    let mut network = Network::create_homes();
+    run_until_height(&mut network, 5);
+    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
+    run_until_height(&mut network, 20);
+    fs::remove_dir_all(network.workspace.get_path("v0/data")).unwrap();
+    let output = network.workspace.run_command("recover vote-log --home v0 --from v2.votes v3.votes");
+    assert!(!output.status.success(), "the rebuild used outdated exports");
+}
+
 /// The old export of validator 3 would hide a lock that only its log has now.
 #[test]
 fn export_from_before_the_last_stop_is_refused() {
     let mut network = Network::create_homes();
-    let export_votes = |network: &Network, home: &str| {
-        let output = network.workspace.run_command(&format!("recover export-votes --home {home}"));
-        fs::write(network.workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
-    };
     run_until_height(&mut network, 5);
     export_votes(&network, "v3");
     run_until_height(&mut network, 20);
