@@ -4,6 +4,7 @@ mod network;
 mod random_faults;
 mod random_order;
 mod resend_order;
+mod transport;
 
 use jonquil_client::routing::Resolution;
 

@@ -3,19 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, RouteId, Router};
-use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_client::routing::{Action, Event, Fault, Reply, Resolution, RouteId, Router};
+use jonquil_client::{ClientConfig, ErrorKind, build_default_window};
 use jonquil_exchange::{Operation, Payload};
-use jonquil_types::{
-    Height, MonotonicTime, Now, PredecessorId, PublicKey, Signature, Timestamp, Transaction, TransactionId,
-};
+use jonquil_types::{Height, PredecessorId, PublicKey, Signature, Transaction, TransactionId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+
+use crate::transport::{Transport, build_now, build_refusal, build_response};
 
 const SIGNER_COUNT: u8 = 3;
 const STEP: u64 = 5;
 const BLOCK_INTERVAL: u64 = 100;
-const REQUEST_TIMEOUT: u64 = 1500;
 const FAULT_DURATION: u64 = 8000;
 /// Every validity window has ended by then.
 const RUN_DURATION: u64 = FAULT_DURATION + 30_000;
@@ -50,9 +49,7 @@ struct Model {
     router: Router<()>,
     time: u64,
     nodes: Vec<Node>,
-    responses: BTreeMap<u64, Vec<Event<()>>>,
-    /// The deadline and the transaction count of each unanswered call.
-    open_calls: BTreeMap<CallId, (u64, usize)>,
+    transport: Transport,
     heights: BTreeMap<u64, Height>,
     last_nonces: BTreeMap<PublicKey, u64>,
     /// Those that a node has refused as invalid, and those of them that a cancel was then sent past.
@@ -67,22 +64,14 @@ struct Model {
     resolutions: BTreeMap<u64, Resolution<()>>,
 }
 
-fn build_refusal(kind: ErrorKind) -> Reply<()> {
-    Reply::Failed(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") })
-}
-
 impl Model {
-    fn get_now(&self) -> Now {
-        Now { monotonic: MonotonicTime(self.time * 1000), wall: Timestamp((1 << 50) + self.time * 1000) }
-    }
-
     fn send_response(&mut self, event: Event<()>) {
         let delay = STEP * self.rng.random_range(1..20);
-        self.responses.entry(self.time + delay).or_default().push(event);
+        self.transport.schedule_response(event, self.time + delay);
     }
 
     fn submit_transaction(&mut self, route: RouteId) {
-        let (nonce, now) = (self.nonces.len() as u64, self.get_now());
+        let (nonce, now) = (self.nonces.len() as u64, build_now(self.time));
         let (mut window, mut payload) = (build_default_window(now.wall), Vec::new());
         match self.rng.random_range(0..50) {
             0 if !self.executed.is_empty() => {
@@ -133,7 +122,7 @@ impl Model {
         item: Transaction,
         predecessor: Option<PredecessorId>,
     ) -> Reply<()> {
-        let wall = self.get_now().wall;
+        let wall = build_now(self.time).wall;
         let (node, nonce) = (&mut self.nodes[endpoint], item.get_nonce());
         let was_pending = node.accepted_nonces.contains(&nonce);
         let has_predecessor = predecessor.is_none_or(|it| {
@@ -167,32 +156,24 @@ impl Model {
     }
 
     fn answer_request(&mut self, endpoint: usize, request: Action<()>) {
-        let (is_down, height) = (self.nodes[endpoint].mode == Mode::Down, self.nodes[endpoint].height);
-        let error = ClientError::Unreachable { endpoint: String::new(), reason: String::new() };
+        let is_up = self.nodes[endpoint].mode != Mode::Down;
         let response = match request {
-            Action::Send { call, transactions, .. } if is_down => {
-                Event::Replied { call, replies: vec![Reply::Failed(error); transactions.len()] }
-            }
-            Action::Send { call, transactions, predecessors, .. } => {
+            Action::Send { call, transactions, predecessors, .. } if is_up => {
                 let items = transactions.into_iter().zip(predecessors);
                 let replies = items.map(|(item, it)| self.admit_transaction(endpoint, item, it)).collect();
                 if self.time < FAULT_DURATION && self.rng.random_bool(0.01) {
                     return;
                 }
-                Event::Replied { call, replies }
+                Some(Event::Replied { call, replies })
             }
-            Action::Probe(_) => {
-                Event::Probed { endpoint, result: if is_down { Err(error) } else { Ok(height) } }
-            }
-            Action::FetchRegion(_) => Event::RegionFetched { endpoint, region: Some(endpoint.to_string()) },
-            _ => return,
+            request => build_response(endpoint, is_up.then_some(self.nodes[endpoint].height), request),
         };
-        self.send_response(response);
+        response.into_iter().for_each(|event| self.send_response(event));
     }
 
     /// The transactions of a node execute in its order, and those of different nodes in any.
     fn commit_transactions(&mut self, endpoint: usize) {
-        let (height, wall) = (Height(self.time / BLOCK_INTERVAL), self.get_now().wall);
+        let (height, wall) = (Height(self.time / BLOCK_INTERVAL), build_now(self.time).wall);
         let (node, is_late) = (&mut self.nodes[endpoint], self.rng.random_bool(0.5));
         for item in node.ungossiped.extract_if(.., |_| !is_late) {
             if !self.heights.contains_key(&item.get_nonce()) && item.get_window().contains_time(wall) {
@@ -225,18 +206,7 @@ impl Model {
     }
 
     fn run_router(&mut self) {
-        let now = self.get_now();
-        for event in self.responses.remove(&self.time).unwrap_or_default() {
-            if !matches!(&event, Event::Replied { call, .. } if self.open_calls.remove(call).is_none()) {
-                self.router.handle_event(event, now);
-            }
-        }
-        for (call, (_, count)) in self.open_calls.extract_if(.., |_, it| it.0 <= self.time) {
-            let error = ClientError::NoResponse { endpoint: String::new(), reason: String::new() };
-            self.router
-                .handle_event(Event::Replied { call, replies: vec![Reply::Failed(error); count] }, now);
-        }
-        self.router.handle_timeout(now.monotonic);
+        self.transport.deliver_events(&mut self.router, self.time);
         while let Some(action) = self.router.poll_action() {
             let endpoint = match &action {
                 Action::Send { endpoint, call, transactions, predecessors } => {
@@ -249,7 +219,7 @@ impl Model {
                             self.passed_nonces.extend(passed.map(|(_, nonce)| nonce));
                         }
                     }
-                    self.open_calls.insert(*call, (self.time + REQUEST_TIMEOUT, transactions.len()));
+                    self.transport.open_call(*call, transactions.len(), self.time);
                     *endpoint
                 }
                 Action::Probe(endpoint) | Action::FetchRegion(endpoint) => *endpoint,
@@ -275,8 +245,7 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
         router: Router::new(&names, &config, Duration::from_millis(BLOCK_INTERVAL)),
         time: 0,
         nodes: order.iter().map(|_| Node::default()).collect(),
-        responses: BTreeMap::new(),
-        open_calls: BTreeMap::new(),
+        transport: Transport::default(),
         heights: BTreeMap::new(),
         last_nonces: BTreeMap::new(),
         invalid_nonces: BTreeSet::new(),

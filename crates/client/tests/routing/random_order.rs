@@ -8,18 +8,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, RouteId, Router};
-use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_client::{ClientConfig, ErrorKind, build_default_window};
 use jonquil_exchange::{Operation, Payload};
-use jonquil_types::{
-    Height, MonotonicTime, Now, PredecessorId, PublicKey, Signature, Timestamp, Transaction, TransactionId,
-};
+use jonquil_types::{Height, PredecessorId, PublicKey, Signature, Timestamp, Transaction, TransactionId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+
+use crate::transport::{Transport, build_now, build_refusal, build_response};
 
 const SIGNER_COUNT: usize = 2;
 const STEP: u64 = 5;
 const BLOCK_INTERVAL: u64 = 100;
-const REQUEST_TIMEOUT: u64 = 1500;
 const FAULT_DURATION: u64 = 6000;
 /// The timeouts and the resend delays of the faults have ended by then.
 const RECOVERY_END: u64 = FAULT_DURATION + 4500;
@@ -88,19 +87,13 @@ struct Model {
     route: RouteId,
     time: u64,
     nodes: Vec<Node>,
-    responses: BTreeMap<u64, Vec<Event<()>>>,
-    /// The deadline and the transaction count of each unanswered call.
-    open_calls: BTreeMap<CallId, (u64, usize)>,
+    transport: Transport,
     records: Vec<Record>,
     sequences: BTreeMap<TransactionId, Sequence>,
     accounts: BTreeMap<PublicKey, Account>,
     /// The `expires_at` of each committed nonce.
     replay_set: BTreeMap<NonceKey, Timestamp>,
     block_time: Timestamp,
-}
-
-fn build_refusal(kind: ErrorKind) -> Reply<()> {
-    Reply::Failed(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") })
 }
 
 fn get_nonce_key(transaction: &Transaction) -> NonceKey {
@@ -116,18 +109,14 @@ fn is_named(predecessor: PredecessorId, transaction: &Transaction) -> bool {
 }
 
 impl Model {
-    fn get_now(&self) -> Now {
-        Now { monotonic: MonotonicTime(self.time * 1000), wall: Timestamp((1 << 50) + self.time * 1000) }
-    }
-
     fn send_response(&mut self, event: Event<()>) {
         let delay = STEP * self.rng.random_range(1..10);
-        self.responses.entry(self.time + delay).or_default().push(event);
+        self.transport.schedule_response(event, self.time + delay);
     }
 
     /// `kind` selects the irregularity.
     fn submit_transaction(&mut self, signer: PublicKey, kind: u32) {
-        let (sequence, now) = (self.records.len(), self.get_now());
+        let (sequence, now) = (self.records.len(), build_now(self.time));
         // The windows increase, and no two end at the same time.
         let mut window = build_default_window(now.wall + Duration::from_micros(sequence as u64));
         let (mut nonce, mut payload) = (sequence as u64, Vec::new());
@@ -329,29 +318,23 @@ impl Model {
     }
 
     fn answer_request(&mut self, endpoint: usize, request: Action<()>) {
-        let (is_down, height) = (self.nodes[endpoint].mode == Mode::Down, self.nodes[endpoint].height);
-        let error = ClientError::Unreachable { endpoint: String::new(), reason: String::new() };
+        let is_up = self.nodes[endpoint].mode != Mode::Down;
         let response = match request {
-            Action::Send { call, transactions, .. } if is_down => {
-                Event::Replied { call, replies: vec![Reply::Failed(error); transactions.len()] }
+            Action::Send { .. } if is_up && self.time < FAULT_DURATION && self.rng.random_bool(0.01) => {
+                return;
             }
-            Action::Send { .. } if self.time < FAULT_DURATION && self.rng.random_bool(0.01) => return,
-            Action::Send { call, transactions, predecessors, .. } => {
+            Action::Send { call, transactions, predecessors, .. } if is_up => {
                 let items = transactions.into_iter().zip(predecessors);
                 let replies =
                     items.map(|(item, it)| self.admit_transaction(endpoint, call, item, it)).collect();
                 if self.time < FAULT_DURATION && self.rng.random_bool(0.03) {
                     return;
                 }
-                Event::Replied { call, replies }
+                Some(Event::Replied { call, replies })
             }
-            Action::Probe(_) => {
-                Event::Probed { endpoint, result: if is_down { Err(error) } else { Ok(height) } }
-            }
-            Action::FetchRegion(_) => Event::RegionFetched { endpoint, region: Some(endpoint.to_string()) },
-            _ => return,
+            request => build_response(endpoint, is_up.then_some(self.nodes[endpoint].height), request),
         };
-        self.send_response(response);
+        response.into_iter().for_each(|event| self.send_response(event));
     }
 
     fn run_node(&mut self, endpoint: usize) {
@@ -367,22 +350,11 @@ impl Model {
     }
 
     fn run_router(&mut self) {
-        let now = self.get_now();
-        for event in self.responses.remove(&self.time).unwrap_or_default() {
-            if !matches!(&event, Event::Replied { call, .. } if self.open_calls.remove(call).is_none()) {
-                self.router.handle_event(event, now);
-            }
-        }
-        for (call, (_, count)) in self.open_calls.extract_if(.., |_, it| it.0 <= self.time) {
-            let error = ClientError::NoResponse { endpoint: String::new(), reason: String::new() };
-            self.router
-                .handle_event(Event::Replied { call, replies: vec![Reply::Failed(error); count] }, now);
-        }
-        self.router.handle_timeout(now.monotonic);
+        self.transport.deliver_events(&mut self.router, self.time);
         while let Some(action) = self.router.poll_action() {
             let endpoint = match &action {
                 Action::Send { endpoint, call, transactions, .. } => {
-                    self.open_calls.insert(*call, (self.time + REQUEST_TIMEOUT, transactions.len()));
+                    self.transport.open_call(*call, transactions.len(), self.time);
                     *endpoint
                 }
                 Action::Probe(endpoint) | Action::FetchRegion(endpoint) => *endpoint,
@@ -426,8 +398,7 @@ fn check_run(seed: u64) {
         router,
         time: 0,
         nodes: order.iter().map(|_| Node::default()).collect(),
-        responses: BTreeMap::new(),
-        open_calls: BTreeMap::new(),
+        transport: Transport::default(),
         records: Vec::new(),
         sequences: BTreeMap::new(),
         accounts: BTreeMap::new(),
@@ -437,7 +408,7 @@ fn check_run(seed: u64) {
     while model.time < RUN_DURATION {
         model.time += STEP;
         if model.time.is_multiple_of(BLOCK_INTERVAL) {
-            model.block_time = model.get_now().wall;
+            model.block_time = build_now(model.time).wall;
         }
         if model.time < SUBMISSION_DURATION && model.rng.random_bool([0.03, 0.15][seed as usize / 4 % 2]) {
             model.submit_transactions();
