@@ -13,7 +13,7 @@ window of heights. The worker then took the gap for a snapshot restore, and empt
 
 ## Empty blocks on starved cores
 
-The script later showed 4 empty blocks while 14 scripts shared the machine. A build that logged each draft reproduced that in 5 of 6 runs on four contended cores, with 1 to 5 empty blocks.
+The script later showed 4 empty blocks while 14 scripts shared the machine. A build that logged each draft reproduced that in 5 of 6 runs on four contended cores, with 1 to 5 empty blocks; one run exceeded the script's limit of 3.
 The fee worker emptied no draft. Each was empty when it was built, because all verified transactions were already in its 4 to 6 undecided ancestors. Admission
 [alternated between a whole window and nothing](bug-fair-cancels-refused.md), which is fixed: 8 of 8 runs on such cores then passed, with 0 to 2 empty blocks.
 
