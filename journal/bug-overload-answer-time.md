@@ -14,7 +14,8 @@ A transaction with credit that still waits for an earlier job after 750 ms is re
 
 **Still open.** Before the second fix, `scenario overload --validators 7` took 1,312 ms on 32 idle cores. With it, only a busy machine was available, where four validators got 0.7 cores each.
 The longest answer took 5.5 s at the client, but 1.6 s from the RPC server to the engine's decision, and that one was spent before the engine got the call. The rest was in the sockets, the one RPC thread
-or the load generator, which was itself up to 1.1 s late. A node can refuse only what it has read. `checks/known_issues/overload-answer-time` shows it.
+or the load generator, which was itself up to 1.1 s late. A node can refuse only what it has read.
+On 32 idle cores the scenario now takes 1,409 ms, and `checks/known_issues/overload-answer-time` took 1,203 and 1,310 ms, so the second fix did not shorten that.
 
 **Cost.** A call that has already waited in the server is refused sooner, and a slow verifier causes refusals where it caused late acceptances.
 

@@ -186,7 +186,6 @@ async fn a_hold_without_a_final_refusal_ends_after_1250_ms() {
     }
 }
 
-/// The backend refuses as a pool does whose pending transactions have reserved the balance, or claimed the order.
 #[tokio::test]
 async fn a_validator_holds_no_post_dated_removal_beyond_the_barrier() {
     let chain = Chain::with_fee(4, 10);
@@ -200,6 +199,7 @@ async fn a_validator_holds_no_post_dated_removal_beyond_the_barrier() {
     assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, "InvalidTransaction");
 }
 
+/// The backend refuses as a pool does whose pending transactions have reserved the balance, or claimed the order.
 #[tokio::test]
 async fn a_refusal_of_a_removal_is_final_only_if_the_committed_state_cannot_pay() {
     let chain = Chain::with_fee(4, 10);
