@@ -12,4 +12,4 @@ That applies only to the successors that were already submitted.
 **Tests.** `a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own` and `a_silent_upstream_hides_a_refusal_only_from_the_client`;
 `checks/reproductions/follower-loses-cancel-after-invalid-predecessor`.
 
-**Cost.** The successor waits for the follower's first resend, 800 ms later, or for its second if the only upstream was silent (3.2 s in all). If the predecessor can pay after all, it may execute after it.
+**Cost.** The successor waits for the follower's first resend, 800 ms later, and [no longer for its second](bug-follower-delays-cancel-after-invalid-predecessor.md). If the predecessor can pay after all, it may execute after it.

@@ -12,5 +12,5 @@ pauses until the open batches have ended, and its transactions are sent again. W
 **Tests.** `a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones`, `transactions_behind_a_refused_one_are_sent_again_without_it` and
 `a_lost_predecessor_is_resent_and_holds_back_nothing_after_a_final_refusal`; `checks/reproductions/follower-reorders-after-upstream-failure`.
 
-**Cost.** The feed has version 3, with up to 18 more bytes per transaction. A change of the upstream repeats the unconfirmed transactions. A transaction behind a refused
+**Cost.** The feed got a new version, with up to 18 more bytes per transaction. A change of the upstream repeats the unconfirmed transactions. A transaction behind a refused
 one of its signer takes up to three more passes over the upstreams, and then gets `RateLimited`.

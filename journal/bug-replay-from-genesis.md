@@ -7,7 +7,7 @@ checkpoints, could erase the only copy.
 
 **Cause:** The start replayed as far as it could, although it needs its peers to pass the damaged block either way.
 
-**Fix:** It omits that replay above 8 checkpoint intervals, keeps the blocks, and restores a snapshot. An archive follower restores none, so it still replays.
+**Fix:** It omits that replay above 8 checkpoint intervals, keeps the blocks, and restores a snapshot. An archive follower has [its own rule](bug-archive-stalls-at-old-gap.md).
 
 **Test:** `long_replay_that_must_end_at_a_gap_is_omitted_unless_the_node_restores_no_snapshot` in `crates/workers/tests`.
 

@@ -10,5 +10,6 @@
 
 **Test:** `the_holder_of_a_huge_value_is_closed_once_it_is_too_slow_to_finish` in `crates/rpc/src/memory.rs`.
 
-**Cost:** The fix is partial. A client that just keeps that rate still holds that room for 60 s, although [others can now be sent beside it](bug-slow-reader-blocks-large-results.md), and a closed one can ask again. A higher rate would
+**Cost:** A client that just keeps that rate still holds that room for 60 s. Blocks, history pages and notifications
+[no longer wait for it](bug-slow-readers-block-large-results.md). A higher rate would
 let two slow honest clients close each other for ever.

@@ -27,8 +27,7 @@ range by holding the UDP port of the same number, which the kernel releases at e
 - Of 22 runs of the operations tests, 8 or 16 at a time on two busy cores, one failed in `read_balance`. It read from one node, which answered `NodeBehind` for a height
   that another had shown; it now asks again. A failed test prints the `/readyz` and the last log lines of each node.
 - One of those runs failed in `follower_reports_its_health_and_halts`, as do most with eight copies on those cores. The restarted follower then gains 5 to 8 blocks a second,
-  fewer than the chain, and stays `recovering`. The cause is not found. Answering several sync requests per blocking task of the feed gave 4 failures of 16 instead of 15 of 24, at
-  another load, and was not kept.
+  fewer than the chain, and stays `recovering`. [Three causes](tests-under-cpu-load.md) are fixed.
 
 ## Cores per black-box scenario
 
