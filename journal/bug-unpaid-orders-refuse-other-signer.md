@@ -10,4 +10,4 @@
 
 **Test.** `a_held_transaction_that_a_later_one_has_overtaken_is_not_reported_as_an_overload`, and `checks/reproductions/unpaid-orders-refuse-other-signer`.
 
-**Cost.** A caller that names no predecessor can get that error.
+**Cost.** A caller that named no predecessor could get that error, which [broke the released library](bug-old-library-rejects-predecessor-missing.md).

@@ -279,6 +279,13 @@ impl Submissions {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
                 .await;
         }
+        if predecessors.is_empty() && !connection.get_options().has_predecessor_errors {
+            // An earlier library fails to decode a whole response that has an unknown error.
+            let errors = results.iter_mut().flatten().filter_map(|result| result.as_mut().err());
+            errors
+                .filter(|error| error.kind == ErrorKind::PredecessorMissing)
+                .for_each(|error| error.kind = ErrorKind::RateLimited);
+        }
         results
             .into_iter()
             .map(|result| result.expect("an admission has one result for each transaction"))
