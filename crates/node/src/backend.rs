@@ -19,6 +19,7 @@ use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
 use crate::inbox::{Inbox, Input, Lane};
+use crate::published_status::PublishedStatus;
 
 /// Where client transactions go: to the own mempool, or to an upstream node.
 pub(crate) trait SubmissionSink: Send + Sync {
@@ -36,7 +37,7 @@ pub(crate) type CounterSource = Box<dyn Fn(&mut Counters) + Send + Sync>;
 
 pub(crate) struct NodeBackend {
     admission: Arc<dyn SubmissionSink>,
-    pub(crate) status: Arc<RwLock<EngineStatus>>,
+    pub(crate) status: Arc<RwLock<PublishedStatus>>,
     add_counters: CounterSource,
     committed_state: SharedState,
     block_reader: BlockReader,
@@ -115,7 +116,7 @@ impl Backend for NodeBackend {
     }
 
     fn get_phase(&self) -> NodePhase {
-        self.status.read().phase
+        self.status.read().get_phase(self.committed_state.get_height())
     }
 
     fn start_read_barrier(&self) -> oneshot::Receiver<Height> {
@@ -123,7 +124,7 @@ impl Backend for NodeBackend {
     }
 
     fn get_status(&self) -> EngineStatus {
-        let mut status = self.status.read().clone();
+        let mut status = self.status.read().get_status(self.committed_state.get_height());
         if let Some(metrics) = read_state_metrics(&self.committed_state.read_committed().state) {
             metrics.add_counters(&mut status.counters);
         }

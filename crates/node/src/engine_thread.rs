@@ -19,6 +19,7 @@ use crate::Protocol;
 use crate::inbox::{Inbox, Input, Lane};
 use crate::mesh::Mesh;
 use crate::monitoring::Monitor;
+use crate::published_status::PublishedStatus;
 use crate::workers::WorkerQueues;
 
 /// The status is also published after each commit and each change of phase.
@@ -37,7 +38,7 @@ pub(crate) struct EnginePorts {
     pub(crate) feed: Feed,
     pub(crate) read_barrier: Arc<ReadBarrier>,
     pub(crate) monitor: Arc<Monitor>,
-    pub(crate) status: Arc<RwLock<EngineStatus>>,
+    pub(crate) status: Arc<RwLock<PublishedStatus>>,
 }
 
 pub(crate) struct EngineThread<P> {
@@ -239,7 +240,7 @@ impl<P: Protocol> EngineThread<P> {
             self.log_first_vote(&status);
         }
         ServingMetrics { serving_dropped_jobs: self.dropped_job_count }.add_counters(&mut status.counters);
-        *self.ports.status.write() = status;
+        self.ports.status.write().replace_status(status);
         self.ports.monitor.record_heartbeat(phase);
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
     }

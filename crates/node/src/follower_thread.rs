@@ -15,6 +15,7 @@ use tokio::time::sleep_until;
 
 use crate::engine_thread::Clock;
 use crate::monitoring::Monitor;
+use crate::published_status::PublishedStatus;
 
 const PRUNING_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -29,7 +30,7 @@ pub(crate) struct FollowerPorts {
     pub(crate) backfill: Sender<BackfillJob>,
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
-    pub(crate) status: Arc<RwLock<EngineStatus>>,
+    pub(crate) status: Arc<RwLock<PublishedStatus>>,
 }
 
 impl FollowerPorts {
@@ -90,7 +91,7 @@ impl FollowerPorts {
         let EngineStatus { phase, height, .. } = status;
         self.monitor.record_heartbeat(phase);
         self.upstreams.set_committed_height(height);
-        if std::mem::replace(&mut *self.status.write(), status).phase != phase {
+        if self.status.write().replace_status(status) != phase {
             tracing::info!(%height, "the phase is now {phase:?}");
         }
     }

@@ -27,6 +27,7 @@ mod node;
 mod process;
 mod proof_exchange;
 mod protocol;
+mod published_status;
 mod request_queue;
 mod threads;
 mod validator;

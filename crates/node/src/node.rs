@@ -10,7 +10,7 @@ use jonquil_follower::{Publisher, ReadBarrier, ReadProbe};
 use jonquil_network::Network;
 use jonquil_rpc::{Feed, RpcConfig, RpcServer};
 use jonquil_storage::{Disk, FileSystemDisk};
-use jonquil_types::{EngineStatus, PublicKey, ValidatorIndex};
+use jonquil_types::{PublicKey, ValidatorIndex};
 use jonquil_workers::{BootParameters, Workers, boot_workers, read_genesis_state};
 use parking_lot::RwLock;
 use tokio::runtime::Runtime;
@@ -21,6 +21,7 @@ use crate::feed::FeedService;
 use crate::inbox::Inbox;
 use crate::memory_check::check_state_limit;
 use crate::monitoring::{Monitor, MonitoringServer};
+use crate::published_status::PublishedStatus;
 use crate::threads::{ThreadPriority, ThreadSet};
 
 const INDEX_DIRECTORY_NAME: &str = "index";
@@ -72,7 +73,7 @@ pub(crate) struct Observers {
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) publisher: Publisher,
-    pub(crate) status: Arc<RwLock<EngineStatus>>,
+    pub(crate) status: Arc<RwLock<PublishedStatus>>,
 }
 
 impl NodeBase {

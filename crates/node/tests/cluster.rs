@@ -3,11 +3,13 @@
 #[path = "../../cli/tests/support/ports.rs"]
 mod ports;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use jonquil_client::{Client, ClientConfig, Outcome, TransactionSigner};
-use jonquil_engine::{Action, Engine, Event, HaltReason};
+use jonquil_engine::{Action, Engine, Event, ExecutionJob, HaltReason};
 use jonquil_exchange::{Allocation, Operation, Parameters, build_genesis_state};
 use jonquil_node::{Home, Node, NodeConfig, Protocol, load_home, write_home};
 use jonquil_types::testing::{build_genesis, derive_account_key, derive_validator_key};
@@ -187,10 +189,7 @@ impl Protocol for ActionInjector {
 fn halt_worker_error_and_panic_stop_the_node_with_their_cause() {
     let cases: [(fn() -> Action, _); 3] = [
         (|| Action::Halt(HaltReason::ConflictingChain { height: Height(7) }), "block at height 7"),
-        (
-            || Action::Execute(jonquil_engine::ExecutionJob::FinishRestore),
-            "the execution thread failed: a snapshot",
-        ),
+        (|| Action::Execute(ExecutionJob::FinishRestore), "the execution thread failed: a snapshot"),
         (|| panic!("injected"), "the engine thread failed: panic"),
     ];
     for (build_action, expected) in cases {
@@ -201,5 +200,70 @@ fn halt_worker_error_and_panic_stop_the_node_with_their_cause() {
             .run_until(async { tokio::time::timeout(TIMEOUT, std::future::pending()).await? })
             .unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
+    }
+}
+
+const HALT_HEIGHT: Height = Height(20);
+
+/// Delays the job that installs the state of `HALT_HEIGHT` until `is_released`, as a slow execution thread does.
+struct StateDelay {
+    engine: Engine,
+    delayed_actions: Vec<Action>,
+    is_released: Arc<AtomicBool>,
+}
+
+impl Protocol for StateDelay {
+    fn handle_event(&mut self, event: Event, now: Now) {
+        self.engine.handle_event(event, now);
+    }
+
+    fn drain_actions(&mut self) -> Vec<Action> {
+        let is_delayed = |action: &Action| match action {
+            Action::Execute(ExecutionJob::Commit(certified)) => certified.block.get_height() == HALT_HEIGHT,
+            action => matches!(action, Action::Execute(ExecutionJob::FinishRestore)),
+        };
+        let is_released = self.is_released.load(Ordering::Relaxed);
+        let actions =
+            std::mem::take(&mut self.delayed_actions).into_iter().chain(self.engine.drain_actions());
+        let due_actions;
+        (due_actions, self.delayed_actions) = actions.partition(|action| is_released || !is_delayed(action));
+        due_actions
+    }
+
+    fn get_engine(&self) -> &Engine {
+        &self.engine
+    }
+
+    fn get_status(&self) -> EngineStatus {
+        let mut status = self.engine.get_status();
+        status.counters.insert("is_engine_halted".into(), (status.phase == NodePhase::Halted).into());
+        status
+    }
+}
+
+#[test]
+fn node_recovers_only_when_the_state_has_the_height_of_the_engine() {
+    for snapshot_threshold in [5, 1000] {
+        let mut cluster = Cluster::create_homes(4);
+        for Home { config, .. } in &mut cluster.homes {
+            config.engine.halt_height = Some(HALT_HEIGHT);
+            config.engine.sync.snapshot_threshold = Some(snapshot_threshold);
+            config.storage.checkpoint_interval = NonZeroU64::new(HALT_HEIGHT.0);
+        }
+        let _nodes = [0, 1, 2].map(|index| cluster.start_node(index));
+        (0..3).for_each(|index| drop(cluster.wait_for_status(index, |status| status.height == HALT_HEIGHT)));
+        let is_released = Arc::new(AtomicBool::new(false));
+        let wrap_engine =
+            |engine| StateDelay { engine, delayed_actions: Vec::new(), is_released: is_released.clone() };
+        let _late_node = Node::start_validator(&cluster.homes[3], wrap_engine).unwrap();
+
+        let status = cluster.wait_for_status(3, |status| status.counters.get("is_engine_halted") == Some(&1));
+        assert_eq!(status.phase, NodePhase::Recovering, "snapshot_threshold {snapshot_threshold}");
+        assert!(status.height < HALT_HEIGHT, "height {} exceeds that of the state", status.height);
+        is_released.store(true, Ordering::Relaxed);
+        assert_eq!(
+            cluster.wait_for_status(3, |status| status.phase == NodePhase::Halted).height,
+            HALT_HEIGHT
+        );
     }
 }

@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, State};
@@ -28,7 +29,11 @@ pub struct CommittedState {
 
 /// Read access to the committed state from any thread.
 #[derive(Clone, Debug)]
-pub struct SharedState(Arc<RwLock<CommittedState>>);
+pub struct SharedState {
+    committed: Arc<RwLock<CommittedState>>,
+    /// Written under the write lock of `committed`.
+    height: Arc<AtomicU64>,
+}
 
 /// A block that has just become the committed state.
 #[derive(Clone, Debug)]
@@ -73,7 +78,19 @@ pub struct ExecutionWorker<A> {
 impl SharedState {
     /// The next commit waits for the guard, so hold it only briefly.
     pub fn read_committed(&self) -> RwLockReadGuard<'_, CommittedState> {
-        self.0.read()
+        self.committed.read()
+    }
+
+    /// Takes no lock. A later `read_committed` returns at least this height.
+    pub fn get_height(&self) -> Height {
+        Height(self.height.load(Ordering::Acquire))
+    }
+
+    fn update_committed<R>(&self, update: impl FnOnce(&mut CommittedState) -> R) -> R {
+        let mut committed = self.committed.write();
+        let result = update(&mut committed);
+        self.height.store(committed.state.get_height().0, Ordering::Release);
+        result
     }
 }
 
@@ -92,7 +109,10 @@ impl<A: Application> ExecutionWorker<A> {
         Self {
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,
-            committed: SharedState(Arc::new(RwLock::new(committed))),
+            committed: SharedState {
+                height: Arc::new(committed.state.get_height().0.into()),
+                committed: Arc::new(RwLock::new(committed)),
+            },
             overlays: OverlayTree::default(),
             restore: None,
             checkpoint_interval,
@@ -205,10 +225,11 @@ impl<A: Application> ExecutionWorker<A> {
             result: output.result,
             certificate,
         });
-        let mut committed = self.committed.0.write();
-        let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
-        committed.certified = Some(certified.clone());
-        Ok(CommittedBlock { block, certified, output, receipt_tree })
+        self.committed.update_committed(|committed| {
+            let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
+            committed.certified = Some(certified.clone());
+            Ok(CommittedBlock { block, certified, output, receipt_tree })
+        })
     }
 
     fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
@@ -230,7 +251,7 @@ impl<A: Application> ExecutionWorker<A> {
         }
         let restored = CommittedState { state, certified: Some(certified.clone()) };
         // The old state is freed after the lock is released.
-        let _old_state = std::mem::replace(&mut *self.committed.0.write(), restored);
+        let _old_state = self.committed.update_committed(|committed| std::mem::replace(committed, restored));
         Ok(CheckpointJob {
             snapshot,
             certified,
