@@ -1,13 +1,16 @@
-# A restarted node reports a stall until the next block
+# A restarted node reported a stall until the next block
 
-**Found by** a model tester of the followers. **It is still open.**
+**Found by** a model tester of the followers.
 
 **Symptom.** On a healthy chain with 10 s blocks, a follower or validator that restarted between two blocks answered `ChainStalled` for 9.1 s.
 
-**Cause, by reading.** A start has no time of the last commit (`crates/engine/src/pipeline/mod.rs`), and both phase rules take that for a gap beyond the stall timeout.
+**Cause.** A start had no time of the last commit, and both phase rules took that for a gap beyond the stall timeout. A restored snapshot of the newest block had the same effect.
 
-**Possible fix, not tried.** Derive that time from the newest block's time. Counting from the start instead would let a node that restarts in a stall accept submissions.
+**Fix.** While the tip is from the disk or a snapshot, the commit gap starts at the distance between its block time and the clock. Counting from the start would let a node that
+restarts in a stall accept submissions, and so would a block time ahead of the clock that counted as zero. Such a tip neither shortens a follower's wait for its upstreams,
+nor lets a validator complain about the next proposer.
 
-**Test.** `checks/known_issues/restarted-node-stalled-until-next-block`.
+**Test.** `restarted_validator_counts_the_stall_timeout_from_the_time_of_its_newest_block`, `started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block`,
+and `checks/reproductions/restarted-node-stalled-until-next-block`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None. The estimate includes the error of the clock, so a node whose clock is wrong by seconds can still report a stall until its first commit.

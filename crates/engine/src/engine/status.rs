@@ -42,7 +42,7 @@ impl Engine {
         let Self { context, pipeline, consensus, sync, .. } = self;
         let (height, stall_timeout) =
             (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
-        let commit_gap = pipeline.get_last_commit_time().map(|time| context.now.monotonic - time);
+        let commit_gap = pipeline.get_commit_gap(context.now.monotonic);
         let count_halted =
             || context.peers.count_halted() + usize::from(consensus.get_progress(context).is_halted);
         let has_grace_ended = commit_gap > Some(context.block_interval.min(HALTED_GRACE_PERIOD));

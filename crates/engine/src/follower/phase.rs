@@ -43,10 +43,10 @@ impl PhaseTracker {
             (pipeline.get_executed_height(), get_target_height(context), context.now);
         let stall_timeout = compute_stall_timeout(context.block_interval);
         let synchronized_count = upstreams.count_synchronized(context);
-        let is_fresh =
-            pipeline.get_last_commit_time().is_some_and(|time| now.monotonic - time < stall_timeout)
-                && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + CLOCK_TOLERANCE;
-        let has_heard_enough = is_fresh
+        let is_fresh = pipeline.get_commit_gap(now.monotonic).is_some_and(|gap| gap < stall_timeout)
+            && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + CLOCK_TOLERANCE;
+        // An upstream that lags can confirm a tip from the disk, although another has shown later blocks.
+        let has_heard_enough = is_fresh && !pipeline.is_tip_loaded()
             || synchronized_count == context.peers.get_member_count()
             || now.monotonic - self.started_at >= START_TIMEOUT;
         if has_heard_enough && synchronized_count > self.recovery_target.0 {

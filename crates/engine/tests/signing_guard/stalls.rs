@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use jonquil_engine::{Message, Progress, compute_stall_timeout};
 use jonquil_types::testing::derive_validator_key;
-use jonquil_types::{Ballot, Height, NodePhase, Round, ValidatorIndex, Vote};
+use jonquil_types::{
+    Ballot, Block, BlockPosition, Height, NodePhase, Round, Timestamp, ValidatorIndex, Vote,
+};
 
 use crate::finish_handshake;
 use crate::node::{Disk, Node, PEERS};
@@ -76,4 +78,31 @@ fn validator_below_its_vote_bound_counts_toward_no_quorum() {
         deliver_heartbeats(&mut node, &PEERS[..1], Duration::from_secs(2));
         assert_eq!(node.engine.get_phase(), expected);
     }
+}
+
+#[test]
+fn restarted_validator_counts_the_stall_timeout_from_the_time_of_its_newest_block() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    // The restarts are about 3 s, 11 s and 13 s after the time of block 1.
+    for (seconds, expected_before, expected_after) in [
+        (3, NodePhase::Active, NodePhase::Active),
+        (8, NodePhase::Active, NodePhase::Active),
+        (2, NodePhase::Stalled, NodePhase::Stalled),
+    ] {
+        deliver_heartbeats(&mut node, &[], Duration::from_secs(seconds));
+        assert_eq!(node.engine.get_phase(), expected_before, "before the restart after {seconds} s");
+        node.restart_process();
+        finish_handshake(&mut node, 1);
+        assert_eq!(node.engine.get_phase(), expected_after, "at the restart after {seconds} s");
+    }
+}
+
+#[test]
+fn block_time_ahead_of_the_clock_hides_no_stall_from_a_restarted_validator() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    let position = BlockPosition { height: Height(1), time: Timestamp(3_600_000_000), ..Default::default() };
+    node.disk.blocks[0].block = Block::new(position, Default::default(), Vec::new()).into();
+    node.restart_process();
+    finish_handshake(&mut node, 0);
+    assert_eq!(node.engine.get_phase(), NodePhase::Stalled);
 }

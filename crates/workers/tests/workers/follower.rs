@@ -86,6 +86,28 @@ fn follower_is_stalled_while_no_upstream_accepts_submissions() {
     }
 }
 
+/// The stall timeout is 2 s. With the empty disk, the follower restores the snapshot of the newest block.
+#[test]
+fn started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block() {
+    let mut chain = Chain::new(40, 100);
+    chain.config.checkpoint_interval = NonZeroU64::new(40);
+    let (mut source, tip) = (chain.boot_node(&chain.build_disk(40)), chain.get_block(40));
+    for stored_height in [40, 0] {
+        for (age_seconds, expected_phase) in [(0, NodePhase::Active), (3, NodePhase::Stalled)] {
+            let start_time = tip.block.get_header().time + Duration::from_secs(age_seconds);
+            let options = Options { start_time, ..build_options(&[Honest], 20) };
+            let mut simulation = Simulation::new(&chain, &chain.build_disk(stored_height), options);
+            simulation.queue_message(ValidatorIndex(0), Message::Certificate(tip.certificate.clone()));
+            simulation.run_for(&mut source, Duration::from_millis(1500));
+            let EngineStatus { phase, counters, .. } = simulation.follower.get_status();
+            assert_eq!(counters["restored_snapshots"], u64::from(stored_height == 0));
+            assert_eq!(phase, expected_phase, "stored_height {stored_height}, age_seconds {age_seconds}");
+            simulation.run_for(&mut source, Duration::from_secs(2));
+            assert_eq!(simulation.follower.get_status().phase, NodePhase::Stalled);
+        }
+    }
+}
+
 #[test]
 fn follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown() {
     let chain = Chain::new(20, 100);

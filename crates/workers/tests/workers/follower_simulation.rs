@@ -72,12 +72,13 @@ pub struct Options {
     pub is_archive: bool,
     pub seed: u64,
     pub trusted_height: Height,
+    pub start_time: Timestamp,
 }
 
 impl<'a> Simulation<'a> {
     pub fn new(chain: &'a Chain, disk: &SimulatedDisk, options: Options) -> Self {
-        let (Options { config, behaviors, is_archive, seed, trusted_height }, now) =
-            (options, Now::default());
+        let Options { config, behaviors, is_archive, seed, trusted_height, start_time } = options;
+        let now = Now { wall: start_time, ..Now::default() };
         let Node { boot_state, workers, .. } = chain.boot_node(disk);
         let stored_height = workers.block_reader.find_stored_height(Height(u64::MAX));
         drop(workers);
