@@ -1,10 +1,11 @@
 //! The first rules version does not bound the output of a block, and whatever it committed must be served.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::{BlockDetail, Client, ClientConfig};
 use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
-use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
+use jonquil_types::{Height, RulesVersion, Timestamp, Transaction, ValidityWindow};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -58,9 +59,8 @@ async fn a_block_above_the_memory_limits_is_read_and_streamed_with_proofs() {
     );
 }
 
-/// The first result of the batch is unsent while the second is encoded, like that of a slow reader.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
+/// The memory has room for one result with the block of the returned height.
+async fn start_node_with_large_block() -> (Arc<Chain>, Node, Height) {
     let (chain, time) = (Chain::new(4), Timestamp::read_system_clock());
     chain.limits.lock().max_buffered_bytes = (48 << 20).try_into().unwrap();
     *chain.rules_version.lock() = RulesVersion::V1;
@@ -68,7 +68,18 @@ async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
     chain.commit_block(sign_batches(&chain, 1, Side::Buy, time, 1000));
     let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time, 1000));
     let node = chain.start_node().await;
-    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}});
+    (chain, node, height)
+}
+
+fn build_block_call(height: Height) -> Value {
+    json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}})
+}
+
+/// The first result of the batch is unsent while the second is encoded, like that of a slow reader.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
+    let (_chain, node, height) = start_node_with_large_block().await;
+    let call = build_block_call(height);
     // An equal result would share the buffer of the first.
     let mut other_call = call.clone();
     other_call["params"]["knownHeights"] = json!([height]);
@@ -77,7 +88,20 @@ async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
     let [first, second]: [&RawValue; 2] =
         serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
     assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
-    let [mut first, second] = [first, second].map(|it| serde_json::from_str::<Value>(it.get()).unwrap());
-    first["result"].as_object_mut().unwrap().remove("certifiedHeader");
-    assert!(first == second, "the second result differs; its error is {}", second["error"]);
+    let first_value: Value = serde_json::from_str(first.get()).unwrap();
+    let header_field = format!(r#""certifiedHeader":{},"#, first_value["result"]["certifiedHeader"]);
+    let expected = first.get().replacen(&header_field, "", 1);
+    assert!(expected.len() < first.get().len(), "the first response lacks {header_field}");
+    assert!(expected == second.get(), "the second response starts with {:.200}", second.get());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_large_results_have_equal_bytes() {
+    let (_chain, node, height) = start_node_with_large_block().await;
+    let request = json!([build_block_call(height), build_block_call(height)]).to_string();
+    let response = post_request(&node.get_endpoint(), &request, request.len()).await;
+    let [first, second]: [&RawValue; 2] =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
+    assert!(first.get() == second.get(), "the second response starts with {:.200}", second.get());
 }
