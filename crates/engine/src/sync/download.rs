@@ -88,6 +88,8 @@ pub(crate) struct Downloader {
     awaited_request: Option<SyncRequest>,
     /// The reachable peers that have failed to answer `awaited_request`.
     failed_peers: BTreeSet<ValidatorIndex>,
+    /// The timeout allows for this response time, however fast a peer is.
+    expected_response_time: Duration,
 }
 
 pub(super) fn scale_limit(limit: RateLimit, block_interval: Duration) -> RateLimit {
@@ -132,7 +134,12 @@ impl Downloader {
             chunk_window: MIN_WINDOW,
             awaited_request: None,
             failed_peers: BTreeSet::new(),
+            expected_response_time: Duration::ZERO,
         }
+    }
+
+    pub(super) fn set_expected_response_time(&mut self, response_time: Duration) {
+        self.expected_response_time = response_time;
     }
 
     fn get_window_mut(&mut self, request: SyncRequest) -> &mut usize {
@@ -168,7 +175,8 @@ impl Downloader {
     fn get_timeout(&self, reachable: &[bool]) -> Duration {
         let sources = self.sources.iter().zip(reachable).filter(|(_, is_reachable)| **is_reachable);
         let response_time = sources.filter_map(|(source, _)| source.response_time).min();
-        (2 * response_time.unwrap_or_default()).clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT)
+        (2 * response_time.unwrap_or_default().max(self.expected_response_time))
+            .clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT)
     }
 
     /// Does nothing if no peer is available, if the window is full, or if `request` is pending and needs no hedge.
@@ -241,14 +249,14 @@ impl Downloader {
         attempts.min_by_key(|attempt| attempt.sent_at)
     }
 
-    /// Returns whether `peer` was sent `request`.
+    /// Returns the response time, if `peer` was sent `request`.
     pub(crate) fn record_answer(
         &mut self,
         request: SyncRequest,
         peer: ValidatorIndex,
         now: MonotonicTime,
-    ) -> bool {
-        let Some(pending) = self.take_request(request, peer) else { return false };
+    ) -> Option<Duration> {
+        let pending = self.take_request(request, peer)?;
         let response_time = (now - pending.sent_at).max(Duration::from_millis(1));
         let source = &mut self.sources[peer.to_usize()];
         (source.latency, source.response_time, source.penalized_at) =
@@ -262,7 +270,7 @@ impl Downloader {
             (pending.pending_count as f64 * target_time.div_duration_f64(response_time)) as usize
         };
         *window = new_window.clamp(MIN_WINDOW, MAX_WINDOW);
-        true
+        Some(response_time)
     }
 
     pub(crate) fn record_unavailable(

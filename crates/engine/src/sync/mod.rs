@@ -259,7 +259,9 @@ impl Sync {
             }
             SyncResponse::Chunk { height, index, bytes: Some(bytes) } => {
                 // A chunk is not verified yet, so an unrequested one could displace the honest answer.
-                if self.downloader.record_answer(SyncRequest::Chunk { height, index }, from, now) {
+                let request = SyncRequest::Chunk { height, index };
+                if let Some(response_time) = self.downloader.record_answer(request, from, now) {
+                    self.snapshot.record_response_time(response_time);
                     self.snapshot.handle_chunk(from, height, index, bytes, context);
                 }
             }
@@ -390,6 +392,7 @@ impl Sync {
         self.ancestors.discard_below(pipeline.get_next_height());
         let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
         self.snapshot.advance_stage(needs_snapshot, pipeline, context);
+        self.downloader.set_expected_response_time(self.snapshot.get_expected_response_time());
         // A follower chooses within a round trip, and a restore would void the blocks.
         let is_choosing = context.role == Role::Follower && self.snapshot.is_collecting();
         if self.snapshot.is_restoring() {

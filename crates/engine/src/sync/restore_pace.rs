@@ -11,6 +11,8 @@ use jonquil_types::{MonotonicTime, ValidatorIndex};
 
 /// The rate of the chunks is measured over this time.
 const SAMPLE_DURATION: Duration = Duration::from_secs(10);
+/// A shorter sample could show only a pause, or the slow start of a connection.
+const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(1500);
 /// A restore that ends within this time is never left.
 const SWITCH_MARGIN: Duration = Duration::from_secs(20);
 
@@ -19,16 +21,29 @@ const SWITCH_MARGIN: Duration = Duration::from_secs(20);
 pub(super) struct RestoreEstimates(BTreeMap<ValidatorIndex, Duration>);
 
 /// The rate of the chunks of one restore.
-#[derive(Default)]
 pub(super) struct ChunkPace {
+    restore_started_at: MonotonicTime,
+    last_missing_count: u32,
     /// The start of the current sample, and the chunks that were missing then.
     sample: Option<(MonotonicTime, u32)>,
 }
 
 impl ChunkPace {
-    /// Returns the time per chunk at the end of each sample.
+    pub(super) fn new(now: MonotonicTime) -> Self {
+        Self { restore_started_at: now, last_missing_count: 0, sample: None }
+    }
+
+    /// Returns the time per chunk at the end of each sample. A restore that is younger than `SAMPLE_DURATION` loses
+    /// little by a switch, so each of its chunks gives a result too.
     pub(super) fn update_sample(&mut self, missing_count: u32, now: MonotonicTime) -> Option<Duration> {
         let (started_at, initial_count) = *self.sample.get_or_insert((now, missing_count));
+        let has_new_chunk = missing_count < std::mem::replace(&mut self.last_missing_count, missing_count);
+        if has_new_chunk
+            && now - started_at >= MIN_SAMPLE_DURATION
+            && now - self.restore_started_at < SAMPLE_DURATION
+        {
+            return Some((now - started_at) / (initial_count - missing_count));
+        }
         (now - started_at >= SAMPLE_DURATION).then(|| {
             self.sample = Some((now, missing_count));
             // The next chunk may be about to arrive.

@@ -43,8 +43,17 @@ pub(super) struct SnapshotSync {
     distrusted_peers: BTreeSet<ValidatorIndex>,
     inconclusive_count: u32,
     estimates: RestoreEstimates,
+    attempts: RestoreAttempts,
     /// The height of a restored state whose checkpoint is not durable yet.
     unsynced_height: Option<Height>,
+}
+
+/// What the restores have shown since the node has last finished one or caught up.
+#[derive(Default)]
+struct RestoreAttempts {
+    has_every_offer_failed: bool,
+    /// The longest response time of a chunk. One that arrives after the abort of its restore counts.
+    max_response_time: Duration,
 }
 
 #[derive(Default)]
@@ -171,6 +180,7 @@ impl SnapshotSync {
         let is_due = self.deadline <= context.now.monotonic;
         match &self.stage {
             Stage::Idle if is_due && needs_snapshot => self.request_manifests(context),
+            Stage::Idle if get_lag(pipeline, context) == 0 => self.attempts = RestoreAttempts::default(),
             // The node has caught up, and a restore would keep it from voting.
             Stage::CollectingManifests { .. } if !needs_snapshot && get_lag(pipeline, context) == 0 => {
                 self.set_stage(Stage::Idle, RETRY_DELAY, context)
@@ -210,6 +220,20 @@ impl SnapshotSync {
     pub(super) fn abort_stalled_restore(&mut self, extra_delay: Duration, context: &mut Context) {
         if self.deadline + 2 * extra_delay <= context.now.monotonic {
             self.reject_manifest(context);
+        }
+    }
+
+    pub(super) fn record_response_time(&mut self, response_time: Duration) {
+        self.attempts.max_response_time = self.attempts.max_response_time.max(response_time);
+    }
+
+    /// Returns the response time that the timeouts of a restore must allow for. A peer without the checkpoint answers
+    /// fast even on a slow link. The result is zero until every offer has failed, because a Byzantine peer can raise it.
+    pub(super) fn get_expected_response_time(&self) -> Duration {
+        if self.is_restoring() && self.attempts.has_every_offer_failed {
+            self.attempts.max_response_time
+        } else {
+            Duration::ZERO
         }
     }
 
@@ -259,6 +283,7 @@ impl SnapshotSync {
         let mut manifests = std::mem::take(&mut self.manifests);
         manifests.retain(|_, manifest| manifest.checkpoint.header.height >= pipeline.get_next_height());
         if manifests.keys().all(|peer| self.distrusted_peers.contains(peer)) {
+            self.attempts.has_every_offer_failed |= !self.distrusted_peers.is_empty();
             self.distrusted_peers.clear();
         }
         let get_offer = |manifest: &SnapshotManifest| {
@@ -304,7 +329,7 @@ impl SnapshotSync {
             open_chunks: BTreeMap::new(),
             next_chunk_index: 0,
             chunk_senders: BTreeSet::new(),
-            pace: ChunkPace::default(),
+            pace: ChunkPace::new(context.now.monotonic),
             initial_proven_height: context.get_proven_height(),
         };
         self.set_stage(Stage::Restoring(Box::new(restore)), RESTORE_TIMEOUT, context);
@@ -457,6 +482,7 @@ impl SnapshotSync {
                 }
                 (self.unsynced_height, self.estimates) =
                     (Some(restore.get_height()), RestoreEstimates::default());
+                self.attempts = RestoreAttempts::default();
                 self.set_stage(Stage::Idle, RETRY_DELAY, context);
                 Some((restore.history, (context.get_proven_height() - restore.initial_proven_height.0).0))
             }

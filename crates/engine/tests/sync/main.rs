@@ -206,6 +206,30 @@ fn restore_ends_if_each_transfer_takes_longer_than_the_request_timeout() {
     assert_eq!((network.abort_count, network.count_restores(), network.get_height()), (0, 1, 30));
 }
 
+/// The prompt answers of peer 3 keep the request timeout at its minimum.
+#[test]
+fn restore_ends_if_each_chunk_outlasts_the_restore_timeout_and_a_peer_lacks_the_checkpoint() {
+    let (chain, chunk_count) = (Chain::new(4, 200, 0), 20);
+    let mut network = Network::new(&chain, 0, 20);
+    (network.transfer_time, network.has_small_blocks) = (Duration::from_secs(7), true);
+    // 60 transfers for 20 chunks.
+    for _ in 0..2100 {
+        network.run_interval(chain.get_block(200), |peer, request| {
+            let is_denied = match request {
+                SyncRequest::Block(height) => height.0 < 60,
+                _ => peer == 3,
+            };
+            Some(if is_denied {
+                deny_request(request, 60)
+            } else {
+                chain.answer_request(request, 200, chunk_count)
+            })
+        });
+    }
+    let abort_count = network.abort_count;
+    assert_eq!((network.count_restores(), network.get_height()), (1, 200), "after {abort_count} aborts");
+}
+
 /// Follows a chain with a checkpoint at every tenth height, over a link that needs 100 block intervals for a restore.
 fn restore_slowly(has_retention: bool) -> Network {
     let chain = Chain::new(4, 700, 0);

@@ -27,6 +27,8 @@ pub struct Network {
     elapsed: Duration,
     /// The time for which a block or a chunk occupies the link that all peers share.
     pub transfer_time: Duration,
+    /// Blocks then take no `transfer_time`.
+    pub has_small_blocks: bool,
     pub transfer_count: u64,
     pub manifests: Vec<Arc<SnapshotManifest>>,
     pub abort_count: u32,
@@ -207,6 +209,7 @@ impl Network {
             elapsed: Duration::ZERO,
             transfer_time: Duration::ZERO,
             validator_count: genesis.validators.get_count() as u16,
+            has_small_blocks: false,
             transfer_count: 0,
             manifests: Vec::new(),
             abort_count: 0,
@@ -310,7 +313,9 @@ impl Network {
 
     fn send_response(&mut self, from: ValidatorIndex, response: SyncResponse) {
         let mut sent_at = self.elapsed;
-        if matches!(response, SyncResponse::Block(_) | SyncResponse::Chunk { bytes: Some(_), .. }) {
+        if matches!(response, SyncResponse::Block(_)) && !self.has_small_blocks
+            || matches!(response, SyncResponse::Chunk { bytes: Some(_), .. })
+        {
             sent_at = sent_at.max(self.link_idle_at) + self.transfer_time;
             (self.link_idle_at, self.transfer_count) = (sent_at, self.transfer_count + 1);
         }

@@ -154,9 +154,9 @@ fn pushed_body_with_a_change_older_rules_or_an_excessive_cost_is_not_executed() 
     assert_eq!((simulation.node.get_checked_height(), simulation.executions.len()), (10, 10));
 }
 
-/// Only the slow upstream has the newer checkpoint, whose chunks would take a minute.
-#[test]
-fn follower_leaves_the_snapshot_of_a_slow_upstream() {
+/// Only the slow upstream has the newer checkpoint, whose chunks would take a minute. Returns how many it has sent
+/// after `duration`, and the height of the follower.
+fn restore_with_slow_upstream(undelayed_chunk_count: u32, duration: Duration) -> (u32, u64) {
     let mut chain = Chain::new(44, 500_000);
     let [disk, slow_disk] = [35, 40].map(|interval| {
         chain.config.checkpoint_interval = NonZeroU64::new(interval);
@@ -167,12 +167,24 @@ fn follower_leaves_the_snapshot_of_a_slow_upstream() {
         Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[SlowChunks, Honest], 20));
     let slow_source = simulation.slow_source.insert(chain.boot_node(&slow_disk));
     assert!(slow_source.request_manifest().unwrap().chunk_count >= 20);
+    simulation.undelayed_chunk_count = undelayed_chunk_count;
     // Both upstreams connect before the first certificate.
     simulation.run_for(&mut source, Duration::from_millis(100));
     simulation.follow_source(&mut source, 44);
-    simulation.run_for(&mut source, Duration::from_secs(25));
-    assert!(simulation.slow_chunk_count >= 4, "{}", simulation.slow_chunk_count);
-    assert_eq!(simulation.node.get_checked_height(), 44);
+    simulation.run_for(&mut source, duration);
+    (simulation.slow_chunk_count, simulation.node.get_checked_height())
+}
+
+#[test]
+fn follower_leaves_the_snapshot_of_a_slow_upstream() {
+    assert_eq!(restore_with_slow_upstream(0, Duration::from_secs(8)), (2, 44));
+}
+
+#[test]
+fn follower_leaves_the_snapshot_of_an_upstream_that_slows_down() {
+    let (chunk_count, height) = restore_with_slow_upstream(6, Duration::from_secs(25));
+    assert!(chunk_count >= 9, "{chunk_count}");
+    assert_eq!(height, 44);
 }
 
 #[test]

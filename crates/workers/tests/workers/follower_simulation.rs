@@ -31,7 +31,7 @@ pub enum Behavior {
     FalsePruning,
     ForgedChunks,
     FalseChunkCount,
-    /// Answers from `Simulation::slow_source`, with one chunk per `SLOW_CHUNK_INTERVAL`.
+    /// Answers from `Simulation::slow_source`, with one chunk per `SLOW_CHUNK_INTERVAL` after `undelayed_chunk_count`.
     SlowChunks,
     /// Serves other certified blocks below `Options::trusted_height`.
     ForgedAncestors,
@@ -56,6 +56,7 @@ pub struct Simulation<'a> {
     pub rejected_behaviors: Vec<Behavior>,
     pub slow_source: Option<Node<'a>>,
     pub slow_chunk_count: u32,
+    pub undelayed_chunk_count: u32,
     next_slow_chunk_at: MonotonicTime,
     chain: &'a Chain,
     behaviors: Vec<Behavior>,
@@ -102,6 +103,7 @@ impl<'a> Simulation<'a> {
             rejected_behaviors: Vec::new(),
             slow_source: None,
             slow_chunk_count: 0,
+            undelayed_chunk_count: 0,
             next_slow_chunk_at: MonotonicTime(0),
             chain,
             behaviors,
@@ -213,7 +215,9 @@ impl<'a> Simulation<'a> {
             }
             (Behavior::SlowChunks, _) => {
                 if matches!(request, SyncRequest::Chunk { .. }) {
-                    if self.now.monotonic < self.next_slow_chunk_at {
+                    if self.now.monotonic < self.next_slow_chunk_at
+                        && self.slow_chunk_count >= self.undelayed_chunk_count
+                    {
                         return;
                     }
                     self.next_slow_chunk_at = self.now.monotonic + SLOW_CHUNK_INTERVAL;
