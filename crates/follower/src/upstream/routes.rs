@@ -11,6 +11,9 @@ use super::Upstreams;
 const MAX_ROUTE_LENGTH: usize = 64;
 /// Only the shortest routes of an upstream are kept. The limit is per upstream, so that none displaces another's.
 const MAX_ROUTE_COUNT: usize = 8;
+/// A route through a suspended upstream repeats the own ID this many more times, unless it is longer than that already.
+/// A neighbour with another route then stops sending transactions to this node, and so can take those of this node.
+const SUSPENDED_ROUTE_PADDING: usize = 16;
 
 /// The IDs of the followers on the way to an active validator.
 pub(crate) type Route = Vec<u64>;
@@ -66,15 +69,20 @@ impl Upstreams {
         let mut routes = Vec::new();
         for state in self.members.iter().map(|member| member.state.lock()) {
             if state.phase == NodePhase::Active {
-                routes
-                    .extend(state.route_set.routes.iter().map(|it| [&[self.follower_id], &it[..]].concat()));
+                routes.extend(state.route_set.routes.iter().map(|route| {
+                    let is_padded =
+                        state.get_suspension().is_some() && route.len() <= SUSPENDED_ROUTE_PADDING;
+                    let id_count = 1 + if is_padded { SUSPENDED_ROUTE_PADDING } else { 0 };
+                    [&vec![self.follower_id; id_count], &route[..]].concat()
+                }));
             }
         }
         routes.sort_by_key(Vec::len);
         routes
     }
 
-    /// The receiver is notified when the result of [`Self::list_routes`] may have changed.
+    /// The receiver is notified when the result of [`Self::list_routes`] may have changed, except by a suspension.
+    /// The next heartbeat announces that, so that the batch that has caused it usually ends before the routes change.
     pub(crate) fn watch_routes(&self) -> watch::Receiver<()> {
         self.route_changes.subscribe()
     }
@@ -82,7 +90,64 @@ impl Upstreams {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use jonquil_engine::Verifier;
+    use jonquil_types::testing::build_genesis;
+    use jonquil_types::{Hash, ValidatorHistory};
+
     use super::*;
+
+    /// Returns a follower with two connected upstreams, whose sessions never run.
+    fn build_follower() -> Arc<Upstreams> {
+        let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
+        let verifier = Arc::new(Verifier::from_history(ValidatorHistory::from_genesis(&genesis).into()));
+        let (committee, addresses) = (genesis.to_committee(), [String::new(), String::new()]);
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (upstreams, _) = Upstreams::start_sessions(
+            &addresses,
+            committee,
+            verifier,
+            genesis.block_interval,
+            runtime.handle(),
+        );
+        (0..2).for_each(|index| _ = upstreams.connect_test_session(index));
+        upstreams
+    }
+
+    /// `sender` is the upstream `index` of `receiver`.
+    fn announce_routes(sender: &Upstreams, receiver: &Upstreams, index: usize) {
+        let mut route_set = RouteSet::default();
+        sender
+            .list_routes()
+            .into_iter()
+            .rev()
+            .for_each(|it| route_set.insert_route(it, receiver.follower_id));
+        receiver.record_heartbeat(index, NodePhase::Active, &route_set);
+    }
+
+    /// The outer followers list a validator and the middle one, which lists them.
+    #[test]
+    fn chain_of_followers_forwards_away_from_a_suspended_validator() {
+        let [first, middle, last] = std::array::from_fn(|_| build_follower());
+        let exchange_routes = || {
+            for (index, outer) in [&first, &last].into_iter().enumerate().cycle().take(6) {
+                outer.record_heartbeat(0, NodePhase::Active, &RouteSet::for_validator());
+                announce_routes(outer, &middle, index);
+                announce_routes(&middle, outer, 1);
+            }
+            [&first, &middle, &last].map(|follower| follower.list_preferred()[0])
+        };
+        assert_eq!(exchange_routes(), [0, 0, 0]);
+        first.suspend_upstream(0, "it is congested");
+        assert_eq!(exchange_routes(), [1, 1, 0]);
+        last.suspend_upstream(0, "it is congested");
+        // Each of two neighbours would otherwise wait for the other.
+        assert!(!matches!(exchange_routes(), [1, 0, _] | [_, 1, 1]));
+        first.members[0].state.lock().suspended_until = None;
+        assert_eq!(exchange_routes(), [0, 0, 1]);
+    }
 
     #[test]
     fn only_the_shortest_routes_without_the_own_id_are_kept() {
