@@ -26,6 +26,7 @@ mod request;
 mod routes;
 mod server;
 mod service;
+mod shares;
 mod state;
 mod streams;
 mod submission;

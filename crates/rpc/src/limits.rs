@@ -43,6 +43,11 @@ pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 24;
 /// A notification with more receipts or events than this is encoded on a disk thread.
 pub const MAX_INLINE_NOTIFICATION_BYTES: usize = 256 << 10;
 
+/// `MAX_HEIGHT_WAITERS`, `MAX_HELD_BYTES`, `MAX_QUEUED_DISK_READS` and the time of reads with `all` each have a reserve of
+/// their own size, which is divided into this many shares. A client gets one.
+pub const RESERVE_SHARE_COUNT: u32 = 32;
+/// Limit on the summed sizes of the transactions in a fee hold. Further ones get `RateLimited`.
+pub const MAX_HELD_BYTES: usize = 8 << 20;
 /// How long a call waits for a height before it gets `NodeBehind`.
 pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further calls that would wait for a height get `NodeBehind` at once.
@@ -53,6 +58,8 @@ pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Disk reads that run at once.
 pub const MAX_RUNNING_DISK_READS: usize = 2;
+/// The disk reads of one client that run or compete with those of others. Further ones wait behind them.
+pub const MAX_CLIENT_DISK_READS: usize = 2 * MAX_RUNNING_DISK_READS;
 /// Disk reads that run or wait. Further ones get `RateLimited`.
 pub const MAX_QUEUED_DISK_READS: usize = 256;
 /// Lookups that search the disk again after a read barrier. Further ones wait.

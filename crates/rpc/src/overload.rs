@@ -16,6 +16,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::runtime::Runtime;
 
+use crate::limits::RESERVE_SHARE_COUNT;
+use crate::shares::get_client_shares;
+
 /// A thread polls the sockets every 61 tasks, and a call needs about three. With Tokio's default of 1,024,
 /// new calls enter faster than they finish, and every response and notification queues behind them.
 const MAX_SOCKET_EVENTS_PER_POLL: usize = 16;
@@ -65,7 +68,7 @@ impl TimeSlice {
 pub struct ReadShedder {
     state: Mutex<ShedderState>,
     refused_count: AtomicU64,
-    unbounded_read_budget: tokio::sync::Mutex<Option<TokenBucket<Instant>>>,
+    unbounded_read_budget: tokio::sync::Mutex<Option<TokenBucket<tokio::time::Instant>>>,
 }
 
 #[derive(Default)]
@@ -83,15 +86,23 @@ impl ReadShedder {
         read: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<T, RpcError> {
         let mut budget = self.unbounded_read_budget.lock().await;
-        let started_at = Instant::now();
+        let started_at = tokio::time::Instant::now();
         let budget = budget.get_or_insert(TokenBucket::new(started_at));
-        if let Some(delay) = budget.get_debt(started_at).checked_sub(MAX_UNBOUNDED_READ_DEBT) {
+        let shares = get_client_shares().filter(|shares| {
+            shares.unbounded_read_budget.lock().get_debt(started_at) < MAX_UNBOUNDED_READ_DEBT
+        });
+        let max_debt = MAX_UNBOUNDED_READ_DEBT * if shares.is_some() { 2 } else { 1 };
+        if let Some(delay) = budget.get_debt(started_at).checked_sub(max_debt) {
             return Err(ErrorKind::RateLimited
                 .with_message("reads with `all` have used up their time budget")
                 .with_retry_after(delay));
         }
         let result = read.await;
-        budget.add_cost(started_at.elapsed() * UNBOUNDED_READ_COST_FACTOR, started_at);
+        let cost = started_at.elapsed() * UNBOUNDED_READ_COST_FACTOR;
+        budget.add_cost(cost, started_at);
+        if let Some(shares) = shares {
+            shares.unbounded_read_budget.lock().add_cost(cost * RESERVE_SHARE_COUNT, started_at);
+        }
         result
     }
 
@@ -134,7 +145,29 @@ impl ReadShedder {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::shares::{ClientShares, set_client_shares};
+
+    #[tokio::test(start_paused = true)]
+    async fn unbounded_reads_of_one_client_leave_a_share_to_another() {
+        let (shedder, flooder, other) = (ReadShedder::default(), Arc::default(), Arc::default());
+        let try_read = async |shares: &Arc<ClientShares>, duration_ms| {
+            let read = async {
+                tokio::time::advance(Duration::from_millis(duration_ms)).await;
+                Ok(())
+            };
+            set_client_shares(shares.clone(), shedder.run_unbounded_read(read)).await.is_ok()
+        };
+        let started_at = tokio::time::Instant::now();
+        for _ in 0..100 {
+            while try_read(&flooder, 10).await {}
+            assert!(try_read(&other, 1).await, "the read of the other client is refused");
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(started_at.elapsed().as_secs(), 105, "expected reads in a twentieth of the time");
+    }
 
     #[test]
     fn only_a_lasting_delay_refuses_reads_and_most_are_still_answered() {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::memory::ByteLimit;
+use crate::shares::ClientShares;
 
 /// A client that has been idle may use its rates for this long at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -91,6 +92,7 @@ pub type ClientId = u64;
 
 pub struct ClientQuota {
     pub id: ClientId,
+    pub shares: Arc<ClientShares>,
     requests: RateLimit,
     transactions: RateLimit,
     connections: CountLimit,
@@ -272,6 +274,7 @@ impl QuotaTable {
         let id = clients.hasher().hash_one(key);
         let build_quota = || ClientQuota {
             id,
+            shares: Arc::default(),
             requests: RateLimit::new("client_requests_per_second", allowance.request_rate),
             transactions: RateLimit::new("client_transactions_per_second", allowance.transaction_rate),
             connections: CountLimit::new("client_connections", allowance.connection_count),

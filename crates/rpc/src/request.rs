@@ -21,6 +21,7 @@ use crate::outbox::Priority;
 use crate::overload::TimeSlice;
 use crate::routes::{Route, find_route};
 use crate::service::Service;
+use crate::shares::set_client_shares;
 
 /// An error that quotes the caller's input is cut to this length.
 const MAX_MESSAGE_BYTES: usize = 400;
@@ -250,7 +251,8 @@ impl Request {
                     connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
                     return Err(error.into());
                 }
-                (route.start_call)(service.clone(), parameters, connection.clone())?.await
+                let call = (route.start_call)(service.clone(), parameters, connection.clone())?;
+                set_client_shares(connection.get_quota().shares.clone(), call).await
             };
             let (result, id) = (result.await, id.as_deref().map_or("null", RawValue::get));
             let member = if result.is_ok() { "result" } else { "error" };

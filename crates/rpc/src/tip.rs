@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{Height, NodePhase, Timestamp};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::Backend;
 use crate::barrier::start_barrier;
 use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_HEIGHT_WAITERS};
+use crate::shares::SharedLimit;
 
 /// A loaded node is `Syncing` for moments, and keeps serving reads meanwhile.
 const MAX_SYNCING_BLOCK_AGE: Duration = Duration::from_secs(5);
@@ -22,7 +23,7 @@ pub struct ChainTip {
     dispatched_height: watch::Sender<Height>,
     /// The highest height whose certificate a client has got before its dispatch.
     confirmed_height: AtomicU64,
-    height_waiters: Semaphore,
+    height_waiters: SharedLimit,
     /// Whether this validator has left the set, and so gets no further blocks.
     is_removed: watch::Sender<bool>,
 }
@@ -54,7 +55,7 @@ impl ChainTip {
             has_validator_key,
             dispatched_height,
             confirmed_height: 0.into(),
-            height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
+            height_waiters: SharedLimit::new(MAX_HEIGHT_WAITERS),
             is_removed: watch::Sender::new(false),
         }
     }
@@ -118,7 +119,7 @@ impl ChainTip {
     /// Returns once `height` is dispatched, or after `HEIGHT_WAIT_TIMEOUT`.
     pub async fn wait_for_dispatch(&self, height: Height) {
         if self.get_dispatched_height() < height
-            && let Ok(_permit) = self.height_waiters.try_acquire()
+            && let Some(_permit) = self.height_waiters.try_acquire(1, |shares| &shares.height_waiters)
         {
             let mut receiver = self.dispatched_height.subscribe();
             let _ = tokio::time::timeout(HEIGHT_WAIT_TIMEOUT, receiver.wait_for(|it| *it >= height)).await;

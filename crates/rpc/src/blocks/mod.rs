@@ -24,6 +24,7 @@ use crate::index::TransactionIndex;
 use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS};
 use crate::outbox::Priority;
 use crate::receipts::{BlockReceipts, build_summary};
+use crate::shares::{SharedLimit, get_client_shares};
 use crate::{Backend, BackendError, CommittedBlock};
 
 /// A commit reaches the block log a few milliseconds after it reaches the state.
@@ -45,7 +46,7 @@ pub struct BlockStore {
 }
 
 struct DiskQueue {
-    queued_reads: Semaphore,
+    queued_reads: SharedLimit,
     running_reads: Arc<Semaphore>,
 }
 
@@ -78,7 +79,7 @@ impl BlockStore {
             loaded_blocks: BlockCache::new(),
             loaded_events: BlockCache::new(),
             disk_queues: std::array::from_fn(|_| DiskQueue {
-                queued_reads: Semaphore::new(MAX_QUEUED_DISK_READS),
+                queued_reads: SharedLimit::new(MAX_QUEUED_DISK_READS),
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             }),
             replay_lock: tokio::sync::Mutex::default(),
@@ -124,8 +125,15 @@ impl BlockStore {
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         let queue = &self.disk_queues[priority as usize];
-        let _queued = (queue.queued_reads.try_acquire())
-            .map_err(|_| ErrorKind::RateLimited.with_message("too many history reads are in progress"))?;
+        let _queued = (queue
+            .queued_reads
+            .try_acquire(1, |shares| &shares.queued_disk_reads[priority as usize]))
+        .ok_or_else(|| ErrorKind::RateLimited.with_message("too many history reads are in progress"))?;
+        let shares = get_client_shares();
+        let _competing = match &shares {
+            Some(shares) => shares.competing_disk_reads[priority as usize].acquire().await.ok(),
+            None => None,
+        };
         self.run_read(queue, read).await
     }
 

@@ -13,17 +13,16 @@ use jonquil_mempool::AdmissionError;
 use jonquil_state::{Application, ScanCounts};
 use jonquil_types::{Height, Timestamp, Transaction, verify_transactions};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::signer_order::OrderedCall;
 use super::{Candidate, Submissions};
 use crate::SubmissionSource;
 use crate::barrier::{BarrierResult, start_barrier};
+use crate::limits::MAX_HELD_BYTES;
 use crate::outbox::Priority;
+use crate::shares::{SharedLimit, SharedPermit};
 
-/// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
-const MAX_HELD_BYTES: usize = 8 << 20;
 /// A transaction counts as at least this size, which also bounds the repeated submissions per block.
 const MIN_CHARGED_BYTES: usize = 2048;
 /// How long a follower retries a transaction that its upstreams refuse although its own state can pay for it, and how
@@ -32,7 +31,7 @@ const UPSTREAM_LAG_TIMEOUT: Duration = Duration::from_millis(1250);
 
 /// What the holds of all calls share.
 pub struct HoldCapacity {
-    held_bytes: Semaphore,
+    held_bytes: SharedLimit,
     /// The work of a follower's fee checks at one height, which has the limits of a validator's.
     scan_counts: Arc<Mutex<(Height, ScanCounts)>>,
 }
@@ -54,7 +53,7 @@ pub struct FeeHold<'a> {
     barrier: Barrier,
     /// The dispatched height before the latest submission.
     submission_height: Height,
-    permit: Option<SemaphorePermit<'a>>,
+    permit: Option<SharedPermit<'a>>,
 }
 
 /// Returns `error` of a hold, with the refusal that has caused the hold.
@@ -68,7 +67,7 @@ fn build_lag_error() -> RpcError {
 
 impl Default for HoldCapacity {
     fn default() -> Self {
-        Self { held_bytes: Semaphore::new(MAX_HELD_BYTES), scan_counts: Arc::default() }
+        Self { held_bytes: SharedLimit::new(MAX_HELD_BYTES), scan_counts: Arc::default() }
     }
 }
 
@@ -185,9 +184,11 @@ impl<'a> FeeHold<'a> {
         if self.permit.is_none() {
             let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
             let held_bytes = &self.submissions.hold_capacity.held_bytes;
-            let permit = held_bytes.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
+            let permit =
+                held_bytes.try_acquire(byte_count.min(MAX_HELD_BYTES) as u32, |shares| &shares.held_bytes);
             self.permit = Some(
-                permit.map_err(|_| ErrorKind::RateLimited.with_message("too many transactions are held"))?,
+                permit
+                    .ok_or_else(|| ErrorKind::RateLimited.with_message("too many transactions are held"))?,
             );
         }
         Ok(())

@@ -90,7 +90,7 @@ async fn a_follower_asks_its_upstream_once_about_a_transaction_that_its_own_stat
 }
 
 /// Returns a node that refuses every transaction for its fee, and leaves its read barriers open.
-async fn start_refusing_node(chain: &std::sync::Arc<Chain>) -> Node {
+pub async fn start_refusing_node(chain: &std::sync::Arc<Chain>) -> Node {
     chain.commit_block(Vec::new());
     let node = chain.start_node().await;
     node.backend.behavior.lock().drops_submissions = true;

@@ -65,6 +65,8 @@ pub struct MockBackend {
     pub read_heights: Mutex<Vec<Height>>,
     /// Reads of a header from the block log wait while this is set.
     pub is_disk_blocked: AtomicBool,
+    /// This many reads of calls pass `is_disk_blocked`.
+    pub unblocked_read_count: AtomicUsize,
     /// A block commits whenever this thread releases the state lock.
     pub committing_thread: Mutex<Option<std::thread::ThreadId>>,
 }
@@ -334,6 +336,7 @@ impl Chain {
             block_read_count: AtomicUsize::new(0),
             read_heights: Mutex::default(),
             is_disk_blocked: false.into(),
+            unblocked_read_count: 0.into(),
             committing_thread: Mutex::default(),
         });
         self.ledger
@@ -510,7 +513,15 @@ impl Backend for MockBackend {
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
         // The deadline lets the runtime of a failed test shut down.
         let deadline = Instant::now() + Duration::from_secs(60);
-        while self.is_disk_blocked.load(Ordering::Relaxed) && Instant::now() < deadline {
+        let try_pass = || {
+            let decrement = |count: usize| count.checked_sub(1);
+            std::thread::current().name() != Some("rpc-index")
+                && self
+                    .unblocked_read_count
+                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement)
+                    .is_ok()
+        };
+        while self.is_disk_blocked.load(Ordering::Relaxed) && Instant::now() < deadline && !try_pass() {
             std::thread::sleep(Duration::from_millis(10));
         }
         let stored = self.block_log.lock().get(&height).cloned();
