@@ -1,10 +1,11 @@
-//! The blocks of retired epochs that parent IDs prove. No clock, socket or thread.
+//! The blocks of retired epochs that parent IDs prove. No socket or thread.
 //!
 //! Retired keys can certify any block and result of their own epoch. But the first block of their successors names
 //! their last one, each header names its parent, and a block includes the result of the block one window below it.
 //! That costs a header for each height in between, so only a proof of absence requires it at any distance.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use jonquil_types::{BlockId, CertificateError, Hash, Header, Height, Timestamp};
 
@@ -14,6 +15,8 @@ use crate::VerificationError;
 const LINKED_HEIGHT_COUNT: u64 = 64;
 /// 40 MB. A proof of absence from further down fails.
 pub(crate) const MAX_LINK_COUNT: u64 = 1 << 20;
+/// Missing links are requested again after this time, because an endpoint may have been down or behind.
+const LINK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A block of a retired epoch whose links have yet to be fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +35,9 @@ pub(crate) struct Ancestry {
     parent_id: BlockId,
     /// The first link is from a change proof, which the retired keys could have forged. Their successors have named it.
     pub is_confirmed: bool,
-    /// No endpoint had the links to this height. Up to it, a certificate has to suffice.
-    pub unlinkable_height: Height,
+    /// No endpoint had the links to this height at `unlinkable_at`.
+    unlinkable_height: Height,
+    unlinkable_at: Option<Instant>,
     results: BTreeMap<Height, LinkedResult>,
 }
 
@@ -53,6 +57,7 @@ impl Ancestry {
             parent_id: last.parent_id,
             is_confirmed: false,
             unlinkable_height: Height(0),
+            unlinkable_at: None,
             results: BTreeMap::new(),
         }
     }
@@ -69,9 +74,22 @@ impl Ancestry {
         self.links.get(self.last_height.0.checked_sub(height.0)? as usize).map(|link| link.0)
     }
 
+    /// Whether a certificate has to suffice at `height`.
+    pub fn is_unlinkable(&self, height: Height) -> bool {
+        height <= self.unlinkable_height
+            && self.unlinkable_at.is_some_and(|time| time.elapsed() < LINK_RETRY_INTERVAL)
+    }
+
+    pub fn mark_unlinkable(&mut self, height: Height) {
+        if !self.is_unlinkable(height + 1) {
+            (self.unlinkable_height, self.unlinkable_at) = (height, Some(Instant::now()));
+        }
+    }
+
     /// Whether a read of the block with `header` needs links.
     pub fn covers_header(&self, header: &Header) -> bool {
-        (self.unlinkable_height + 1..=self.last_height).contains(&header.height)
+        (Height(1)..=self.last_height).contains(&header.height)
+            && !self.is_unlinkable(header.height)
             && header.height + LINKED_HEIGHT_COUNT > self.last_height
     }
 

@@ -65,7 +65,7 @@ impl Endpoint {
             // Otherwise a gap would make true blocks unreadable for good.
             if result.as_ref().is_err_and(is_missing_block) && !may_exist {
                 let height = blocks.iter().map(|block| block.height).max().unwrap_or_default();
-                self.update_ancestry(None, |it| it.unlinkable_height = it.unlinkable_height.max(height));
+                self.update_ancestry(None, |it| it.mark_unlinkable(height));
                 return Ok(());
             }
             result

@@ -1,5 +1,5 @@
 //! Checks the answers of untrusted nodes against the validator sets that follow from the genesis file or a
-//! trusted checkpoint. No clock, socket or thread.
+//! trusted checkpoint. No socket or thread.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -299,7 +299,7 @@ impl Verifier {
     ) -> Result<(Timestamp, Vec<TransactionId>), VerificationError> {
         let certified = decode_header(height, &result.certified_header)?;
         let header = certified.header.clone();
-        let is_unlinkable = self.ancestry.read().as_ref().is_some_and(|it| height <= it.unlinkable_height);
+        let is_unlinkable = self.ancestry.read().as_ref().is_some_and(|it| it.is_unlinkable(height));
         if is_unlinkable {
             self.verify_header(certified)?;
         } else {

@@ -271,6 +271,27 @@ async fn old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks() 
 }
 
 #[tokio::test]
+async fn links_that_were_missing_once_are_required_again() {
+    let (retired, link_count) = (RetiredChain::new(10).await, Arc::new(AtomicUsize::new(0)));
+    let stopped = retired.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
+    let first_client = retired.chain.build_client(&[stopped.get_endpoint()]).with_min_height(Height(0));
+    first_client.get_verifier().add_change_proof(&retired.proof).unwrap();
+    first_client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
+
+    let counter = link_count.clone();
+    let count_link =
+        move |result: &mut Value| _ = counter.fetch_add((result["height"] == 8).into(), Ordering::Relaxed);
+    // The clients of one process share their verifier.
+    let client =
+        retired.chain.build_client(&[start_proxy(retired.node.get_endpoint(), |_| (), count_link).await]);
+    wait_until(async || {
+        client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
+        link_count.load(Ordering::Relaxed) > 0
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn read_far_below_the_end_of_a_retired_epoch_fetches_no_links() {
     let (retired, header_count) = (RetiredChain::new(100).await, Arc::new(AtomicUsize::new(0)));
     let counter = header_count.clone();
