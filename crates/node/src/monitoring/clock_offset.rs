@@ -3,10 +3,33 @@
 use std::time::Duration;
 
 use jonquil_engine::compute_stall_timeout;
-use jonquil_types::NodePhase;
+use jonquil_types::{NodePhase, Timestamp};
 
 /// Added to the stall timeout. It covers the skew that validators accept in a proposal.
 const OFFSET_MARGIN: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy)]
+pub(super) struct CommitTimes {
+    pub(super) block_time: Timestamp,
+    /// By the system clock.
+    pub(super) committed_at: Timestamp,
+}
+
+impl CommitTimes {
+    /// Returns `block_time` less `committed_at`. A block that arrived late also has a negative offset, so that counts
+    /// as 0 unless the node is caught up and its commits continue.
+    pub(super) fn compute_offset_seconds(
+        self,
+        phase: NodePhase,
+        block_interval: Duration,
+        now: Timestamp,
+    ) -> f64 {
+        let offset_seconds = (self.block_time.0 as f64 - self.committed_at.0 as f64) / 1e6;
+        let is_following = matches!(phase, NodePhase::Active | NodePhase::Stalled)
+            && now - self.committed_at < compute_stall_timeout(block_interval);
+        if is_following { offset_seconds } else { offset_seconds.max(0.0) }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct ClockOffsetCheck {
@@ -14,7 +37,7 @@ pub(super) struct ClockOffsetCheck {
 }
 
 impl ClockOffsetCheck {
-    /// `offset_seconds` is the time of the newest block, less the system clock at its commit.
+    /// `offset_seconds` is from `CommitTimes::compute_offset_seconds`.
     pub(super) fn record_offset(&mut self, offset_seconds: f64, phase: NodePhase, block_interval: Duration) {
         // A node that catches up commits old blocks.
         if !phase.is_caught_up() {
@@ -41,6 +64,23 @@ impl ClockOffsetCheck {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn negative_offset_counts_only_while_the_node_follows_new_blocks() {
+        let to_time = |seconds: u64| Timestamp(seconds * 1_000_000);
+        for (block_seconds, now_seconds, phase, expected) in [
+            (40, 101, NodePhase::Active, -60.0),
+            (40, 101, NodePhase::Stalled, -60.0),
+            (40, 103, NodePhase::Stalled, 0.0),
+            (40, 101, NodePhase::Syncing, 0.0),
+            (160, 103, NodePhase::Halted, 60.0),
+        ] {
+            let times = CommitTimes { block_time: to_time(block_seconds), committed_at: to_time(100) };
+            let offset =
+                times.compute_offset_seconds(phase, Duration::from_millis(135), to_time(now_seconds));
+            assert_eq!(offset, expected, "{phase:?} at {now_seconds} s");
+        }
+    }
 
     #[test]
     fn large_offset_is_a_fault_unless_the_node_catches_up() {

@@ -1,14 +1,16 @@
 //! The metrics that are updated once per block or per fsync.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 
 use jonquil_types::{BLOCK_STAGES, Block, BlockTimeline, Height, Timestamp};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use super::clock_offset::CommitTimes;
 use crate::NodeConfig;
 
 /// Histograms with one label.
@@ -28,8 +30,7 @@ pub(crate) struct Metrics {
     certificate_signers: Gauge,
     block_time_seconds: Gauge<f64, AtomicU64>,
     pub(super) block_time_offset_seconds: Gauge<f64, AtomicU64>,
-    /// 0 before the first commit.
-    last_commit_micros: AtomicU64,
+    pub(super) last_commit: Mutex<Option<CommitTimes>>,
     halt_height: Option<Height>,
     is_validator: bool,
 }
@@ -48,7 +49,7 @@ impl Metrics {
             certificate_signers: Gauge::default(),
             block_time_seconds: Gauge::default(),
             block_time_offset_seconds: Gauge::default(),
-            last_commit_micros: AtomicU64::new(0),
+            last_commit: Mutex::new(None),
             halt_height: config.engine.halt_height,
             is_validator: config.follower.is_none(),
         }
@@ -76,13 +77,12 @@ impl Metrics {
     /// Validators and followers call this for each block that they commit.
     pub(crate) fn observe_commit(&self, block: &Block) {
         let (header, now) = (block.get_header(), Timestamp::read_system_clock());
-        let previous = Timestamp(self.last_commit_micros.swap(now.0, Ordering::Relaxed));
-        if previous.0 > 0 {
-            self.commit_gap_seconds.observe((now - previous).as_secs_f64());
+        let times = CommitTimes { block_time: header.time, committed_at: now };
+        if let Some(previous) = self.last_commit.lock().replace(times) {
+            self.commit_gap_seconds.observe((now - previous.committed_at).as_secs_f64());
         }
         self.block_transactions.observe(header.transaction_count.into());
         self.committed_bytes.inc_by(header.body_bytes.into());
-        self.block_time_offset_seconds.set((header.time.0 as f64 - now.0 as f64) / 1e6);
         self.block_time_seconds.set(header.time.0 as f64 / 1e6);
         if let Some(certificate) = &block.get_metadata().certificate {
             self.certificate_signers.set(certificate.signatures.len() as i64);

@@ -26,7 +26,7 @@ use hyper_util::service::TowerToHyperService;
 use jonquil_engine::compute_max_active_lag;
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
-use jonquil_types::NodePhase;
+use jonquil_types::{NodePhase, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -80,11 +80,12 @@ impl Monitor {
 
     /// The thread that determines the phase calls this at least once a second.
     pub(crate) fn record_heartbeat(&self, phase: NodePhase) {
-        self.clock_check.lock().record_offset(
-            self.metrics.block_time_offset_seconds.get(),
-            phase,
-            self.get_block_interval(),
-        );
+        let (now, block_interval) = (Timestamp::read_system_clock(), self.get_block_interval());
+        let last_commit = *self.metrics.last_commit.lock();
+        let offset_seconds =
+            last_commit.map_or(0.0, |times| times.compute_offset_seconds(phase, block_interval, now));
+        self.metrics.block_time_offset_seconds.set(offset_seconds);
+        self.clock_check.lock().record_offset(offset_seconds, phase, block_interval);
         *self.heartbeat_at.lock() = Some(Instant::now());
     }
 
