@@ -28,6 +28,8 @@ use crate::output::print_output;
 
 /// Limits the exports that are left from an earlier stall, if no other exporter has a later block.
 const MAX_EXPORT_AGE: Duration = Duration::from_hours(24);
+/// An export with a time further ahead would pass for newer than the blocks that followed it.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -41,7 +43,6 @@ struct VoteExport {
     /// The exporter cannot tell whether that block has a change, as after a rebuild that adopted the lock.
     lacks_locked_block: bool,
     exported_at: Timestamp,
-    /// `None` without a readable last block, and if its time is ahead of the exporter's clock.
     last_block_time: Option<Timestamp>,
 }
 
@@ -89,6 +90,13 @@ fn read_locked_block(log: &BlockLog, state: &SigningState) -> Result<(Option<Arc
     Ok((block, is_missing))
 }
 
+/// Returns `None` without a readable last block, and if its time is ahead of `now`.
+fn read_last_block_time(log: &BlockLog, now: Timestamp) -> Option<Timestamp> {
+    let blocks = log.get_reader();
+    let last_commit = blocks.read_commit(blocks.find_stored_height(Height(u64::MAX))).ok()??;
+    Some(last_commit.header.time).filter(|time| *time <= now)
+}
+
 pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
     let (mut log, content, key) = open_own_log(home, &StoppedNode::open_home(home)?)?;
     let mut state = content.into_signing_state();
@@ -119,8 +127,7 @@ pub fn export_votes(home: &Path) -> Result<()> {
     state.remove_ended_locks(&history);
     let block_log = BlockLog::open_log(node.disk, DEFAULT_SEGMENT_BYTES)?;
     let (locked_block, lacks_locked_block) = read_locked_block(&block_log, &state)?;
-    let (blocks, exported_at) = (block_log.get_reader(), Timestamp::read_system_clock());
-    let last_commit = blocks.read_commit(blocks.find_stored_height(Height(u64::MAX))).ok().flatten();
+    let exported_at = Timestamp::read_system_clock();
     let export = VoteExport {
         chain_id: node.genesis.compute_chain_id(),
         public_key: key.get_public_key(),
@@ -134,7 +141,7 @@ pub fn export_votes(home: &Path) -> Result<()> {
             .map(|signed| signed.change.clone()),
         lacks_locked_block,
         exported_at,
-        last_block_time: last_commit.map(|commit| commit.header.time).filter(|time| *time <= exported_at),
+        last_block_time: read_last_block_time(&block_log, exported_at),
     };
     print_output(true, &export, "")
 }
@@ -182,19 +189,34 @@ fn verify_export(export: &VoteExport, history: &ValidatorHistory) -> Result<Veri
 }
 
 /// An exporter that has voted again may hold the only lock of a committed block, which its export lacks.
-fn check_recency(export: &VoteExport, last_block_time: Option<Timestamp>) -> Result<()> {
+fn check_recency(
+    export: &VoteExport,
+    last_block_time: Option<Timestamp>,
+    own_block_time: Option<Timestamp>,
+) -> Result<()> {
     let advice = "stop every validator and export it again, or omit it if that vote log is lost";
     ensure!(
         Some(export.exported_at) >= last_block_time,
         "it predates the last block of another export; {advice}"
     );
-    let age = Timestamp::read_system_clock() - export.exported_at;
+    ensure!(Some(export.exported_at) >= own_block_time, "it predates the last block of this home; {advice}");
+    let now = Timestamp::read_system_clock();
+    let (age, skew) = (now - export.exported_at, export.exported_at - now);
+    ensure!(
+        skew <= MAX_CLOCK_SKEW,
+        "its exportedAt is {} s ahead of the system clock; correct the wrong clock, and export it again",
+        skew.as_secs()
+    );
     ensure!(age <= MAX_EXPORT_AGE, "it is {} hours old; {advice}", age.as_secs() / 3600);
     Ok(())
 }
 
 /// Adds the validator changes of all exports to `history`. No result depends on the order of `paths`.
-fn read_exports(paths: &[PathBuf], history: &mut ValidatorHistory) -> Result<Vec<VerifiedExport>> {
+fn read_exports(
+    paths: &[PathBuf],
+    own_block_time: Option<Timestamp>,
+    history: &mut ValidatorHistory,
+) -> Result<Vec<VerifiedExport>> {
     let describe_file = |path: &Path| format!("export {}", path.display());
     let read_file = |path: &PathBuf| read_json_file(path).with_context(|| describe_file(path));
     let exports = paths.iter().map(read_file).collect::<Result<Vec<VoteExport>>>()?;
@@ -205,7 +227,7 @@ fn read_exports(paths: &[PathBuf], history: &mut ValidatorHistory) -> Result<Vec
     });
     let last_block_time = exports.iter().filter_map(|(export, _)| export.last_block_time).max();
     for (export, path) in &exports {
-        check_recency(export, last_block_time).with_context(|| describe_file(path))?;
+        check_recency(export, last_block_time, own_block_time).with_context(|| describe_file(path))?;
         add_validator_changes(export, history).with_context(|| describe_file(path))?;
     }
     exports
@@ -322,7 +344,10 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
         bail!("this vote log is intact, and is left unchanged");
     }
     let mut history = Arc::unwrap_or_clone(node.change_proofs.get_history());
-    let exports = read_exports(export_paths, &mut history)?;
+    // The fault that destroyed the vote log may have damaged the block log too.
+    let block_log = BlockLog::open_log(node.disk.clone(), DEFAULT_SEGMENT_BYTES).ok();
+    let own_block_time = block_log.and_then(|log| read_last_block_time(&log, Timestamp::read_system_clock()));
+    let exports = read_exports(export_paths, own_block_time, &mut history)?;
     let is_own = |export: &VerifiedExport| export.public_key == key.get_public_key();
     ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
     let (mut state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;

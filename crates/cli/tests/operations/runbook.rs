@@ -435,3 +435,42 @@ fn payments_outlive_every_disk() {
         }
     }
 }
+
+#[test]
+fn exports_that_predate_a_block_of_the_rebuilt_home_are_refused() {
+    let mut network = Network::create_homes();
+    run_until_height(&mut network, 5);
+    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
+    run_until_height(&mut network, 20);
+    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
+    fs::remove_file(workspace.get_path("v0/data/votes.log")).unwrap();
+    workspace.assert_failure(command, "it predates the last block of this home");
+    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
+    assert!(workspace.run_json(command)["height"].as_u64() > Some(6));
+}
+
+#[test]
+fn export_with_a_future_time_is_refused() {
+    let mut network = Network::create_homes();
+    run_until_height(&mut network, 5);
+    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
+    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
+    fs::remove_dir_all(workspace.get_path("v0/data")).unwrap();
+    let path = workspace.get_path("v3.votes");
+    let mut export = read_json_file::<serde_json::Value>(&path).unwrap();
+    export["exportedAt"] = serde_json::json!(Timestamp::read_system_clock() + Duration::from_hours(1));
+    fs::write(path, export.to_string()).unwrap();
+    workspace.assert_failure(command, "s ahead of the system clock");
+}
+
+#[test]
+fn late_blocks_of_a_halted_chain_leave_no_block_time_offset() {
+    let mut network = Network::create_homes();
+    (0..VALIDATOR_COUNT).for_each(|index| set_halt_height(&network, index, 5));
+    network.start_nodes(0..3);
+    network.operators[..3].iter().for_each(|operator| operator.wait_for_readiness("halted"));
+    network.start_nodes([3]);
+    let operator = &network.operators[3];
+    operator.wait_for_readiness("halted");
+    wait_until("the offset is 0", || operator.read_metric("block_time_offset_seconds") == Some(0.0));
+}
