@@ -160,7 +160,7 @@ impl SlotIndex {
 }
 
 /// A keyed hash that stands for a key of a [`SumTable`]. Keys whose hashes collide share one sum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SumKey(u64);
 
 /// One sum per key. A sum of zero takes no space.

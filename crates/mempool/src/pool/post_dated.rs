@@ -1,11 +1,13 @@
 //! The transactions that arrived well before their `valid_from`. They never enter an account's queue, so they
-//! hold back nothing, and a mass maturity costs no work until a block has room for it.
+//! hold back nothing until they are valid, and a mass maturity costs no work until a block has room for it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::iter;
 use std::ops::Bound::{Excluded, Included};
 
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
 use jonquil_types::{Address, Timestamp, ValidatorIndex};
 
 use super::containers::{Slot, SumKey, SumTable};
@@ -65,37 +67,74 @@ impl PostDatedSet {
         self.signer_weights.subtract_amount(key, weight as u64);
     }
 
-    /// Returns the slots whose validity window contains `time`. The origin that has had the least work goes next, with
-    /// the signer of its earliest transaction. Each signer's slots ascend by `valid_from`, whatever their origins.
-    /// An expired entry costs no lookup, because the whole set can expire between two commits.
-    pub fn iter_matured(&self, time: Timestamp) -> impl Iterator<Item = Slot> {
-        let iter_valid = |entries| {
-            BTreeMap::range(entries, ..=(time, u64::MAX))
-                .filter(move |(_, (_, expires_at)): &(&SortKey, &(SignerKey, Timestamp))| time < *expires_at)
-                .map(|(sort_key, (signer, _))| (*sort_key, *signer))
-                .peekable()
+    pub fn create_cursor(&self, time: Timestamp) -> MaturedCursor<'_> {
+        MaturedCursor { set: self, time, last_keys: HashMap::default() }
+    }
+}
+
+/// Progress through the entries whose validity window contains `time`. Each signer's entries ascend by `SortKey`,
+/// whatever their origins.
+#[derive(Clone)]
+pub struct MaturedCursor<'a> {
+    set: &'a PostDatedSet,
+    time: Timestamp,
+    /// Each signer's entries up to this key are consumed. A `SignerKey` is already a seeded hash.
+    last_keys: HashMap<SignerKey, SortKey, FixedState>,
+}
+
+impl MaturedCursor<'_> {
+    /// Consumes the next entry of the signer of `entry` that precedes it.
+    pub fn take_predecessor(&mut self, entry: &Entry) -> Option<Slot> {
+        let signer = entry.transaction.get_signer();
+        if self.set.items.is_empty() || self.set.get_signer_weight(signer) == 0 {
+            return None;
+        }
+        Some(self.take_item(self.set.signer_weights.hash_key(signer), entry.get_sort_key())?.slot)
+    }
+
+    pub fn skip_entries(&mut self, signer: Address, max_key: SortKey) {
+        self.last_keys.insert(self.set.signer_weights.hash_key(signer), max_key);
+    }
+
+    fn take_item(&mut self, signer: SignerKey, max_key: SortKey) -> Option<Item> {
+        let max_key = max_key.min((self.time, u64::MAX));
+        let start = match self.last_keys.get(&signer) {
+            Some(last_key) if *last_key >= max_key => return None,
+            Some(last_key) => Excluded((signer, *last_key)),
+            None => Included((signer, SortKey::default())),
         };
-        let mut origins: Vec<_> = self.origins.values().map(iter_valid).collect();
-        let mut turns: BinaryHeap<_> = (0..origins.len()).map(|index| Reverse((0, index))).collect();
-        let mut last_keys = BTreeMap::<SignerKey, SortKey>::new();
+        let mut items = self.set.items.range((start, Included((signer, max_key))));
+        let next = items.find(|(_, item)| self.time < item.expires_at);
+        self.last_keys.insert(signer, next.map_or(max_key, |((_, sort_key), _)| *sort_key));
+        next.map(|(_, item)| *item)
+    }
+
+    /// Returns the remaining slots. The origin that has had the least work goes next. It gives each of its signers a
+    /// first turn, earliest `valid_from` first, and then serves the signer that has had the least work.
+    /// An expired entry costs no lookup, because the whole set can expire between two commits.
+    pub fn into_slots(mut self) -> impl Iterator<Item = Slot> {
+        let time = self.time;
+        let create_schedule = |entries| {
+            let mut visited_signers = HashSet::with_hasher(FixedState::default());
+            let new_signers = BTreeMap::range(entries, ..=(time, u64::MAX)).filter_map(
+                move |(_, &(signer, expires_at)): (&SortKey, &(SignerKey, Timestamp))| {
+                    (time < expires_at && visited_signers.insert(signer)).then_some(Reverse((0, signer)))
+                },
+            );
+            (new_signers, BinaryHeap::new())
+        };
+        let mut schedules: Vec<_> = self.set.origins.values().map(create_schedule).collect();
+        let mut origin_turns: BinaryHeap<_> = (0..schedules.len()).map(|index| Reverse((0, index))).collect();
         iter::from_fn(move || {
             loop {
-                let Reverse((work, index)) = turns.pop()?;
-                let is_visited =
-                    |(sort_key, signer): &(SortKey, SignerKey)| last_keys.get(signer) >= Some(sort_key);
-                while origins[index].next_if(is_visited).is_some() {}
-                let Some(&(sort_key, signer)) = origins[index].peek() else { continue };
-                let start = last_keys
-                    .get(&signer)
-                    .map_or(Included((signer, SortKey::default())), |key| Excluded((signer, *key)));
-                let ((_, next_key), item) = self
-                    .items
-                    .range((start, Included((signer, sort_key))))
-                    .find(|(_, item)| time < item.expires_at)
-                    .expect("sort_key is in items");
-                last_keys.insert(signer, *next_key);
-                turns.push(Reverse((work + u64::from(item.work), index)));
-                return Some(item.slot);
+                let Reverse((origin_work, index)) = origin_turns.pop()?;
+                let (new_signers, signer_turns) = &mut schedules[index];
+                while let Some(Reverse((work, signer))) = new_signers.next().or_else(|| signer_turns.pop()) {
+                    let Some(item) = self.take_item(signer, (time, u64::MAX)) else { continue };
+                    signer_turns.push(Reverse((work + u64::from(item.work), signer)));
+                    origin_turns.push(Reverse((origin_work + u64::from(item.work), index)));
+                    return Some(item.slot);
+                }
             }
         })
     }

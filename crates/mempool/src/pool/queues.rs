@@ -143,6 +143,13 @@ impl AccountQueues {
             .is_some_and(|slot| self.entries[self.accounts[slot].last].get_sort_key() > entry.get_sort_key())
     }
 
+    /// Whether the queue of the signer of `entry` has an earlier entry.
+    pub fn has_predecessor(&self, entry: &Entry) -> bool {
+        let account = self.find_account(entry.transaction.get_signer());
+        account
+            .is_some_and(|slot| self.entries[self.accounts[slot].first].get_sort_key() < entry.get_sort_key())
+    }
+
     pub fn prefetch_account_index(&self, address: Address) {
         self.account_index.prefetch_key(address);
     }

@@ -1,5 +1,5 @@
 //! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, within
-//! a share per origin, and matured post-dated transactions get what it leaves.
+//! a share per origin, and the matured post-dated transactions that precede no queued one get what it leaves.
 //! Then priority, arrival and `valid_from` decide the order.
 
 use std::collections::VecDeque;
@@ -13,6 +13,7 @@ use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction};
 
 use super::containers::Slot;
 use super::ordering::order_transactions;
+use super::post_dated::MaturedCursor;
 use super::queues::{Entry, Lane};
 use super::{CheckedBlock, Mempool, compute_block_space};
 
@@ -66,8 +67,9 @@ struct Selection<'a> {
     now: MonotonicTime,
     /// Account number and entry, in the order of allocation.
     selected: Vec<(usize, &'a Entry)>,
-    /// The selected post-dated entries.
+    /// The post-dated entries that were selected outside the round robin.
     matured: Vec<&'a Entry>,
+    matured_cursor: MaturedCursor<'a>,
     selected_bytes: usize,
     selected_work: u64,
     selected_cost: u32,
@@ -93,6 +95,7 @@ impl Mempool {
             now: now.monotonic,
             selected: Vec::new(),
             matured: Vec::new(),
+            matured_cursor: self.post_dated.create_cursor(request.block_time),
             selected_bytes: 0,
             selected_work: 0,
             selected_cost: 0,
@@ -100,12 +103,9 @@ impl Mempool {
             oversized_count: 0,
             origin_fractions: vec![0.0; self.origin_works.len()],
         };
-        let mut matured_slots = self.post_dated.iter_matured(request.block_time);
-        selection.add_matured(
-            &mut matured_slots,
-            MATURED_RESERVE_COUNT.min(request.max_count / MATURED_RESERVE_COUNT),
-        );
+        selection.fill_matured_reserve();
         let account_count = selection.allocate_space();
+        let matured_slots = selection.matured_cursor.clone().into_slots();
         selection.add_matured(self.prefetch_entries(matured_slots), request.max_count);
         let account_count = selection.merge_matured(account_count);
         order_transactions(selection.selected, account_count)
@@ -144,6 +144,19 @@ impl<'a> Selection<'a> {
         self.selected.len() + self.matured.len() < self.request.max_count
             && self.skipped_count < MAX_SKIPPED_COUNT
             && self.oversized_count < MAX_OVERSIZED_COUNT
+    }
+
+    /// Leaves out the entries behind a queued one, for which the round robin may have no space.
+    fn fill_matured_reserve(&mut self) {
+        let queues = &self.mempool.queues;
+        let slots = self.matured_cursor.clone().into_slots().take(MAX_SKIPPED_COUNT);
+        self.add_matured(
+            slots.filter(|slot| !queues.has_predecessor(&queues.entries[*slot])),
+            MATURED_RESERVE_COUNT.min(self.request.max_count / MATURED_RESERVE_COUNT),
+        );
+        for entry in &self.matured {
+            self.matured_cursor.skip_entries(entry.transaction.get_signer(), entry.get_sort_key());
+        }
     }
 
     /// Takes from `slots` until `matured` has `max_count` entries.
@@ -212,17 +225,28 @@ impl<'a> Selection<'a> {
             cursor.owed_turn_count -= 1;
             return Some(cursor);
         }
-        let entry = &self.mempool.queues.entries[cursor.slot];
+        let entries = &self.mempool.queues.entries;
+        let queued_entry = &entries[cursor.slot];
+        let matured_slot = self.matured_cursor.take_predecessor(queued_entry);
+        let entry = matured_slot.map_or(queued_entry, |slot| &entries[slot]);
         match self.offer_entry(entry) {
             Offer::Selected => {
                 self.selected.push((cursor.account_number, entry));
-                self.origin_fractions[entry.origin.to_usize()] += self.compute_block_fraction(entry);
+                self.origin_fractions[queued_entry.origin.to_usize()] += self.compute_block_fraction(entry);
                 cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
             }
             Offer::Skipped => {}
-            Offer::Postponed => return None,
+            Offer::Postponed => {
+                // A busy signer always has a young entry, which must not make its matured ones expire.
+                if matured_slot.is_some() || self.has_min_age(entry) {
+                    let max_key = (self.request.block_time, u64::MAX);
+                    self.matured_cursor.skip_entries(entry.transaction.get_signer(), max_key);
+                }
+                return None;
+            }
         }
-        Some(Cursor { slot: entry.links.next?, ..cursor })
+        let slot = if matured_slot.is_some() { cursor.slot } else { entry.links.next? };
+        Some(Cursor { slot, ..cursor })
     }
 
     fn compute_block_fraction(&self, entry: &Entry) -> f64 {

@@ -201,3 +201,41 @@ fn matured_transactions_of_a_flooding_origin_starve_no_other_origin_and_signers_
     assert_eq!(get_nonces(&fixture.commit_next_block(4)), [2, 3, 4, 102]);
     assert_eq!(get_nonces(&fixture.commit_next_block(1000)), Vec::from_iter(5..100));
 }
+
+#[test]
+fn matured_transactions_of_one_signer_starve_no_other_signer_of_their_origin() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..1000).for_each(|nonce| fixture.insert_new(&sign_with_window(0, nonce, NORMAL, 1000..60_000)));
+    (1000..1030).for_each(|nonce| fixture.insert_new(&sign_with_window(1, nonce, NORMAL, 1001..60_000)));
+    fixture.time_ms = 2000;
+    assert_eq!(get_nonces(&fixture.commit_next_block(40)), Vec::from_iter((0..20).chain(1000..1020)));
+    assert_eq!(get_nonces(&fixture.commit_next_block(40)), Vec::from_iter((20..50).chain(1020..1030)));
+}
+
+#[test]
+fn matured_and_queued_transactions_of_one_signer_keep_their_order_across_full_blocks() {
+    const ACCOUNT_COUNT: u64 = 30;
+    const TRANSACTION_COUNT: u64 = 300;
+    for (seed, max_count, max_bytes) in [(0, 7, usize::MAX), (1, 32, usize::MAX), (2, 1000, 5000)] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let mut nonces = Vec::from_iter(0..TRANSACTION_COUNT);
+        nonces.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        for (index, &nonce) in nonces.iter().enumerate() {
+            // The first half arrives as post-dated.
+            fixture.time_ms = if index < nonces.len() / 2 { 0 } else { 2000 };
+            fixture.insert_new(&sign_with_window(nonce % ACCOUNT_COUNT, nonce, NORMAL, 1000 + nonce..60_000));
+        }
+        let mut committed_nonces = Vec::new();
+        while committed_nonces.len() < nonces.len() {
+            fixture.time_ms += 200;
+            let request = SelectionRequest { max_bytes, ..build_request(fixture.time_ms, max_count) };
+            let transactions = fixture.mempool.select_transactions(request, build_now(fixture.time_ms));
+            assert!((1..nonces.len() / 2).contains(&transactions.len()), "{} selected", transactions.len());
+            committed_nonces.extend(get_nonces(&transactions));
+            fixture.mempool.commit_block(&build_block(fixture.time_ms, transactions));
+        }
+        committed_nonces.sort_by_key(|nonce| nonce % ACCOUNT_COUNT);
+        nonces.sort_by_key(|nonce| (nonce % ACCOUNT_COUNT, *nonce));
+        assert_eq!(committed_nonces, nonces, "seed {seed}");
+    }
+}
