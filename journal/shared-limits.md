@@ -1,7 +1,7 @@
 # Shared queues and limits
 
 Every resource that several peers or clients can fill, with its bound and the share of one of them. A model compiled the list from the
-source, and ran no test for it. The pages under `docs/` say what happens beyond each limit. A *client* is an address, and its *rates* are the
+source, and tested only the rows of clients that had no share. The pages under `docs/` say what happens beyond each limit. A *client* is an address, and its *rates* are the
 [limits per client](../docs/rpc.md#limits-per-client).
 
 ## Peers
@@ -58,10 +58,10 @@ The shares of unverified bytes and of the pool belong to the origin's key, and s
 | Tracked transactions | 2,097,152 | The largest holder loses its own | `rpc/submission/tracker` |
 | Submissions that wait for credit | The work of 32,768 typical transactions | Turns per connection and signer. **A client that names more signers gets more turns** | `engine/ingress/queue` |
 | Submissions in the engine's inbox; undecided ones | 16 MiB; 65,536 | **Only its rates**, and 16 MiB of requests per connection | `node/inbox`, `engine/ingress/submissions` |
-| Transactions in a fee hold | 4,096, and 8 MiB | **Only its rates** | `rpc/submission/fee_hold` |
-| Calls that wait for a height | 1,024 | **Only its rates** | `rpc/tip` |
-| Disk reads, per priority | 2 running and 256 queued | **Only its rates** | `rpc/blocks` |
-| Reads with `all` | A twentieth of the time | **Only its rates** | `rpc/overload` |
+| Transactions in a fee hold | 4,096, and 8 MiB | 1/32 of an equal [reserve](bug-client-uses-up-shared-limits.md) | `rpc/submission/fee_hold` |
+| Calls that wait for a height | 1,024 | 1/32 of an equal [reserve](bug-client-uses-up-shared-limits.md) | `rpc/tip` |
+| Disk reads, per priority | 2 running and 256 queued | 1/32 of an equal [reserve](bug-client-uses-up-shared-limits.md) | `rpc/blocks` |
+| Reads with `all` | A twentieth of the time | 1/32 of an equal [reserve](bug-client-uses-up-shared-limits.md) | `rpc/overload` |
 | Submissions that a follower forwards; keeps for resends | 32 MiB; twice 256 MiB | **Only its rates** | `follower/forwarding` |
 | Searches of the fee check for a cancel-all | 131,072 orders per height | 1,024 more for each of 32 payers | `exchange` |
 | Work reserves of a block; entries of the state | [Work limits](../docs/exchange.md#work-limits); the state limit | Per account, and [accounts are cheap](bug-exhausted-work-reserve.md) | `exchange` |
@@ -80,5 +80,15 @@ The shares of unverified bytes and of the pool belong to the origin's key, and s
 ## Resources without a share
 
 Each bold row has a bound, and beyond it a refusal that allows a retry. A validator's default rates are far above those bounds, because its clients
-are meant to be followers and load generators. One client of a validator can therefore get the calls of others refused there. A follower's default rates,
-500 calls and 1,000 transactions a second, keep one client below the limits on waits and holds, but not below those on slow disk reads or on large post-dated transactions.
+are meant to be followers and load generators. One client of a validator can therefore get the calls of others refused there.
+
+| Resource | Expected-failure test | Why it is open |
+|---|---|---|
+| A follower's transactions for resends | `post-dated-flood-fills-follower`, at the default rates | [The validator's pool has no share either](bug-post-dated-flood-fills-follower.md) |
+| Turns for credit | `connection_with_many_signers_leaves_credit_to_another` | All feeds count as one connection, so equal turns per connection would give all users of followers the turns of one client |
+| The engine's inbox | `connection_that_fills_the_inbox_leaves_space_to_another` | The backend gets the connection and not the client, which may have 1,024 of them. An admitted call would then meet the turns above |
+| A follower's unanswered submissions | `feed_that_fills_the_forwarding_queue_leaves_space_to_a_client` | The forwarder gets no client either. At the default rate of 8 MB/s, one client fills it only if answers take 3 s |
+| Undecided submissions | None | The queue for credit holds fewer, so the limit is reached only while signature or fee checks are behind |
+
+The [reserves of the RPC server](bug-client-uses-up-shared-limits.md) do not reach these. A fix must pass the client through `Backend` and, for the first two, through the feed, which changes
+its messages. None was built.

@@ -222,6 +222,23 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "expected to fail; see the known issues in the README"]
+    #[should_panic(expected = "the other connection is refused")]
+    fn connection_that_fills_the_inbox_leaves_space_to_another() {
+        let (transaction, mut lanes) =
+            (sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""), Lanes::default());
+        let mut is_refused = |connection_id, count| {
+            let ((reply, mut receiver), transactions) =
+                (oneshot::channel(), vec![transaction.clone(); count]);
+            let arrival = CallArrival { connection_id, ..CallArrival::default() };
+            lanes.push_inputs([(Lane::Submission, Input::Submission { arrival, transactions, reply })]);
+            receiver.try_recv().is_ok()
+        };
+        while !is_refused(1, 1024) {}
+        assert!(!is_refused(2, 1), "the other connection is refused");
+    }
+
+    #[test]
     fn batch_starts_with_consensus_and_serves_every_lane() {
         let inbox = Inbox::default();
         for lane in [Lane::Admission, Lane::Gossip, Lane::BlockData, Lane::Consensus] {

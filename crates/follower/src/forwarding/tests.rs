@@ -47,6 +47,20 @@ fn sign_current_transaction() -> Transaction {
 }
 
 #[tokio::test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "the client is refused")]
+async fn feed_that_fills_the_forwarding_queue_leaves_space_to_a_client() {
+    let (forwarder, transaction) = (build_forwarder(), sign_current_transaction());
+    let is_refused = |source| {
+        let (reply, mut receiver) = oneshot::channel();
+        forwarder.queue.queue_submission(source, vec![transaction.clone()], Vec::new(), reply);
+        receiver.try_recv().is_ok()
+    };
+    while !is_refused(SubmissionSource::Feed) {}
+    assert!(!is_refused(SubmissionSource::Client), "the client is refused");
+}
+
+#[tokio::test]
 async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
     let refusal = Refusal::from(AdmissionError::InsufficientFee);
     for (upstream_result, expected) in

@@ -398,6 +398,30 @@ fn transactions_of_an_undecided_block_still_fill_the_window() {
     assert_eq!(fixture.list_pending(&transactions).len(), 50, "only the share of this origin is left");
 }
 
+/// The flood of one signer is the control.
+#[test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "200 signers of one connection have taken the credit")]
+fn connection_with_many_signers_leaves_credit_to_another() {
+    for signer_count in [1, 200] {
+        let mut fixture = Fixture::new(10);
+        let sign_flood = |nonce| sign_payloads(1 + nonce % signer_count, nonce..nonce + 1, b"");
+        let flood = Vec::from_iter((0..200).flat_map(sign_flood));
+        fixture.submit_transactions(&flood);
+        fixture.submitter.connection_id = 1;
+        let token = fixture.submit_transactions(&sign_payloads(0, 0..1, b""));
+        for _ in 0..20 {
+            fixture.advance_time(Duration::from_millis(50));
+            fixture.commit_block(&fixture.list_pending(&flood));
+        }
+        assert_eq!(
+            fixture.answers[&token],
+            [Ok(Inserted::New)],
+            "{signer_count} signers of one connection have taken the credit"
+        );
+    }
+}
+
 /// No block can include the flood, whose windows last 1 µs. Draining its payers before `valid_from` has the same effect.
 #[test]
 #[ignore = "expected to fail; see the known issues in the README"]
