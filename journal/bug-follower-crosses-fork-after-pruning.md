@@ -18,6 +18,10 @@ If no peer has the header, nothing can link the chains. Refusing would strand ev
 `unlinked_snapshots`, which has an alert. **That case is still open:** the only evidence of the fork is deleted, and the peers' later blocks are equally valid on both branches.
 The ignored test `fork_at_the_tip_is_detected_although_no_peer_has_the_pruned_header` shows it.
 
+**Tried:** Halting on every unlinked snapshot. That test then passes, but two tests in which the peers are on the node's own chain fail.
+No rule can pass both it and `restore_is_reported_as_unlinked_only_after_the_peers_deny_the_header`: the node has the same disk in each, and gets validly certified blocks from height 60 on.
+Whether the parent ID in block 60 leads to its tip depends only on the 49 headers between, which are preimages that no one stores.
+
 **Test:** `crates/engine/tests/sync/tip_check.rs` and `crates/workers/tests/workers/retention.rs`.
 
 **Cost:** About 135 bytes per pruned block, up to 2^24 blocks (2.3 GB), and one read of each commit before its deletion. A silent source delays a restore by 1.5 s, or by 5 s

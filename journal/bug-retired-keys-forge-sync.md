@@ -23,6 +23,10 @@ The ancestors of such a block count as linked, so a liar that plants one inside 
 one silent peer. Asking once per page leaves up to 255 false blocks. Fetching the lower offers first lets a liar without keys delay true blocks for good.
 A peer that is down or silent for 10 s counts as having no header, for the same reason.
 
+Asking about every block was tried: `find_unproven_decision` took a block as proven only if the log has every block from it up to the end of its epoch. The ignored test then passes, and so do the six other
+short tests of its file. It was not kept, for two reasons that follow from the code. The planted child still names a false parent, so the true blocks are rejected too, with the peer that sends them. And without any stolen key,
+every true block below a permanent gap would take a poll, so one silent peer would slow the backfill to one block in 10 s. A complete fix needs a request for a peer's highest header below a height, and a way to remove stored blocks.
+
 Two ways to keep an honest peer's headers out are closed. Each answer of the fastest peer sent a new request to all, so a liar could fill the queue of a slower one until it timed out;
 a peer now has one open request (`long_gap_is_linked_without_flooding_a_slow_peer`). The links also start at the change proof if that is nearer, so they need no header of a later epoch.
 
