@@ -1,8 +1,9 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
-use jonquil_state::{Application, BlockDebits, OverlayBuilder, ScanCounts, State};
+use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, ScanCounts, State};
 use jonquil_types::{
-    Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
+    Address, Block, Funding, Height, Priority, Receipts, RulesVersion, Timestamp, Transaction,
+    VerifiedTransaction,
 };
 
 use crate::book::{NewOrder, get_counterpart};
@@ -29,6 +30,10 @@ impl Application for Exchange {
         crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.is_removal())
     }
 
+    fn may_execute_late(payload: &[u8]) -> bool {
+        crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.may_execute_late())
+    }
+
     fn compute_cost(payload: &[u8]) -> u32 {
         crate::compute_cost(payload)
     }
@@ -49,12 +54,14 @@ impl Application for Exchange {
         crate::funding::sum_debits(block, fee)
     }
 
-    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
-        crate::funding::find_unpaid(state, ancestors, block)
-    }
-
-    fn find_passed(state: &State, block: &Block, arrival_heights: &[jonquil_types::Height]) -> Vec<bool> {
-        crate::draft_order::find_passed(state, block, arrival_heights)
+    fn find_unpaid(
+        state: &State,
+        ancestors: &[(&Block, &BlockDebits)],
+        block: &Block,
+        pool_height: Height,
+        arrival_indexes: &[u64],
+    ) -> Vec<FeeVerdict> {
+        crate::funding::find_unpaid(state, ancestors, block, pool_height, arrival_indexes)
     }
 
     fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
@@ -116,6 +123,7 @@ impl Exchange {
             }
         }
         let mut receipts = receipts.encode_receipts();
+        receipts.unfunded_removal_indexes = std::mem::take(&mut ledger.unfunded_removal_indexes);
         receipts.events = ledger.build_events(block.get_height());
         receipts
     }
@@ -198,6 +206,7 @@ fn execute_request(
         // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
         ledger.overlay.record_unfunded_removal(request.signer, request.valid_from);
+        ledger.unfunded_removal_indexes.push(ledger.transaction_index);
     }
     if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));

@@ -2,8 +2,8 @@
 //! the validity or the result of a block.
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{Application, BlockDebits, OverlayBuilder, ScanCounts, State};
-use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
+use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, ScanCounts, State};
+use jonquil_types::{Address, Block, Funding, Height, Transaction, VerifiedTransaction, hash_parts};
 
 use crate::budget::{MAX_BLOCK_SKIPS, RESERVE_DIVISOR, compute_reserve_share};
 use crate::draft_order::DraftOrder;
@@ -173,11 +173,30 @@ pub(crate) fn find_uncertain(
 
 /// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are
 /// executed, because only that shows what a cancel releases or a trade credits.
-pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
-    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
+pub(crate) fn find_unpaid(
+    state: &State,
+    ancestors: &[(&Block, &BlockDebits)],
+    block: &Block,
+    pool_height: Height,
+    arrival_indexes: &[u64],
+) -> Vec<FeeVerdict> {
+    let transactions = block.get_transactions();
+    let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
     let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
-    if is_fee_current(ancestors) && !verdicts.contains(&false) {
-        return vec![false; verdicts.len()];
+    // Only the pool knows whether a removal without a balance has passed a transaction, and it decides at the commit.
+    let awaits_commit = |overlay: &OverlayBuilder, item: &Transaction| {
+        let is_missed_by_pool =
+            state.get_height() > pool_height && state.find_later_unfunded_removal(item) > Some(pool_height);
+        (is_missed_by_pool
+            || overlay.has_later_unfunded_removal(item.get_signer(), item.get_window().valid_from))
+            && !Exchange::may_execute_late(item.get_payload())
+    };
+    if is_fee_current(ancestors)
+        && !verdicts.contains(&false)
+        && (state.get_height() <= pool_height
+            || !transactions.iter().any(|item| awaits_commit(&overlay, item)))
+    {
+        return vec![FeeVerdict::Paid; verdicts.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
     let is_unpaid = |(receipt, is_covered): (&[u8], bool)| {
@@ -188,9 +207,21 @@ pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], b
             _ => false,
         }
     };
-    let mut order = DraftOrder::default();
+    let get_initial_verdict =
+        |item| if awaits_commit(&overlay, item) { FeeVerdict::Deferred } else { FeeVerdict::Paid };
+    let mut order = DraftOrder::new(transactions.iter().map(get_initial_verdict).collect(), arrival_indexes);
     let receipts = Exchange::execute_filtered_block(block, &mut overlay, |ledger, request, fee| {
         order.check_request(ledger, request, fee)
     });
-    receipts.iter_receipts().zip(verdicts).map(is_unpaid).collect()
+    let unpaid_flags = receipts.iter_receipts().zip(verdicts).map(is_unpaid);
+    let merge_verdict = |(verdict, is_unpaid)| match verdict {
+        FeeVerdict::Paid if is_unpaid => FeeVerdict::Unpaid,
+        _ => verdict,
+    };
+    order
+        .finish_draft(&receipts.unfunded_removal_indexes)
+        .into_iter()
+        .zip(unpaid_flags)
+        .map(merge_verdict)
+        .collect()
 }

@@ -3,6 +3,7 @@
 mod support;
 
 use jonquil_exchange::*;
+use jonquil_state::FeeVerdict::{Deferred, Paid};
 use jonquil_state::{Application, ScanCounts};
 use jonquil_types::testing::{derive_account_key, sign_transaction};
 use jonquil_types::{Block, ChainId, Timestamp, verify_transactions};
@@ -115,9 +116,18 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
         let draft = chain.build_block(draw_requests());
-        let verdicts =
-            Exchange::find_unpaid(&state, &[(&parent, &Exchange::sum_debits(&parent, FEE))], &draft);
-        for (transaction, is_dropped) in draft.get_transactions().iter().zip(verdicts) {
+        let (debits, receipts) =
+            (Exchange::sum_debits(&parent, FEE), &chain.last_output.as_ref().unwrap().receipts);
+        let verdicts = Exchange::find_unpaid(&state, &[(&parent, &debits)], &draft, state.get_height(), &[]);
+        let removals =
+            receipts.unfunded_removal_indexes.iter().map(|it| &parent.get_transactions()[*it as usize]);
+        let mut waiting_signers = Vec::from_iter(removals.map(|removal| removal.get_signer()));
+        for (transaction, verdict) in draft.get_transactions().iter().zip(verdicts) {
+            let is_dropped = verdict != Paid;
+            if verdict == Deferred && waiting_signers.contains(&transaction.get_signer()) {
+                continue;
+            }
+            waiting_signers.extend(is_dropped.then(|| transaction.get_signer()));
             let previous_fees = read_fees(&chain);
             let reason =
                 chain.commit_block(&chain.build_raw_block(vec![transaction.clone()]))[0].get_failure_reason();
@@ -143,7 +153,7 @@ fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
         let pairs = draft.get_transactions().iter().zip(Exchange::find_uncertain(&chain.state, &[], &draft));
         let kept = pairs.filter(|(_, is_uncertain)| !is_uncertain && rng.random_ratio(3, 4));
         let block = chain.build_raw_block(kept.map(|(item, _)| item.clone()).collect());
-        assert!(!Exchange::find_unpaid(&chain.state, &[], &block).contains(&true), "seed {seed}");
+        assert!(!chain.find_omitted(&block).contains(&true), "seed {seed}");
         assert!(!chain.commit_block(&block).contains(&FailureReason::InsufficientFee.into()), "seed {seed}");
         kept_count += block.get_transactions().len();
     }
@@ -239,17 +249,15 @@ fn second_removal_of_a_proposer_leaves_no_transaction_unpaid() {
             chain.build_raw_block(pairs.map(|(item, _)| item.clone()).collect())
         };
         let draft = chain.build_block(Vec::from_iter((0..20).map(|_| draw_request(rng))));
-        let pairs = Exchange::find_unpaid(&chain.state, &[], &draft)
-            .into_iter()
-            .zip(Exchange::find_changed_grants(&[], &draft));
+        let pairs = chain.find_omitted(&draft).into_iter().zip(Exchange::find_changed_grants(&[], &draft));
         let block = remove_transactions(
             draft,
             pairs.map(|(is_unpaid, is_changed)| is_unpaid || is_changed).collect(),
         );
-        let verdicts = Exchange::find_unpaid(&chain.state, &[], &block);
+        let verdicts = chain.find_omitted(&block);
         second_removal_count += usize::from(verdicts.contains(&true));
         let block = remove_transactions(block, verdicts);
-        assert!(!Exchange::find_unpaid(&chain.state, &[], &block).contains(&true), "seed {seed}");
+        assert!(!chain.find_omitted(&block).contains(&true), "seed {seed}");
     }
     assert!(second_removal_count > 10, "only {second_removal_count} drafts had a second removal");
 }
@@ -316,14 +324,20 @@ fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpai
         let mut position = parent.get_header().get_position();
         position.height = position.height + 1;
         let draft = Block::new(position, parent.get_metadata().clone(), transactions.clone());
-        let (expected, debits) = ([is_unfunded, false, false], Exchange::sum_debits(&parent, FEE));
-        assert_eq!(Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft), expected);
+        // The successors of the first transfer wait with it.
+        let expected = [if is_unfunded { Deferred } else { Paid }; 3];
+        let (debits, height) = (Exchange::sum_debits(&parent, FEE), parent.get_height());
+        assert_eq!(
+            Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft, height - 1, &[]),
+            expected
+        );
+        assert_eq!(Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft)[0], is_unfunded);
         chain.commit_block(&parent);
-        let height = parent.get_height();
-        assert_eq!(Exchange::find_passed(&chain.state, &draft, &[height - 1; 3]), expected);
-        // What arrives after the removal can spend the released balance, whatever its `valid_from`.
-        assert_eq!(Exchange::find_passed(&chain.state, &draft, &[height; 3]), [false; 3]);
-        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), [false; 3]);
+        let indexes = &chain.last_output.as_ref().unwrap().receipts.unfunded_removal_indexes;
+        assert_eq!(indexes[..], [0][..is_unfunded.into()]);
+        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft, height - 1, &[]), expected);
+        // What the pool has kept at the commit can spend the released balance, whatever its `valid_from`.
+        assert_eq!(chain.check_draft(&draft), [Paid; 3]);
         let verified = Vec::from_iter(
             verify_transactions(ChainId::default(), transactions.clone()).into_iter().flatten(),
         );
@@ -344,8 +358,9 @@ fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order(
     let passing = [(1, build_order(6, Side::Buy, 1, 100 - FEE)), (3, build_cancel(6)), (4, build_cancel(2))];
     chain.commit_block(&chain.build_raw_block(passing.map(|it| sign_operation(it.0, it.1)).into()));
     let draft = chain.build_raw_block(vec![sign_operation(2, build_replacement(1, 2, 1))]);
-    assert_eq!(Exchange::find_passed(&chain.state, &draft, &[Default::default()]), [false]);
-    assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft), [false]);
+    assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft, Default::default(), &[]), [Paid]);
+    assert!(Exchange::may_execute_late(draft.get_transactions()[0].get_payload()));
+    assert_eq!(chain.find_omitted(&draft), [false]);
     chain.commit_block(&draft);
     assert_eq!(chain.run_query(AccountQuery { address: signer }).get_balance(0).held, 0);
 }

@@ -55,7 +55,7 @@ impl<'a> OverlayBuilder<'a> {
         self.unfunded_removals.record_removal(signer, valid_from, Height(0));
     }
 
-    /// Whether this builder has such a removal of `signer` with a greater `valid_from`.
+    /// Whether this builder has such a removal of `signer` with at least this `valid_from`.
     pub fn has_later_unfunded_removal(&self, signer: Address, valid_from: Timestamp) -> bool {
         self.unfunded_removals.find_later_removal(signer, valid_from).is_some()
     }

@@ -19,6 +19,16 @@ use crate::state::State;
 /// Sizes the overlay's buffers, so that a typical block does not resize them.
 const EXPECTED_KEYS_PER_TRANSACTION: usize = 4;
 
+/// What the check of a draft decides for one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeeVerdict {
+    Paid,
+    /// It leaves the draft, and the pool may drop it.
+    Unpaid,
+    /// It leaves the draft, and stays in the pool for a later one.
+    Deferred,
+}
+
 /// The replicated state machine. All of its state, parameters included, is in the map.
 pub trait Application {
     /// Returns the priority of a transaction with `payload`, which is untrusted.
@@ -26,6 +36,11 @@ pub trait Application {
 
     /// Whether a transaction with the untrusted `payload` only withdraws earlier ones. An overload admits it first.
     fn is_removal(_payload: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether a transaction with the untrusted `payload` stays pending after a removal without a balance has passed it.
+    fn may_execute_late(_payload: &[u8]) -> bool {
         false
     }
 
@@ -59,15 +74,17 @@ pub trait Application {
         BlockDebits::for_block(block)
     }
 
-    /// Returns for each transaction of the block whether it would fail to pay its fee, if the ancestors and then
-    /// the block were executed on the state. Their heights must continue that of the state.
-    fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<bool> {
-        Vec::new()
-    }
-
-    /// Marks each transaction that was already pending when a later removal of its signer committed without a balance, and
-    /// so could not pay at its position. `arrival_heights` has the committed height at the arrival of each. The result may be empty.
-    fn find_passed(_state: &State, _block: &Block, _arrival_heights: &[Height]) -> Vec<bool> {
+    /// Returns for each transaction of the block whether it would pay its fee in its signer's order, if the ancestors and
+    /// then the block were executed on the state. Their heights must continue that of the state. The pool that selected
+    /// the block had committed `pool_height`, and got its transactions in the order of `arrival_indexes`. If that is
+    /// empty, they arrived in block order.
+    fn find_unpaid(
+        _state: &State,
+        _ancestors: &[(&Block, &BlockDebits)],
+        _block: &Block,
+        _pool_height: Height,
+        _arrival_indexes: &[u64],
+    ) -> Vec<FeeVerdict> {
         Vec::new()
     }
 

@@ -31,7 +31,7 @@ mod unfunded_removals;
 
 pub use builder::{OverlayBuilder, Write};
 pub use debits::{BlockDebits, ScanCounts};
-pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
+pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};
 pub use parallel::start_helper_threads;
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};

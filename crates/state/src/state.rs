@@ -190,8 +190,8 @@ impl State {
         Ok(overlay.committed_output.clone())
     }
 
-    /// Returns the height of a removal that found its payer unable to pay, and that has the signer of `transaction` and a
-    /// greater `valid_from`. Nodes may differ in this, so no result may depend on it.
+    /// Returns the height of a removal that found its payer unable to pay, and that has the signer of `transaction` and at
+    /// least its `valid_from`. Nodes may differ in this, so no result may depend on it.
     pub fn find_later_unfunded_removal(&self, transaction: &Transaction) -> Option<Height> {
         self.unfunded_removals
             .find_later_removal(transaction.get_signer(), transaction.get_window().valid_from)

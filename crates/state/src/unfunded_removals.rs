@@ -1,7 +1,7 @@
-//! The removals that executed while their payer could not pay the fee. The check of a draft reads them.
+//! The removals that executed while their payer could not pay the fee. The check of a draft reads those
+//! that its pool had not committed at the selection.
 //!
-//! They are outside the root and the snapshots, and affect no result. A node that lacks one may only propose a
-//! transaction that it would otherwise have dropped.
+//! They are outside the root and the snapshots, and affect no result.
 
 use hashbrown::HashMap;
 use jonquil_types::{Address, Height, Timestamp};
@@ -32,9 +32,9 @@ impl UnfundedRemovals {
         }
     }
 
-    /// Returns the recorded height of `signer`, if one of its removals has a greater `valid_from`.
+    /// Returns the recorded height of `signer`, if one of its removals has at least this `valid_from`.
     pub fn find_later_removal(&self, signer: Address, valid_from: Timestamp) -> Option<Height> {
         let mut records = self.generations.iter().filter_map(|records| records.get(&signer));
-        records.find(|(time, _)| *time > valid_from).map(|(_, height)| *height)
+        records.find(|(time, _)| *time >= valid_from).map(|(_, height)| *height)
     }
 }

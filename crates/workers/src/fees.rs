@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, ScanCounts, State};
+use jonquil_state::{Application, BlockDebits, FeeVerdict, ScanCounts, State};
 use jonquil_types::{Block, BlockId, Height, TransactionId};
 
 use crate::SharedState;
@@ -61,8 +61,8 @@ impl<A: Application> FeeWorker<A> {
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Preparation(_) => FeeReport::Preparation,
-            FeeJob::Proposal { ancestors, draft, arrival_heights } => {
-                self.check_draft(state, &ancestors, draft, &arrival_heights)
+            FeeJob::Proposal { ancestors, draft, pool_height, arrival_indexes } => {
+                self.check_draft(state, &ancestors, draft, pool_height, arrival_indexes)
             }
         })
     }
@@ -81,7 +81,8 @@ impl<A: Application> FeeWorker<A> {
         state: &State,
         ancestors: &[Arc<Block>],
         draft: Arc<Block>,
-        arrival_heights: &[Height],
+        pool_height: Height,
+        mut arrival_indexes: Vec<u64>,
     ) -> FeeReport {
         let fee = A::get_fee(state);
         self.sum_debits(ancestors, state.get_height(), fee);
@@ -97,20 +98,17 @@ impl<A: Application> FeeWorker<A> {
                 unpaid_ids,
             };
         }
-        let passed_flags = A::find_passed(state, &block, arrival_heights);
-        if passed_flags.contains(&true) {
-            unpaid_ids.extend(iter_marked_ids(&block, &passed_flags));
-            block = remove_transactions(&block, passed_flags);
-        }
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
-            let verdicts = A::find_unpaid(state, &ancestors, &block);
-            if !verdicts.contains(&true) {
+            let verdicts = A::find_unpaid(state, &ancestors, &block, pool_height, &arrival_indexes);
+            if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
                 return FeeReport::Proposal { draft_id, block, unpaid_ids };
             }
-            unpaid_ids.extend(iter_marked_ids(&block, &verdicts));
+            unpaid_ids.extend(iter_unpaid_ids(&block, &verdicts));
             let pairs = verdicts.into_iter().zip(A::find_changed_grants(&ancestors, &block));
-            block = remove_transactions(&block, pairs.map(|(is_unpaid, is_changed)| is_unpaid || is_changed));
+            let removed_flags = pairs.map(|(verdict, is_changed)| verdict != FeeVerdict::Paid || is_changed);
+            arrival_indexes = list_remaining(&arrival_indexes, removed_flags.clone());
+            block = remove_transactions(&block, removed_flags);
         }
         // The uncertain transactions stay in the pool for a later block.
         let block = remove_transactions(&block, A::find_uncertain(state, &ancestors, &block));
@@ -118,17 +116,16 @@ impl<A: Application> FeeWorker<A> {
     }
 }
 
-fn iter_marked_ids(block: &Block, flags: &[bool]) -> impl Iterator<Item = TransactionId> {
-    block
-        .get_transactions()
-        .iter()
-        .zip(flags)
-        .filter(|(_, is_marked)| **is_marked)
-        .map(|(item, _)| item.get_id())
+fn iter_unpaid_ids(block: &Block, verdicts: &[FeeVerdict]) -> impl Iterator<Item = TransactionId> {
+    let pairs = block.get_transactions().iter().zip(verdicts);
+    pairs.filter(|(_, verdict)| **verdict == FeeVerdict::Unpaid).map(|(item, _)| item.get_id())
+}
+
+fn list_remaining<T: Clone>(items: &[T], is_removed: impl IntoIterator<Item = bool>) -> Vec<T> {
+    items.iter().zip(is_removed).filter(|(_, is_removed)| !is_removed).map(|(item, _)| item.clone()).collect()
 }
 
 fn remove_transactions(block: &Block, is_removed: impl IntoIterator<Item = bool>) -> Arc<Block> {
-    let pairs = block.get_transactions().iter().zip(is_removed);
-    let transactions = pairs.filter(|(_, is_removed)| !is_removed).map(|(item, _)| item.clone()).collect();
+    let transactions = list_remaining(block.get_transactions(), is_removed);
     Arc::new(Block::new(block.get_header().get_position(), block.get_metadata().clone(), transactions))
 }

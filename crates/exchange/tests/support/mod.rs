@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use jonquil_exchange::*;
-use jonquil_state::{State, execute_block};
+use jonquil_state::{Application, FeeVerdict, State, execute_block};
 use jonquil_types::*;
 
 pub struct Chain {
@@ -16,7 +16,7 @@ pub struct Chain {
     /// The settings of the next block's parameter change, if it has one.
     pub settings: Option<Vec<Setting>>,
     block_id: BlockId,
-    last_output: Option<Arc<ExecutionOutput>>,
+    pub last_output: Option<Arc<ExecutionOutput>>,
 }
 
 pub fn get_address(account: u64) -> Address {
@@ -133,6 +133,16 @@ impl Chain {
 
     pub fn commit_timed(&mut self, account: u64, valid_from: u64, operation: impl Into<Payload>) -> Receipt {
         self.commit_block(&self.build_timed_block([(account, valid_from, operation)])).remove(0)
+    }
+
+    /// Checks a child of the last block, from a pool that has committed that one.
+    pub fn check_draft(&self, draft: &Block) -> Vec<FeeVerdict> {
+        Exchange::find_unpaid(&self.state, &[], draft, self.state.get_height(), &[])
+    }
+
+    /// Marks each transaction that the check removes from `draft`.
+    pub fn find_omitted(&self, draft: &Block) -> Vec<bool> {
+        self.check_draft(draft).into_iter().map(|verdict| verdict != FeeVerdict::Paid).collect()
     }
 
     pub fn list_order_ids(&self, account: u64) -> Vec<OrderId> {

@@ -163,6 +163,7 @@ impl Mempool {
         if max_count < remaining.len() {
             self.removal = Some((block, start + max_count));
         } else {
+            self.remove_passed();
             self.remove_expired(MAX_EXPIRY_COUNT);
         }
     }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use jonquil_types::{
-    Funding, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
+    Address, Funding, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
 };
 
 use super::containers::Slot;
-use super::queues::{Acceptance, Entry, Location};
+use super::queues::{Acceptance, Entry, Location, SortKey};
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
 
@@ -67,7 +67,6 @@ impl Mempool {
             cost: self.compute_cost(&transaction),
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
-            arrival_height: self.committed_height,
             valid_from: transaction.get_window().valid_from,
             location,
             reservation,
@@ -169,7 +168,8 @@ impl Mempool {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
             Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot], weight),
-            Location::Suspended | Location::Included => {}
+            Location::Suspended => _ = self.suspended.remove(&self.get_signer_position(slot)),
+            Location::Included => {}
         }
         if let Some(fees) = &mut self.fees {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
@@ -196,7 +196,17 @@ impl Mempool {
             }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
             (Location::Suspended, false) => self.enqueue_slot(slot),
-            _ => {}
+            _ => return,
         }
+        if is_suspended {
+            self.suspended.insert(self.get_signer_position(slot), slot);
+        } else {
+            self.suspended.remove(&self.get_signer_position(slot));
+        }
+    }
+
+    pub(super) fn get_signer_position(&self, slot: Slot) -> (Address, SortKey) {
+        let entry = &self.queues.entries[slot];
+        (entry.transaction.get_signer(), entry.get_sort_key())
     }
 }

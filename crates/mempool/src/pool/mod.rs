@@ -23,13 +23,14 @@ mod undecided;
 mod unverified;
 
 use std::borrow::Borrow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
-    Block, Height, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
-    VerifiedTransaction,
+    Address, Block, Height, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId,
+    ValidatorIndex, VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +143,7 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
     removal_function: fn(&[u8]) -> bool,
+    late_execution_function: fn(&[u8]) -> bool,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
@@ -149,6 +151,8 @@ pub struct Mempool {
     queues: AccountQueues,
     deferred: DeferredList,
     post_dated: PostDatedSet,
+    /// The entries in `Location::Suspended`.
+    suspended: BTreeMap<(Address, SortKey), Slot>,
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
     expiry_index: ExpiryIndex,
@@ -188,6 +192,7 @@ impl Mempool {
             classify,
             cost_function: |_| 1,
             removal_function: |_| false,
+            late_execution_function: |_| false,
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
@@ -195,6 +200,7 @@ impl Mempool {
             queues: AccountQueues::new(seed),
             deferred: DeferredList::default(),
             post_dated: PostDatedSet::new(seed),
+            suspended: BTreeMap::new(),
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
@@ -222,6 +228,11 @@ impl Mempool {
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
         Self { removal_function, ..self }
+    }
+
+    /// `late_execution_function` takes the payload, and exempts it from [`Self::record_unfunded_removals`].
+    pub fn with_late_execution_function(self, late_execution_function: fn(&[u8]) -> bool) -> Self {
+        Self { late_execution_function, ..self }
     }
 
     /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
@@ -375,11 +386,12 @@ impl Mempool {
         mut arrivals: impl Iterator<Item = (ValidatorIndex, Now)>,
         filtered_height: Height,
     ) {
-        let needs_replay_check = filtered_height != self.committed_height;
+        let needs_replay_check = filtered_height != self.committed_height || self.has_awaited_removals();
         self.visit_prefetched(transactions, needs_replay_check, |mempool, transaction| {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
             mempool.release_unverified(&transaction.get_id());
-            if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
+            let is_passed = mempool.check_passed_gossip(&transaction);
+            if !is_passed && (!needs_replay_check || mempool.check_replay(&transaction).is_ok()) {
                 let requirements = Requirements { is_space_checked: true, ..Requirements::default() };
                 _ = mempool.insert_entry(transaction, requirements, origin, arrived_at);
             }
@@ -404,8 +416,8 @@ impl Mempool {
         }
     }
 
-    /// Returns those of `transactions` for which [`Self::needs_verification`] holds, and calls
-    /// [`Self::release_unverified`] for the others.
+    /// Returns those of `transactions` for which [`Self::needs_verification`] holds, and the committed removals whose
+    /// position [`Self::insert_gossip`] needs. It calls [`Self::release_unverified`] for the others.
     pub fn filter_unverified(&mut self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
         let mut kept_count = 0;
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
@@ -413,7 +425,9 @@ impl Mempool {
             self.prefetch_nonces(&transactions[start..end]);
             transactions[start..end].iter().for_each(|item| self.prefetch_indexes(item));
             for index in start..end {
-                if self.needs_verification(&transactions[index]) {
+                if self.needs_verification(&transactions[index])
+                    || self.is_awaited_removal(&transactions[index])
+                {
                     transactions.swap(kept_count, index);
                     kept_count += 1;
                 } else {

@@ -44,6 +44,18 @@ impl PostDatedSet {
         self.signer_weights.get_sum(self.signer_weights.hash_key(signer)) as usize
     }
 
+    /// Returns the slots of `signer` up to `max_valid_from`, and those of the signers that share its `SignerKey`.
+    pub fn iter_signer_entries(
+        &self,
+        signer: Address,
+        max_valid_from: Timestamp,
+    ) -> impl Iterator<Item = Slot> {
+        let key = self.signer_weights.hash_key(signer);
+        self.items
+            .range((key, SortKey::default())..=(key, (max_valid_from, u64::MAX)))
+            .map(|(_, item)| item.slot)
+    }
+
     pub fn insert_slot(&mut self, slot: Slot, entry: &Entry, weight: usize) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
         let item = Item {

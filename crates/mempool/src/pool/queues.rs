@@ -3,9 +3,7 @@
 
 use std::iter;
 
-use jonquil_types::{
-    Address, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction,
-};
+use jonquil_types::{Address, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
 
 use super::containers::{Arena, Slot, SlotIndex};
 use super::fees::Reservation;
@@ -28,7 +26,7 @@ pub enum Location {
     Queue,
     /// The `PostDatedSet`, which the entry leaves only with the pool.
     PostDated,
-    /// No structure, because the entry is being moved or its fee is in doubt. It still serves reconstruction.
+    /// `Mempool::suspended` if the fee of the entry is in doubt, and none while it is being moved. It still serves reconstruction.
     Suspended,
     /// No structure, not even the expiry index, because an undecided block has the entry's nonce.
     Included,
@@ -55,8 +53,6 @@ pub struct Entry {
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.
     pub arrival_index: u64,
-    /// The committed height at its arrival.
-    pub arrival_height: Height,
     /// A copy, so that ordering entries does not read their transactions.
     pub valid_from: Timestamp,
     pub location: Location,
@@ -148,6 +144,12 @@ impl AccountQueues {
         let account = self.find_account(entry.transaction.get_signer());
         account
             .is_some_and(|slot| self.entries[self.accounts[slot].first].get_sort_key() < entry.get_sort_key())
+    }
+
+    /// Returns the queue of `address` in order.
+    pub fn iter_account_entries(&self, address: Address) -> impl Iterator<Item = Slot> {
+        let first = self.find_account(address).map(|slot| self.accounts[slot].first);
+        iter::successors(first, |slot| self.entries[*slot].links.next)
     }
 
     pub fn prefetch_account_index(&self, address: Address) {

@@ -1,10 +1,13 @@
 //! Reservations at the origin, and audits of pending transactions.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, MempoolConfig};
 use jonquil_types::testing::derive_account_key;
-use jonquil_types::{Address, Funding, Height, ValidatorIndex, VerifiedTransaction, hash_parts};
+use jonquil_types::{
+    Address, Block, BlockPosition, Funding, Height, ValidatorIndex, VerifiedTransaction, hash_parts,
+};
 
 use crate::fixture::*;
 
@@ -30,6 +33,8 @@ fn derive_address(account: u64) -> Address {
 impl FeeFixture {
     fn new(balances: &[(u64, u128)]) -> Self {
         let mut pool = Fixture::new(MempoolConfig::default());
+        pool.mempool =
+            pool.mempool.with_late_execution_function(|payload| payload.starts_with(REMOVAL_PREFIX));
         pool.mempool.set_fee(FEE as u64);
         let balances =
             balances.iter().map(|(account, balance)| (derive_address(*account), *balance)).collect();
@@ -57,6 +62,15 @@ impl FeeFixture {
             .mempool
             .insert_submissions(vec![transaction], &[], Some(&funding), ValidatorIndex(OWN_INDEX), now)
             .remove(0)
+    }
+
+    /// Commits a block of `removal`, which has executed without a balance if `is_unfunded`.
+    fn commit_removal(&mut self, removal: &VerifiedTransaction, is_unfunded: bool) {
+        self.state_height = self.state_height + 1;
+        let position = BlockPosition { height: self.state_height, time: build_time(1), ..Default::default() };
+        let block = Arc::new(Block::new(position, Default::default(), vec![removal.clone().into_inner()]));
+        self.pool.mempool.begin_commit(block.clone());
+        self.pool.mempool.record_unfunded_removals(&block, &[0][..is_unfunded.into()]);
     }
 
     fn run_audits_until(&mut self, end_ms: u64) {
@@ -100,11 +114,11 @@ fn a_committed_fee_stays_reserved_until_the_state_has_its_block() {
     let mut fixture = FeeFixture::new(&[(1, FEE)]);
     let first = sign_payload(1, 0, NORMAL);
     assert_eq!(fixture.submit_transaction(first.clone()), ACCEPTED);
-    let position =
-        jonquil_types::BlockPosition { height: Height(1), time: build_time(1), ..Default::default() };
-    fixture.pool.mempool.begin_commit(
-        jonquil_types::Block::new(position, Default::default(), vec![first.into_inner()]).into(),
-    );
+    let position = BlockPosition { height: Height(1), time: build_time(1), ..Default::default() };
+    fixture
+        .pool
+        .mempool
+        .begin_commit(Block::new(position, Default::default(), vec![first.into_inner()]).into());
     assert_eq!(fixture.submit_transaction(sign_payload(1, 1, NORMAL)), REFUSED);
     // The same block has credited another fee.
     fixture.state_height = Height(1);
@@ -185,7 +199,7 @@ fn a_receiver_audits_only_a_sample_of_the_gossip_that_commits_in_time() {
 #[test]
 fn a_transaction_that_an_own_block_leaves_out_is_not_selected_again() {
     let mut fixture = FeeFixture::new(&[]);
-    let transactions = [0, 1].map(|nonce| sign_payload(1, nonce, NORMAL));
+    let transactions = [0, 1].map(|nonce| sign_payload(1 + nonce, nonce, NORMAL));
     transactions.iter().for_each(|transaction| fixture.pool.insert_new(transaction));
     fixture.pool.mempool.remove_unpaid(&[transactions[0].get_id()], build_now(0).monotonic);
     assert_eq!(get_nonces(&fixture.pool.commit_next_block(1)), [1]);
@@ -200,4 +214,94 @@ fn no_transaction_overtakes_those_that_an_audit_has_suspended_before_their_funds
     fixture.pool.insert_new(&sign_payload(1, 500, NORMAL));
     fixture.run_audits_until(20);
     assert_eq!(get_nonces(&fixture.pool.select_at(20, 999)), Vec::from_iter(0..=500));
+}
+
+#[test]
+fn unfunded_removal_drops_the_entries_of_its_signer_that_precede_it_in_arrival_and_valid_from() {
+    let sign_timed =
+        |account, nonce, payload, start_ms| sign_with_window(account, nonce, payload, start_ms..60_000);
+    let removal = sign_timed(1, 5, b"remove1", 10);
+    let earlier = [
+        sign_timed(1, 0, NORMAL, 9),
+        sign_timed(1, 1, b"remove2", 9),
+        sign_timed(1, 2, NORMAL, 10),
+        sign_timed(1, 3, NORMAL, 11),
+        sign_timed(2, 4, NORMAL, 9),
+    ];
+    let later = [sign_timed(1, 6, NORMAL, 8), sign_timed(1, 7, NORMAL, 10)];
+    for is_queued in [false, true] {
+        for (is_unfunded, expected) in [(true, &[1, 3, 4, 6, 7][..]), (false, &[0, 1, 2, 3, 4, 6, 7])] {
+            let mut fixture = FeeFixture::new(&[]);
+            earlier.iter().chain([&removal]).chain(&later).for_each(|item| fixture.pool.insert_new(item));
+            fixture.pool.mempool.enqueue_deferred(usize::MAX * usize::from(is_queued));
+            fixture.commit_removal(&removal, is_unfunded);
+            let mut nonces = get_nonces(&fixture.pool.select_at(200, 99));
+            nonces.sort_unstable();
+            assert_eq!(nonces, expected, "is_queued: {is_queued}");
+        }
+    }
+}
+
+#[test]
+fn unfunded_removal_that_the_pool_lacks_drops_suspended_and_post_dated_entries() {
+    let mut fixture = FeeFixture::new(&[]);
+    (0..500).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
+    fixture.run_audits_until(10);
+    assert_eq!(fixture.pool.mempool.get_selectable_count(), 0);
+    fixture.pool.insert_new(&sign_with_window(1, 500, NORMAL, 1000..60_000));
+    fixture.commit_removal(&sign_with_window(1, 501, b"remove1", 1000..60_000), true);
+    fixture.pool.insert_new(&sign_payload(1, 502, NORMAL));
+    assert_eq!(get_nonces(&fixture.pool.select_at(2000, 999)), [502]);
+    assert_eq!(fixture.pool.mempool.get_transaction_count(), 1);
+}
+
+#[test]
+fn passed_transfer_reserves_nothing_after_the_commit_of_the_removal() {
+    let mut fixture = FeeFixture::new(&[(1, 100)]);
+    let removal = sign_payload(1, 1, b"remove1");
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 0, &90_u64.to_le_bytes())), ACCEPTED);
+    assert_eq!(fixture.submit_transaction(removal.clone()), ACCEPTED);
+    fixture.commit_removal(&removal, true);
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 2, NORMAL)), ACCEPTED);
+}
+
+#[test]
+fn gossip_that_arrives_after_the_commit_of_an_unfunded_removal_is_dropped_up_to_that_removal() {
+    let mut fixture = FeeFixture::new(&[]);
+    let removal = sign_payload(1, 2, b"remove1");
+    fixture.commit_removal(&removal, true);
+    let (passed, exempt) = (sign_payload(1, 0, NORMAL), sign_payload(1, 1, b"remove2"));
+    let mut gossip = vec![passed, exempt, removal.clone(), removal, sign_payload(1, 3, NORMAL)];
+    let mempool = &mut fixture.pool.mempool;
+    let kept = mempool.filter_unverified(gossip.iter().map(|item| item.clone().into_inner()).collect());
+    gossip.retain(|item| kept.contains(item));
+    mempool.remove_committed(usize::MAX);
+    for item in gossip {
+        mempool.insert_gossip(
+            vec![item],
+            [(ValidatorIndex(OWN_INDEX + 1), build_now(0))].into_iter(),
+            Height(1),
+        );
+    }
+    assert_eq!(get_nonces(&fixture.pool.select_at(200, 9)), [1, 3]);
+}
+
+#[test]
+fn no_transaction_overtakes_one_that_an_own_block_has_left_out() {
+    let mut fixture = FeeFixture::new(&[]);
+    let first = sign_payload(1, 0, NORMAL);
+    fixture.pool.insert_new(&first);
+    fixture.pool.mempool.remove_unpaid(&[first.get_id()], build_now(0).monotonic);
+    fixture.pool.insert_new(&sign_payload(1, 1, NORMAL));
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(9)), [0, 1]);
+}
+
+#[test]
+fn unpayable_entry_stays_while_its_signer_has_a_later_one_for_at_most_2_s() {
+    let mut fixture = FeeFixture::new(&[]);
+    for (nonce, end_ms, expected_count) in [(0, 800, 1), (1, 1600, 2), (2, 2400, 2), (3, 4000, 0)] {
+        fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL));
+        fixture.run_audits_until(end_ms);
+        assert_eq!(fixture.pool.mempool.get_transaction_count(), expected_count, "at {end_ms} ms");
+    }
 }

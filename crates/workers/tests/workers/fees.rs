@@ -6,7 +6,7 @@ use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport};
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::testing::sign_transaction;
-use jonquil_types::{Block, ChainId, Timestamp};
+use jonquil_types::{Block, ChainId, Height, Timestamp};
 
 use crate::harness::{Chain, DEPENDENT_PAYLOAD};
 
@@ -19,7 +19,8 @@ fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
         for (expected_count, parent) in parents.iter().enumerate() {
             worker.handle_job(FeeJob::Preparation(vec![prepared.clone()]));
             let job = FeeJob::Proposal {
-                arrival_heights: Vec::new(),
+                pool_height: Height(0),
+                arrival_indexes: Vec::new(),
                 ancestors: vec![parent.clone()],
                 draft: chain.build_block(2, &[0]),
             };
@@ -47,8 +48,12 @@ fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
             (0..dependent_count).map(sign_dependent).chain(template.get_transactions().to_vec());
         let draft =
             Block::new(template.get_header().get_position(), Default::default(), transactions.collect());
-        let job =
-            FeeJob::Proposal { arrival_heights: Vec::new(), ancestors: Vec::new(), draft: Arc::new(draft) };
+        let job = FeeJob::Proposal {
+            pool_height: Height(0),
+            arrival_indexes: Vec::new(),
+            ancestors: Vec::new(),
+            draft: Arc::new(draft),
+        };
         let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(job) else {
             panic!("expected FeeReport::Proposal");
         };
@@ -70,10 +75,32 @@ fn two_removals_defer_no_transaction_that_pays() {
     let transactions = Vec::from_iter((0..).zip(payloads).map(sign_payload));
     let position = chain.build_block(1, &[0]).get_header().get_position();
     let draft = Arc::new(Block::new(position, Default::default(), transactions.clone()));
-    let Event::FeesChecked(FeeReport::Proposal { block, .. }) =
-        worker.handle_job(FeeJob::Proposal { arrival_heights: Vec::new(), ancestors: Vec::new(), draft })
-    else {
+    let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(FeeJob::Proposal {
+        pool_height: Height(0),
+        arrival_indexes: Vec::new(),
+        ancestors: Vec::new(),
+        draft,
+    }) else {
         panic!("expected FeeReport::Proposal");
     };
     assert_eq!(block.get_transactions(), &transactions[2..]);
+}
+
+#[test]
+fn deferred_transaction_leaves_the_block_and_is_not_reported_as_unpaid() {
+    let chain = Chain::new(1, 1);
+    let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;
+    let draft = chain.build_block(1, &1_u64.to_le_bytes());
+    for (pool_height, expected_count) in [(Height(0), 0), (Height(1), 1)] {
+        let job = FeeJob::Proposal {
+            pool_height,
+            arrival_indexes: Vec::new(),
+            ancestors: Vec::new(),
+            draft: draft.clone(),
+        };
+        let Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids, .. }) = worker.handle_job(job) else {
+            panic!("expected FeeReport::Proposal");
+        };
+        assert_eq!((block.get_transactions().len(), unpaid_ids.len()), (expected_count, 0));
+    }
 }

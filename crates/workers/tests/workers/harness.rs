@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_engine::{BootState, Event, ExecutionJob, SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_mempool::MempoolConfig;
-use jonquil_state::{Application, BlockDebits, OverlayBuilder, State, execute_block};
+use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, State, execute_block};
 use jonquil_storage::{Disk, SimulatedDisk};
 use jonquil_types::testing::{build_genesis, sign_certificate, sign_transaction};
 use jonquil_types::*;
@@ -45,13 +45,26 @@ impl Application for TestApplication {
     }
 
     /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
-    fn find_unpaid(_state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+    /// A transaction whose payload is a height is deferred until `pool_height` has reached that.
+    fn find_unpaid(
+        _state: &State,
+        ancestors: &[(&Block, &BlockDebits)],
+        block: &Block,
+        pool_height: Height,
+        _arrival_indexes: &[u64],
+    ) -> Vec<FeeVerdict> {
         let sum_debits =
             |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
-        let is_unpaid = |(index, item): (usize, &Transaction)| {
-            sum_debits(item.get_signer()) >= 10 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD
+        let get_verdict = |(index, item): (usize, &Transaction)| {
+            if sum_debits(item.get_signer()) >= 10 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD {
+                FeeVerdict::Unpaid
+            } else if item.get_payload().try_into().is_ok_and(|it| u64::from_le_bytes(it) > pool_height.0) {
+                FeeVerdict::Deferred
+            } else {
+                FeeVerdict::Paid
+            }
         };
-        block.get_transactions().iter().enumerate().map(is_unpaid).collect()
+        block.get_transactions().iter().enumerate().map(get_verdict).collect()
     }
 
     fn find_uncertain(_state: &State, _ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {

@@ -95,12 +95,8 @@ impl AuditSchedule {
         self.suspected_until.insert(origin, now + SUSPICION_DURATION);
     }
 
-    pub fn schedule_retry(&mut self, id: EntryId, now: MonotonicTime) {
-        self.retries.push_back((now + RETRY_DELAY, id));
-    }
-
-    pub fn iter_retries(&self) -> impl Iterator<Item = &EntryId> {
-        self.retries.iter().map(|item| &item.1)
+    pub fn schedule_retry(&mut self, slot: Slot, entry: &Entry, now: MonotonicTime) {
+        self.retries.push_back((now + RETRY_DELAY, EntryId { arrival_index: entry.arrival_index, slot }));
     }
 
     /// Returns the entries to audit now, in order of arrival. If there are any, the next audit waits for

@@ -6,20 +6,26 @@
 mod audit_schedule;
 mod draft;
 mod height_times;
+mod passing;
 mod reservations;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_types::{Block, BlockId, Funding, Height, MonotonicTime, TransactionId, VerifiedTransaction};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 pub use self::draft::ProposalDraft;
 use self::height_times::HeightTimes;
+use self::passing::UnfundedRemovals;
 pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
 use super::Mempool;
 use super::containers::Slot;
 use super::queues::{Entry, Location};
+
+/// An unpayable entry of this age leaves the pool even if its signer has a later one.
+const MAX_UNPAYABLE_AGE: Duration = AUDIT_AGE.saturating_mul(2);
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
@@ -30,9 +36,9 @@ pub enum FeeJob {
     /// Shortens a later `Proposal` whose ancestors are among these blocks. It affects no result.
     Preparation(Vec<Arc<Block>>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
-    /// parent of `draft`, and include each block that the committed state may still lack. `arrival_heights` is
-    /// that of [`Mempool::list_arrival_heights`].
-    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block>, arrival_heights: Vec<Height> },
+    /// parent of `draft`, and include each block that the committed state may still lack. `pool_height` is the
+    /// committed height of the pool that selected `draft`, and `arrival_indexes` is that of [`Mempool::list_arrival_indexes`].
+    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block>, pool_height: Height, arrival_indexes: Vec<u64> },
 }
 
 /// Answers the [`FeeJob`] of the same name.
@@ -68,6 +74,7 @@ pub(super) struct FeeState {
     height_times: HeightTimes,
     /// The entries of the running audit.
     audited_ids: Vec<EntryId>,
+    unfunded_removals: UnfundedRemovals,
     removed_count: u64,
 }
 
@@ -103,6 +110,7 @@ impl Mempool {
             schedule: AuditSchedule::new(self.seed),
             height_times: HeightTimes::default(),
             audited_ids: Vec::new(),
+            unfunded_removals: UnfundedRemovals::default(),
             removed_count: 0,
         });
     }
@@ -139,7 +147,7 @@ impl Mempool {
         Some(FeeJob::Audit(transactions))
     }
 
-    /// Renews the reservations of the audited transactions, oldest first, and removes those that get none.
+    /// Renews the reservations of the audited transactions, oldest first, and suspends or removes those that get none.
     pub fn finish_audit(&mut self, funding: &FundingList, now: MonotonicTime) {
         self.remove_committed(usize::MAX);
         self.release_settled(funding.height);
@@ -154,63 +162,70 @@ impl Mempool {
         for (id, item) in &audited {
             entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
         }
-        audited.into_iter().for_each(|(id, _)| self.apply_audit_result(id, state_time, now));
+        let (funded, unfunded): (Vec<_>, Vec<_>) =
+            audited.iter().map(|(id, _)| id.slot).partition(|slot| entries[*slot].reservation.is_some());
+        funded.into_iter().for_each(|slot| self.set_suspended(slot, false));
+        for slot in unfunded.into_iter().rev() {
+            // Only the state that admitted an own transaction is certainly no newer than the audited one.
+            let is_local = self.own_index == Some(self.queues.entries[slot].origin);
+            self.handle_unpayable(slot, if is_local { Some(now) } else { state_time }, now);
+        }
     }
 
-    fn apply_audit_result(&mut self, id: EntryId, state_time: Option<MonotonicTime>, now: MonotonicTime) {
-        let slot = id.slot;
-        let Entry { reservation, arrived_at, origin, .. } = self.queues.entries[slot];
-        // Only the state that admitted an own transaction is certainly no newer than the audited one.
-        let state_time = if self.own_index == Some(origin) { Some(now) } else { state_time };
-        if reservation.is_some() {
-            self.set_suspended(slot, false);
-        } else if Some(arrived_at + AUDIT_AGE) <= state_time {
-            self.remove_unpayable(slot, now);
-        } else if let Some(fees) = &mut self.fees {
-            // The origin may have seen a payment that this node has not committed yet.
-            fees.schedule.suspect_origin(origin, now);
-            fees.schedule.schedule_retry(id, now);
+    /// Suspends or removes an entry that cannot pay in the state of `state_time`. Call it for a signer's last entry first.
+    ///
+    /// A pool that lacked the entry and had a later one of its signer would propose that one first after a deposit.
+    /// So the entry stays while a later one is pending, and until `AUDIT_AGE`, while its origin may admit one.
+    fn handle_unpayable(&mut self, slot: Slot, state_time: Option<MonotonicTime>, now: MonotonicTime) {
+        let Entry { arrived_at, origin, .. } = self.queues.entries[slot];
+        let has_age = |age| Some(arrived_at + age) <= state_time;
+        let is_removed =
+            has_age(MAX_UNPAYABLE_AGE) || has_age(AUDIT_AGE) && !self.has_pending_successor(slot);
+        let Some(fees) = &mut self.fees else { return self.remove_slot(slot) };
+        fees.schedule.suspect_origin(origin, now);
+        if is_removed {
+            fees.removed_count += 1;
+            self.remove_slot(slot);
+        } else {
+            fees.schedule.schedule_retry(slot, &self.queues.entries[slot], now);
             self.set_suspended(slot, true);
         }
+    }
+
+    fn has_pending_successor(&mut self, slot: Slot) -> bool {
+        self.enqueue_deferred(usize::MAX);
+        let (signer, (valid_from, arrival_index)) = self.get_signer_position(slot);
+        let next_suspended = self.suspended.range((signer, (valid_from, arrival_index + 1))..).next();
+        next_suspended.is_some_and(|((address, _), _)| *address == signer)
+            || self.queues.has_successor(&self.queues.entries[slot])
     }
 
     /// Makes each suspended entry selectable that a later one of its signer would otherwise overtake. The audit may
     /// have read an older state than the origin, whereas the check of a draft is exact.
     pub(super) fn resume_predecessors(&mut self) {
-        let (Some(fees), queues) = (&self.fees, &self.queues) else { return };
-        let ids = fees.schedule.iter_retries().chain(&fees.audited_ids);
-        let mut slots = Vec::from_iter(ids.filter_map(|id| {
-            let entry = id.find_entry(&queues.entries)?;
-            (entry.location == Location::Suspended && queues.has_successor(entry))
-                .then_some((entry.get_sort_key(), id.slot))
-        }));
+        let has_successor = |slot: &Slot| self.queues.has_successor(&self.queues.entries[*slot]);
         // In this order no entry has to search its account's queue.
-        slots.sort_unstable();
-        slots.into_iter().for_each(|(_, slot)| self.set_suspended(slot, false));
+        let slots = Vec::from_iter(self.suspended.values().copied().filter(has_successor));
+        slots.into_iter().for_each(|slot| self.set_suspended(slot, false));
     }
 
-    /// Returns for each transaction of `draft` the committed height at which it entered the pool.
-    pub fn list_arrival_heights(&self, draft: &Block) -> Vec<Height> {
+    /// Returns for each transaction of `draft` its position in the order of arrival.
+    pub fn list_arrival_indexes(&self, draft: &Block) -> Vec<u64> {
         let slots = draft.get_transactions().iter().map(|transaction| self.find_by_id(&transaction.get_id()));
-        slots
-            .map(|slot| slot.map_or(self.committed_height, |slot| self.queues.entries[slot].arrival_height))
-            .collect()
+        slots.map(|slot| self.get_arrival_index(slot)).collect()
     }
 
-    /// Removes the transactions that would have paid no fee in an own block, so that no later one selects them.
+    /// A transaction without a `slot` counts as the next arrival.
+    fn get_arrival_index(&self, slot: Option<Slot>) -> u64 {
+        slot.map_or(self.arrival_count + 1, |slot| self.queues.entries[slot].arrival_index)
+    }
+
+    /// Takes the transactions that would have paid no fee in an own block out of their queues. `ids` are in block order.
     pub fn remove_unpaid(&mut self, ids: &[TransactionId], now: MonotonicTime) {
-        for id in ids {
+        for id in ids.iter().rev() {
             if let Some(slot) = self.find_by_id(id) {
-                self.remove_unpayable(slot, now);
+                self.handle_unpayable(slot, Some(now), now);
             }
         }
-    }
-
-    fn remove_unpayable(&mut self, slot: Slot, now: MonotonicTime) {
-        if let Some(fees) = &mut self.fees {
-            fees.schedule.suspect_origin(self.queues.entries[slot].origin, now);
-            fees.removed_count += 1;
-        }
-        self.remove_slot(slot);
     }
 }
