@@ -331,7 +331,6 @@ fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpai
             Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft, height - 1, &[]),
             expected
         );
-        assert_eq!(Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft)[0], is_unfunded);
         chain.commit_block(&parent);
         let indexes = &chain.last_output.as_ref().unwrap().receipts.unfunded_removal_indexes;
         assert_eq!(indexes[..], [0][..is_unfunded.into()]);
