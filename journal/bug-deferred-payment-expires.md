@@ -1,14 +1,14 @@
 # With one validator, a funded payment behind an unpaid one expires
 
-**Found by** a model tester of the fix for [a deposit between two payments](bug-deposit-lets-payment-pass-unpaid-one.md), of which it is a regression. It needs no fault, and **is still open**.
+**Found by** a model tester of the fix for [a deposit between two payments](bug-deposit-lets-payment-pass-unpaid-one.md), of which it is a regression. It needs no fault.
 
 **Symptom.** One call had a bid that held the whole balance, an unpaid payment, a deposit and a funded payment, and further payments followed. The funded one expired for 4 or 5 of 5 traders.
 With four validators none did.
 
-**Cause, by reading.** The check of the draft defers the funded payment by reporting it as unpaid, which removes it from the only pool. A later payment executes, and the library then resends nothing before that.
+**Cause.** The check of the draft deferred the funded payment by reporting it as unpaid, which removed it from the only pool. A later payment executed, and the library then resent nothing before that.
 
-**Possible fix, not tried.** Report deferred transactions separately, and keep them in the pool. The earlier fix stays, because its bug was a wrong order, and `Expired` is true.
+**Fix.** The check has a third verdict, `Deferred`, which keeps both payments in the pool. The next block has them in order.
 
-**Test.** `checks/known_issues/deferred-payment-expires`.
+**Tests.** `deferred_transaction_leaves_the_block_and_is_not_reported_as_unpaid`, and `checks/reproductions/deferred-payment-expires`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.
