@@ -1,6 +1,6 @@
 # A replacement that never executes leaves its order open after the cancel of its chain
 
-**Found by** a model tester of the clients, on a chain with a fee and with no fault. **It is still open.**
+**Found by** a model tester of the clients, on a chain with a fee and with no fault.
 
 **Symptom.** A maker sent a bid that held its whole balance, the replacement of ask 1 by 2, the cancel of the bid, the cancel of 2 and another such bid. A validator accepted all five.
 The cancel of 2 was confirmed with `order_not_found`, the replacement had no outcome, and ask 1 filled.
@@ -14,11 +14,10 @@ The cancel of 2 was confirmed with `order_not_found`, the replacement had no out
 | A voided replacement executes without a balance, like a removal | It covers one link. Of two unpaid links, the later one removes nothing, so including it would be free work without a bound |
 | Admission reserves what pending bids will hold | The replacement is refused sooner, and the order stays open all the same |
 
-None covers a link that expires: the cancel's bytes do not name the old order, so no execution rule can reach it. A batch of cancels that names the ID of each unconfirmed link does, as does a cancel-all.
+**Fix.** Replacements are exempt from the rule that ends [unpaid payments](bug-unpaid-payment-executes-after-later-ones.md). Once the cancel of the bid has freed the balance, the proposer
+defers the signer's later transactions, so the next block has the replacement ahead of the cancel of 2 and the second bid. [A link that never executes](bug-refused-replacement-leaves-order-open.md) is still open.
 
-**Partial fix.** The first version of the fix for [unpaid payments](bug-unpaid-payment-executes-after-later-ones.md) kept such a replacement unpaid for good, also when the cancel of the bid had freed the balance.
-Replacements are exempt from that rule, so one that can pay later still executes, out of order, and ends its order.
+**Tests.** `unpaid_replacement_defers_the_cancel_of_its_new_id_and_later_orders`, `replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order`,
+and `checks/reproductions/dropped-replacement-leaves-order-open`.
 
-**Tests.** `checks/known_issues/dropped-replacement-leaves-order-open`, and `replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order` for the exemption.
-
-**Cost.** A replacement that could not pay at its position can execute after its signer's later transactions.
+**Cost.** The replacement [follows the cancel that funds it](bug-unpaid-replacement-executes-late.md). Each time, the signer's later transactions wait one block, also cancels that can pay.

@@ -9,6 +9,11 @@
 **What was tried.** Without the exemption the order holds, but the replacement [leaves its old order open](bug-dropped-replacement-leaves-order-open.md), which is the worse error. A removal that another has
 overtaken must still take effect, and nothing tells it from one that found no order at its position. Including either in its position as unpaid would be free work without a bound.
 
+Proposers now defer the signer's later orders and payments while either is pending, so only removals pass it.
+
+**Why the rest stays.** The cancel must execute without a balance, and the replacement cannot pay before it. That leaves three outcomes, and each breaks a promise: it is included unpaid, it executes
+after the cancel, or it never executes, and a later cancel of its new ID leaves the old order open. The second is the least harmful.
+
 **Test.** `checks/known_issues/unpaid-replacement-executes-late`, also with `--removal`.
 
 **Cost.** None, since nothing was changed.
