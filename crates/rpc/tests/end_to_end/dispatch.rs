@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction};
 use serde_json::{Value, json};
 use tokio_tungstenite::tungstenite::Message;
@@ -127,6 +128,28 @@ async fn every_connection_that_sent_a_transaction_gets_its_confirmation() {
     for connection in &mut connections {
         assert_eq!(receive_notification(connection).await["transactions"][0]["id"], json!(payment.get_id()));
     }
+}
+
+#[tokio::test]
+#[ignore = "expected to fail; see the known issues in the README"]
+#[should_panic(expected = "the confirmation omits the refused transaction")]
+async fn a_refused_transaction_that_commits_is_confirmed_on_its_connection() {
+    let chain = Chain::new(1);
+    let (node, refused) = (chain.start_node().await, chain.sign_transfer(1));
+    let mut connection = send_transactions(&node, &[chain.sign_transfer(1)]).await;
+    // The mock chain still includes the transaction, as if another node had accepted it.
+    node.backend.behavior.lock().refusal = Some(AdmissionError::MempoolFull.into());
+    let response =
+        connection.call_method("sendTransaction", json!({"transaction": encode_transaction(&refused)})).await;
+    assert_eq!(response["error"]["data"]["name"], "MempoolFull");
+    chain.commit_block(Vec::new());
+    assert_eq!(chain.count_inclusions(&refused), 1);
+    let confirmation = receive_notification(&mut connection).await;
+    let mut items = confirmation["transactions"].as_array().unwrap().iter();
+    assert!(
+        items.any(|item| item["id"] == json!(refused.get_id())),
+        "the confirmation omits the refused transaction"
+    );
 }
 
 #[tokio::test]

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use jonquil_client::{BlockDetail, Client, ClientConfig};
 use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
-use jonquil_types::{Height, RulesVersion, Timestamp, Transaction, ValidityWindow};
+use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
+use serde_json::json;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
+use tokio::net::TcpStream;
 
 use crate::mock_chain::*;
-use crate::protocol::post_request;
+use crate::protocol::{read_response, send_request};
 
 const BATCH_COUNT: u64 = 4700;
 const FILL_COUNT: usize = 100 * BATCH_COUNT as usize;
@@ -59,49 +60,51 @@ async fn a_block_above_the_memory_limits_is_read_and_streamed_with_proofs() {
     );
 }
 
-/// The memory has room for one result with the block of the returned height.
-async fn start_node_with_large_block() -> (Arc<Chain>, Node, Height) {
-    let (chain, time) = (Chain::new(4), Timestamp::read_system_clock());
+/// Requests a large block twice in one batch, from a node that has room for one such result. The first result is unsent
+/// while the second is encoded, like that of a slow reader. With `omits_header`, the second lacks `certifiedHeader`.
+async fn request_block_twice(chain: &Arc<Chain>, omits_header: bool) -> (Node, TcpStream) {
+    let time = Timestamp::read_system_clock();
     chain.limits.lock().max_buffered_bytes = (48 << 20).try_into().unwrap();
     *chain.rules_version.lock() = RulesVersion::V1;
     chain.set_block_time(Some(time));
-    chain.commit_block(sign_batches(&chain, 1, Side::Buy, time, 1000));
-    let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time, 1000));
+    chain.commit_block(sign_batches(chain, 1, Side::Buy, time, 1000));
+    let height = chain.commit_block(sign_batches(chain, 2, Side::Sell, time, 1000));
     let node = chain.start_node().await;
-    (chain, node, height)
+    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}});
+    let mut second_call = call.clone();
+    second_call["params"]["knownHeights"] = json!(omits_header.then_some(height).as_slice());
+    let request = json!([call, second_call]).to_string();
+    let stream = send_request(&node.get_endpoint(), &request, request.len()).await;
+    (node, stream)
 }
 
-fn build_block_call(height: Height) -> Value {
-    json!({"jsonrpc": "2.0", "id": 1, "method": "getBlock", "params": {"height": height, "detail": "full"}})
+async fn read_results(stream: TcpStream) -> [String; 2] {
+    let response = read_response(stream).await;
+    let [first, second]: [&RawValue; 2] =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).expect("the body is complete");
+    assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
+    [first, second].map(|it| it.get().to_owned())
 }
 
-/// The first result of the batch is unsent while the second is encoded, like that of a slow reader.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_result_is_sent_while_another_uses_up_the_memory() {
-    let (_chain, node, height) = start_node_with_large_block().await;
-    let call = build_block_call(height);
     // An equal result would share the buffer of the first.
-    let mut other_call = call.clone();
-    other_call["params"]["knownHeights"] = json!([height]);
-    let request = json!([call, other_call]).to_string();
-    let response = post_request(&node.get_endpoint(), &request, request.len()).await;
-    let [first, second]: [&RawValue; 2] =
-        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
-    assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
-    let first_value: Value = serde_json::from_str(first.get()).unwrap();
-    let header_field = format!(r#""certifiedHeader":{},"#, first_value["result"]["certifiedHeader"]);
-    let expected = first.get().replacen(&header_field, "", 1);
-    assert!(expected.len() < first.get().len(), "the first response lacks {header_field}");
-    assert!(expected == second.get(), "the second response starts with {:.200}", second.get());
+    let (_node, stream) = request_block_twice(&Chain::new(4), true).await;
+    let [first, second] = read_results(stream).await;
+    let (prefix, remainder) = first.split_once(r#""certifiedHeader":"#).unwrap();
+    let expected = [prefix, remainder.split_once(',').unwrap().1].concat();
+    assert!(second == expected, "the second response starts with {second:.200}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn equal_large_results_have_equal_bytes() {
-    let (_chain, node, height) = start_node_with_large_block().await;
-    let request = json!([build_block_call(height), build_block_call(height)]).to_string();
-    let response = post_request(&node.get_endpoint(), &request, request.len()).await;
-    let [first, second]: [&RawValue; 2] =
-        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
-    assert!((32 << 20..64 << 20).contains(&first.get().len()), "the result has {} bytes", first.get().len());
-    assert!(first.get() == second.get(), "the second response starts with {:.200}", second.get());
+async fn equal_large_results_share_a_buffer_instead_of_reading_the_block_again() {
+    let chain = Chain::new(4);
+    let (node, stream) = request_block_twice(&chain, false).await;
+    // The first byte follows the encoding of both results. A window would need the block again.
+    stream.peek(&mut [0]).await.unwrap();
+    let height = chain.commit_block(Vec::new());
+    chain.set_first_stored_height(height);
+    node.backend.block_log.lock().retain(|stored_height, _| *stored_height == height);
+    let [first, second] = read_results(stream).await;
+    assert!(first == second, "the second response starts with {second:.200}");
 }

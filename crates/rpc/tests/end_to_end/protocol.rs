@@ -29,10 +29,18 @@ pub fn build_evidence(chain: &Chain) -> Evidence {
 
 /// Returns the whole HTTP response.
 pub async fn post_request(endpoint: &str, body: &str, content_length: usize) -> String {
+    read_response(send_request(endpoint, body, content_length).await).await
+}
+
+pub async fn send_request(endpoint: &str, body: &str, content_length: usize) -> TcpStream {
     let mut stream = TcpStream::connect(endpoint).await.unwrap();
     let headers = format!("Host: {endpoint}\r\nContent-Type: application/json\r\nConnection: close");
     let request = format!("POST / HTTP/1.1\r\n{headers}\r\nContent-Length: {content_length}\r\n\r\n{body}");
     stream.write_all(request.as_bytes()).await.unwrap();
+    stream
+}
+
+pub async fn read_response(mut stream: TcpStream) -> String {
     let mut response = String::new();
     stream.read_to_string(&mut response).await.unwrap();
     response
