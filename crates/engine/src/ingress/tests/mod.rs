@@ -3,6 +3,7 @@
 mod admission;
 mod gossip;
 mod order;
+mod order_limits;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
