@@ -85,6 +85,12 @@ fn is_unavailability(refusal: &Refusal) -> bool {
 /// Whether the client should get the refusal `later` instead of `earlier`. A final refusal of a lagging upstream must
 /// not hide that the transaction may have committed, or that another upstream may accept it later.
 fn is_superseded(earlier: &Refusal, later: Refusal) -> bool {
+    // Gossip may not have brought the predecessor yet. The fee hold retries, and verifies a refusal before it is final.
+    if (*earlier, later)
+        == (AdmissionError::InsufficientFee.into(), AdmissionError::PredecessorMissing.into())
+    {
+        return false;
+    }
     is_unavailability(earlier)
         || ((later.matches_resend() || is_overload(&later))
             && !earlier.matches_resend()
@@ -282,6 +288,22 @@ mod tests {
         let (unpaid, conflict) = (AdmissionError::InsufficientFee, AdmissionError::NonceConflict);
         let results = [unpaid, unpaid, conflict].map(|error| Err(error.into()));
         assert_eq!(record_results(results.into(), &[0, 2]).1, [1, 2]);
+    }
+
+    #[tokio::test]
+    async fn an_upstream_without_the_predecessor_does_not_end_a_fee_hold() {
+        let unpaid = Refusal::from(AdmissionError::InsufficientFee);
+        let (mut delivery, indexes) = record_results(vec![Err(unpaid)], &[]);
+        let results = vec![Err(AdmissionError::PredecessorMissing.into())];
+        let admission = Some(Admission { height: Height(1), results });
+        build_forwarder().dispatcher.record_attempt(
+            0,
+            indexes,
+            admission,
+            &HashSet::default(),
+            &mut delivery,
+        );
+        assert_eq!(delivery.results, [Err(unpaid)]);
     }
 
     #[tokio::test]
