@@ -64,7 +64,7 @@ pub struct Progress {
     pub round: Round,
     /// Round of the highest prevote certificate at `height`.
     pub valid_round: Option<Round>,
-    /// Whether the sender signs no vote at `height`, because of its halt height or a rollback of its vote log.
+    /// Whether the sender sends no vote at `height`, because of its halt height, a rollback of its vote log or a hung disk.
     pub is_halted: bool,
 }
 

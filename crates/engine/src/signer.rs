@@ -53,6 +53,8 @@ pub(crate) struct Signer {
     block_log_sequence: u64,
     vote_log_sequence: u64,
     synced_vote_log_sequence: u64,
+    /// The content of the write with `vote_log_sequence`.
+    last_written_state: Option<SigningState>,
     /// The newest durable prevote and precommit of each undecided height.
     released_votes: Vec<SignedVote>,
 }
@@ -106,6 +108,7 @@ impl Signer {
             block_log_sequence: 0,
             vote_log_sequence: 0,
             synced_vote_log_sequence: 0,
+            last_written_state: None,
         };
         // A further copy must not pass for the first one, which may have been a backup.
         if signer.state.is_rolled_back && signer.state.bounds_before_copy.is_some() {
@@ -301,7 +304,24 @@ impl Signer {
         if let Some(message) = write.message {
             push_bounded(&mut self.awaiting_vote_log, (self.vote_log_sequence, message));
         }
+        self.last_written_state = Some(write.state.clone());
         Some(Action::WriteVoteLog { sequence: self.vote_log_sequence, state: write.state })
+    }
+
+    /// Returns a write that leaves the content of the vote log unchanged, unless a write is pending or this process has
+    /// made none.
+    pub(crate) fn repeat_last_write(&mut self) -> Option<Action> {
+        let state = self.last_written_state.as_ref().filter(|_| !self.has_pending_write())?.clone();
+        self.vote_log_sequence += 1;
+        Some(Action::WriteVoteLog { sequence: self.vote_log_sequence, state })
+    }
+
+    pub(crate) fn has_pending_write(&self) -> bool {
+        !self.awaiting_block_log.is_empty() || self.synced_vote_log_sequence < self.vote_log_sequence
+    }
+
+    pub(crate) fn get_synced_sequence(&self) -> u64 {
+        self.synced_vote_log_sequence
     }
 
     pub(crate) fn record_sync(&mut self, sequence: u64) {

@@ -83,8 +83,10 @@ impl Consensus {
         let height = (self.current.height + decided_count as u64).max(context.get_proven_height() + 1);
         let epoch = context.get_committee().epoch;
         let (machine, state) = (&self.current.machine, self.signer.get_state());
-        let is_halted =
-            context.config.is_above_halt_height(height) || state.is_rolled_back || height <= state.vote_bound;
+        let is_halted = context.config.is_above_halt_height(height)
+            || state.is_rolled_back
+            || height <= state.vote_bound
+            || self.disk_probe.is_write_overdue();
         if height == self.current.height {
             Progress {
                 epoch,
@@ -234,6 +236,7 @@ impl Consensus {
 
     /// Runs on each tick. A heartbeat would revoke the `Message::CatchingUp` of a node that `is_shedding`.
     pub(crate) fn maintain_liveness(&mut self, is_shedding: bool, context: &mut Context) {
+        self.disk_probe.handle_tick(&mut self.signer, context);
         let (now, progress) = (context.now.monotonic, self.get_progress(context));
         let is_stuck = now - self.current.started_at > context.block_interval + STUCK_TIMEOUT;
         let is_rebroadcast_due = is_stuck && now - self.liveness.last_rebroadcast_at >= HEARTBEAT_INTERVAL;

@@ -1,5 +1,6 @@
 //! Voting: a round machine for each height in the window, with the proposals, the timeouts and the signer.
 
+mod disk_probe;
 mod liveness;
 mod misbehavior;
 mod pending_change;
@@ -22,6 +23,7 @@ use jonquil_types::{
     SigningState, ValidatorIndex,
 };
 
+use self::disk_probe::DiskProbe;
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
 use self::pending_change::PendingChange;
@@ -75,6 +77,7 @@ pub(crate) struct Consensus {
     proposals: Vec<SignedProposal>,
     pending_change: PendingChange,
     signer: Signer,
+    disk_probe: DiskProbe,
     last_vote_height: Height,
     future_messages: FutureMessages,
     complaints: Complaints,
@@ -147,6 +150,7 @@ impl Consensus {
             prepared_parent_id: None,
             draft: ProposalDraft::Missing,
             signer,
+            disk_probe: DiskProbe::default(),
             last_vote_height: Height(0),
             future_messages: FutureMessages::default(),
             complaints,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{
-    Action, BootState, ChallengeAnswer, Engine, EngineConfig, Event, ExecutionJob, Message, ReadClaim,
-    ReadQuorum, SyncResponse, Verifier,
+    Action, BootState, ChallengeAnswer, Engine, EngineConfig, Event, ExecutionJob, Message, Progress,
+    ReadClaim, ReadQuorum, SyncResponse, Verifier,
 };
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_types::ValidatorHistory;
@@ -42,6 +42,7 @@ pub struct Node {
     pub challenge: Hash,
     pub sent_answers: Vec<ChallengeAnswer>,
     pub sent_claims: Vec<ReadClaim>,
+    pub last_sent_progress: Progress,
     pub read_quorums: Vec<Arc<ReadQuorum>>,
     unsynced_writes: Vec<Action>,
     pub genesis: Genesis,
@@ -83,6 +84,7 @@ impl Node {
             challenge: Hash::default(),
             sent_answers: Vec::new(),
             sent_claims: Vec::new(),
+            last_sent_progress: Progress::default(),
             read_quorums: Vec::new(),
             unsynced_writes: Vec::new(),
             genesis,
@@ -157,6 +159,7 @@ impl Node {
             Message::Challenge(challenge) => self.challenge = challenge,
             Message::ChallengeAnswer(answer) => self.sent_answers.push(*answer),
             Message::ReadClaim { claim, .. } => self.sent_claims.push(claim),
+            Message::Status(progress) => self.last_sent_progress = progress,
             Message::Votes(votes) => {
                 for SignedVote { vote, .. } in votes.into_iter().filter(|it| it.signer == OWN_INDEX) {
                     let is_logged = vote.height <= state.committed_height

@@ -106,3 +106,32 @@ fn block_time_ahead_of_the_clock_hides_no_stall_from_a_restarted_validator() {
     finish_handshake(&mut node, 0);
     assert_eq!(node.engine.get_phase(), NodePhase::Stalled);
 }
+
+#[test]
+fn validator_reports_a_disk_that_hangs_between_two_blocks_within_three_seconds() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    node.deliver_certificate(Vote { height: Height(2), round: Round(0), ballot: Ballot::Precommit(None) });
+    while node.sent_votes.is_empty() {
+        deliver_heartbeats(&mut node, &[], Duration::from_millis(250));
+    }
+    node.sync_chain(2);
+    let stored_state = node.disk.signing_state.clone();
+    for (is_hung, seconds, expected_phase) in
+        [(false, 3, NodePhase::Active), (true, 3, NodePhase::Stalled), (false, 1, NodePhase::Active)]
+    {
+        node.is_vote_log_paused = is_hung;
+        deliver_heartbeats(&mut node, &PEERS[..1], Duration::from_secs(seconds));
+        assert_eq!((node.engine.get_phase(), node.last_sent_progress.is_halted), (expected_phase, is_hung));
+        assert_eq!(node.disk.signing_state, stored_state);
+    }
+}
+
+/// Until the next block is due, these are also the messages of a healthy chain.
+#[test]
+#[ignore = "known issue: only a round shows that validators withhold their votes"]
+#[should_panic(expected = "the validator accepts submissions after 4 s")]
+fn peers_that_send_only_heartbeats_are_noticed_before_a_block_is_due() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    deliver_heartbeats(&mut node, &[], Duration::from_secs(4));
+    assert_eq!(node.engine.get_phase(), NodePhase::Stalled, "the validator accepts submissions after 4 s");
+}
