@@ -15,5 +15,6 @@ An fsync without a write might not reach the device.
 The clocks would need a time in each heartbeat, which was not tried.
 
 **Test:** `validator_reports_a_disk_that_hangs_between_two_blocks_within_three_seconds`, and `checks/reproductions/hung-disks-noticed-when-block-is-due`.
+The simulator's intervals are too short for the probe, so 10,000 seeds with 4 to 7 validators ran on a build that probes at every interval. None failed. A model that did not write the change reviewed it.
 
 **Cost:** Two more writes to the vote log a second, with their fsyncs, at intervals above 1 s. One more copy of the signing state for each write.
