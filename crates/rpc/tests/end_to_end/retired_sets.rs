@@ -231,13 +231,23 @@ async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance()
 async fn expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive() {
     let retired = RetiredChain::new(5500).await;
     // The links take at least 11 s.
-    let delay_answer = |_: &mut Value| std::thread::sleep(Duration::from_millis(2));
+    let (delay_sender, delays) = std::sync::mpsc::channel();
+    let delay_answer = move |_: &mut Value| _ = delay_sender.send(Duration::from_millis(2));
     let endpoints = [start_proxy(retired.node.get_endpoint(), |_| (), delay_answer).await];
     let (request_timeout, expiry_timeout) = (Duration::from_secs(60), Duration::from_secs(10));
     let config = ClientConfig { request_timeout, expiry_timeout, ..ClientConfig::default() };
     let client = Client::new(&retired.chain.genesis, &endpoints, config).unwrap();
     let unsent = retired.chain.sign_expiring_transfer(2, retired.payment.get_window().expires_at);
-    assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+    tokio::time::pause();
+    let started_at = tokio::time::Instant::now();
+    let resolution = tokio::spawn(async move { client.resolve_transaction(&unsent).await });
+    while !resolution.is_finished() {
+        // While a blocking task runs, only `advance` moves a paused clock. The added millisecond ends the client's sleeps.
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(50))).await.unwrap();
+        tokio::time::advance(delays.try_iter().sum::<Duration>() + Duration::from_millis(1)).await;
+    }
+    assert_eq!(resolution.await.unwrap(), Outcome::Expired);
+    assert!(started_at.elapsed() > expiry_timeout);
 }
 
 #[tokio::test]
