@@ -14,7 +14,7 @@ groups:
           summary: The node is behind, stalled, halted, not voting or backfilling. /readyz says which.
           runbook: docs/operations.md#node-not-ready
       - alert: ValidatorNotVoting
-        expr: jonquil_height - jonquil_last_vote_height > 100 and on (instance) jonquil_node_info{validator!="none"}
+        expr: jonquil_height - jonquil_last_vote_height > 100 and jonquil_height > jonquil_height offset 1m and on (instance) jonquil_node_info{validator!="none"}
         for: 1m
         annotations:
           summary: The validator follows the chain, but signs nothing.

@@ -30,3 +30,6 @@ With all three, the followers were `active` after 5 s and one restore.
 These were not traced. The likely cause is that a validator's execution, the index writer and the disk reads of RPC calls have lower priorities, which they keep so that no replay or
 rebuild delays a vote. A thread at nice 10 gets about 1% of a core beside 8 busy loops. A replay of 900 headers still ran at 75 to 117 heights a second there, so reading ahead was not
 added. A replay of an account reads and hashes whole blocks, and has missed the 30 s of the black-box check at such a load.
+
+Of the two RPC tests, `expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive` failed again beside 2 busy loops per core. The client allows 10 ms for each link, so the test
+depended on the speed of the machine. It now runs on virtual time, still fails without that allowance, and passed once at that load. So did the other one, unchanged.
