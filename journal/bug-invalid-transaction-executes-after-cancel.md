@@ -10,7 +10,9 @@ resumes, and the payment executes after the cancel.
 **What was tried.** The node that resumes executes the cancel, and can refuse what has a smaller `valid_from`. That passed the script, but it cannot tell a late request from a new one, and
 [refused funded payments](bug-funded-payment-refused-after-cancel.md), so it was undone. It also missed [deposits](bug-deposit-revives-passed-payment.md) and [released nonces](bug-released-nonce-revives-passed-payment.md).
 
-**Possible fix, not tried.** Each send states the last block time at which a node may admit it, and a transaction is passed only after that time. It would cover all three, and delay such a cancel by about a request timeout.
+**Possible fix, drafted but not tested or merged.** Each send states a deadline in the node's monotonic clock, which the library samples from `getStatus`, so that no clock offset matters. The node admits nothing
+after it, and a transaction is passed only for a refusal that was requested after the deadlines of all its unanswered sends. It should cover all three, and delay such a cancel by about a request timeout.
+The deadline must grow with an endpoint's response time, or a slow link gets nothing admitted.
 
 **Test.** `checks/known_issues/invalid-transaction-executes-after-cancel`. It also accepts a refusal of the payment, and then verifies its expiry.
 

@@ -1,6 +1,6 @@
 # The released library could not decode `PredecessorMissing`
 
-**Found by** a model tester of the clients, whose script was not kept.
+**Found by** a model tester of the clients.
 
 **Symptom.** The library of cbbbf93 sent a transaction that was held for its fee, and a later one overtook it. It failed to decode the response, with the results of all other transactions of that call.
 
@@ -12,6 +12,6 @@ The current library sets the option, which an earlier node ignores. `NodeBehind`
 **The same mistake elsewhere.** A comparison of the serialized structs and enums of `api`, `types`, `exchange` and `state` with cbbbf93 found no other new enum value. `getEvidence` has two new members,
 which that library ignores. `Committee` refuses unknown members and has a new one, but no response has it as JSON.
 
-**Test.** `a_client_from_before_predecessors_gets_an_error_that_it_can_decode`.
+**Test.** `a_client_from_before_predecessors_gets_an_error_that_it_can_decode`, and `checks/reproductions/old-library-rejects-predecessor-missing`.
 
 **Cost.** The released library takes `RateLimited` for an overload of that node, for 1 s.
