@@ -13,3 +13,6 @@ brought the cancel. Its `PredecessorMissing` replaced the first refusal, and so 
 **Tests.** `an_upstream_without_the_predecessor_does_not_end_a_fee_hold` fails without the fix. `checks/reproductions/follower-refuses-cancel-behind-last-fee` passed five times, with its variants.
 
 **Cost.** If the first refusal is false and the predecessor is really missing, the client gets its error at the end of the hold, after up to 1.25 s.
+
+**Lead, by reading.** A lagging upstream's `InsufficientFee` now reaches `record_refusal` also when the next upstream lacks the predecessor, so a successor might pass a funded transaction.
+Replacing the result after that step of `complete_batch`, instead of in `is_superseded`, would avoid it.

@@ -15,3 +15,5 @@ first attempt would let a Byzantine source lengthen its own timeout while an hon
 
 **Cost:** On such a link each offer still fails once, and the follower then compares them: it was `active` after 117 to 133 s in five runs, of which the snapshot needs 40 s. After every offer has failed,
 a Byzantine peer can raise the request timeout of a restore to 30 s, and the time until an abort to 62 s.
+
+**Lead:** At 70 kB/s (`--slower-link`), a model tester's follower was not active after 240 and 300 s, and with equal checkpoint intervals only after 233 s. The machine was overloaded, and the cause is unknown.
