@@ -23,7 +23,7 @@ from validator_sets import verify_change_proof
 HOST = "127.0.0.1"
 TIMEOUT_SECONDS = 120
 ACCOUNTS = ("alice", "bob", "fees")
-LATEST_RULES_VERSION = 4
+LATEST_RULES_VERSION = 5
 # Each with the first rules version in which it removes an aliased order.
 ALIAS_CANCEL_COMMANDS = {"cancel --order-id": 3, "cancel-all --from-order-id": 4}
 FEE = 3

@@ -19,7 +19,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::{ReadProbe, ReadProof};
 
-pub const FEED_VERSION: u16 = 4;
+pub const FEED_VERSION: u16 = 5;
 /// The limit is above the largest batch of a forwarder. A longer frame closes the connection.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.

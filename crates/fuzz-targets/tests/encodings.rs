@@ -48,6 +48,19 @@ fn transaction_encoding_and_id_are_stable() {
 }
 
 #[test]
+fn session_transaction_encoding_is_stable() {
+    let window = ValidityWindow { valid_from: Timestamp(5), expires_at: Timestamp(6) };
+    let position = SessionPosition { session_id: 4, after: Some(Timestamp(2)) };
+    let transaction =
+        Transaction::sign_in_session(&build_key(), CHAIN_ID, position, window, &[0xaa]).unwrap();
+    assert_bytes(
+        &transaction.as_bytes()[..transaction.get_size() - 64],
+        "02 8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c 0400000000000000
+         0500000000000000 0600000000000000 03000000 aa",
+    );
+}
+
+#[test]
 fn vote_message_encoding_is_stable() {
     assert_bytes(
         &encode_value(&Message::Votes(vec![build_vote()])),

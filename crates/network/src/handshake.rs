@@ -28,7 +28,7 @@ use crate::introduction::{Introductions, build_introduction_protocol};
 use crate::tls::{PinnedKeys, TlsIdentity};
 
 /// Changes with the framing or with the encoding of any peer message.
-pub(crate) const WIRE_VERSION: u32 = 4;
+pub(crate) const WIRE_VERSION: u32 = 5;
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -53,8 +53,9 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The version of every new block, and the highest that this build can execute.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// Version 1 has no entry.
     fn to_entry(self) -> Option<ReputationEntry> {

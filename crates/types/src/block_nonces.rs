@@ -17,12 +17,12 @@ use crate::{
 pub struct BlockNonces {
     pub header: Header,
     pub metadata: BlockMetadata,
-    /// Each with the `expires_at` of its transaction.
+    /// Each with its [`crate::Transaction::get_replay_expiry`].
     pub nonces: Vec<(NonceKey, Timestamp)>,
 }
 
 impl BlockNonces {
-    /// Decodes the encoding of a block, and keeps the nonces of the transactions that expire after `time`.
+    /// Decodes the encoding of a block, and keeps the nonces whose replay expiry is after `time`.
     pub fn decode_block(mut bytes: &[u8], time: Timestamp) -> io::Result<Self> {
         let (header, metadata, transaction_count): (Header, BlockMetadata, u32) =
             BorshDeserialize::deserialize(&mut bytes)?;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use crate::{
     AddedValidator, Ballot, Block, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, ChainId,
-    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Lock, Round, Signature, SignedChange,
-    SigningKey, Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex, ValidatorSet,
-    ValidityWindow, Vote,
+    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Lock, Round, SessionPosition, Signature,
+    SignedChange, SigningKey, Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex,
+    ValidatorSet, ValidityWindow, Vote,
 };
 
 pub const REGION_NAMES: [&str; 4] = ["us-east", "us-west", "europe", "asia"];
@@ -85,6 +85,19 @@ pub fn sign_transaction(
     let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(60) };
     Transaction::sign_payload(&derive_account_key(0, account_index), chain_id, nonce, window, payload)
         .expect("payload is within the size limit")
+}
+
+/// [`sign_transaction`] for version 2.
+pub fn sign_session_transaction(
+    chain_id: ChainId,
+    account_index: u64,
+    position: SessionPosition,
+    valid_from: Timestamp,
+    payload: &[u8],
+) -> Transaction {
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(60) };
+    Transaction::sign_in_session(&derive_account_key(0, account_index), chain_id, position, window, payload)
+        .expect("payload is within the size limit, and after precedes valid_from")
 }
 
 /// Returns the key of `validator` if `derive_validator_key` made it from `seed` and an index below 2,048.

@@ -1,11 +1,17 @@
 //! The signed transaction envelope. Its payload belongs to the application.
 //!
-//! Encoding: `version (1) ‖ signer (32) ‖ nonce (8) ‖ valid_from (8) ‖ expires_at (8) ‖ payload ‖
-//! signature (64)`, with little-endian integers. The signature covers all that precedes it.
+//! Version 1 is independent of every other transaction: `version (1) ‖ signer (32) ‖ nonce (8) ‖ valid_from (8) ‖
+//! expires_at (8) ‖ payload ‖ signature (64)`.
+//!
+//! Version 2 has a position in a client session: `version (1) ‖ signer (32) ‖ session_id (8) ‖ valid_from (8) ‖
+//! expires_at (8) ‖ after_offset (4) ‖ payload ‖ signature (64)`.
+//!
+//! Integers are little-endian, and the signature covers all that precedes it.
 
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,7 +21,8 @@ use crate::{
     TransactionId, TransactionVerifier, build_signed_bytes, hash_messages, hash_parts,
 };
 
-const FORMAT_VERSION: u8 = 1;
+const INDEPENDENT_VERSION: u8 = 1;
+const SESSION_VERSION: u8 = 2;
 const SIGNATURE_BYTES: usize = 64;
 const NONCE_KEY_OFFSET: usize = 32;
 const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + 16;
@@ -23,9 +30,13 @@ const SIGNER_OFFSET: usize = ENCODING_OFFSET + 1;
 const NONCE_OFFSET: usize = SIGNER_OFFSET + 32;
 const VALID_FROM_OFFSET: usize = NONCE_OFFSET + 8;
 const EXPIRES_AT_OFFSET: usize = VALID_FROM_OFFSET + 8;
-const PAYLOAD_OFFSET: usize = EXPIRES_AT_OFFSET + 8;
-/// Size of a transaction with an empty payload.
-pub const TRANSACTION_ENVELOPE_BYTES: usize = PAYLOAD_OFFSET - ENCODING_OFFSET + SIGNATURE_BYTES;
+/// The end of the fields that both versions have: the payload of version 1, and `after_offset` of version 2.
+const COMMON_FIELDS_END: usize = EXPIRES_AT_OFFSET + 8;
+const SESSION_PAYLOAD_OFFSET: usize = COMMON_FIELDS_END + 4;
+/// Size of a version 1 transaction with an empty payload.
+pub const TRANSACTION_ENVELOPE_BYTES: usize = COMMON_FIELDS_END - ENCODING_OFFSET + SIGNATURE_BYTES;
+/// Size of a version 2 transaction with an empty payload, which is a skip.
+pub const SESSION_ENVELOPE_BYTES: usize = SESSION_PAYLOAD_OFFSET - ENCODING_OFFSET + SIGNATURE_BYTES;
 
 /// A well-formed transaction whose signature is not yet verified.
 ///
@@ -38,7 +49,8 @@ pub struct Transaction(Arc<[u8]>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedTransaction(Transaction);
 
-/// 128-bit digest of `(signer, nonce)`: the unit of replay protection.
+/// The unit of replay protection: a 128-bit digest of `(signer, nonce)` in version 1, and of
+/// `(2, signer, session_id)` in version 2, where all transactions of a client session share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NonceKey(pub [u8; 16]);
 
@@ -47,6 +59,14 @@ pub struct NonceKey(pub [u8; 16]);
 pub struct ValidityWindow {
     pub valid_from: Timestamp,
     pub expires_at: Timestamp,
+}
+
+/// Where a version 2 transaction stands in its client session. Its sequence number is its `valid_from`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionPosition {
+    pub session_id: u64,
+    /// The `valid_from` of the predecessor.
+    pub after: Option<Timestamp>,
 }
 
 /// Proposer policy: `High` goes ahead of other accounts' `Normal` transactions.
@@ -58,7 +78,10 @@ pub enum Priority {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransactionError {
-    #[error("transaction of {0} bytes is shorter than the {TRANSACTION_ENVELOPE_BYTES}-byte envelope")]
+    #[error(
+        "transaction of {0} bytes is shorter than its envelope: {TRANSACTION_ENVELOPE_BYTES} bytes in \
+         version 1 and {SESSION_ENVELOPE_BYTES} in version 2"
+    )]
     Truncated(usize),
     #[error("transaction of {0} bytes exceeds the limit of {MAX_TRANSACTION_BYTES} bytes")]
     Oversized(usize),
@@ -66,6 +89,8 @@ pub enum TransactionError {
     UnsupportedVersion(u8),
     #[error("expires_at must be after valid_from by at most {MAX_VALIDITY_WINDOW:?}")]
     InvalidWindow,
+    #[error("after must be a positive time that precedes valid_from by 1 to {} microseconds", u32::MAX)]
+    InvalidAfter,
     #[error("the signer is a small-order key, which cannot own an account")]
     SmallOrderSigner,
     #[error("the signature is invalid for this signer and chain")]
@@ -75,6 +100,10 @@ pub enum TransactionError {
 impl NonceKey {
     pub fn from_nonce(signer: Address, nonce: u64) -> Self {
         Self::from_digest(hash_parts(&[&signer.0, &nonce.to_le_bytes()]))
+    }
+
+    pub fn from_session(signer: Address, session_id: u64) -> Self {
+        Self::from_digest(hash_parts(&[&[SESSION_VERSION], &signer.0, &session_id.to_le_bytes()]))
     }
 
     fn from_digest(digest: crate::Hash) -> Self {
@@ -89,6 +118,7 @@ impl ValidityWindow {
 }
 
 impl Transaction {
+    /// Signs a version 1 transaction.
     pub fn sign_payload(
         key: &SigningKey,
         chain_id: ChainId,
@@ -108,8 +138,53 @@ impl Transaction {
         payload: &[u8],
         sign_message: impl FnOnce(&[u8]) -> Signature,
     ) -> Result<Self, TransactionError> {
-        let fields = (FORMAT_VERSION, signer, nonce, window.valid_from, window.expires_at);
-        let mut bytes = crate::encode_value(&fields);
+        let fields = (INDEPENDENT_VERSION, signer, nonce, window.valid_from, window.expires_at);
+        Self::sign_fields(&fields, payload, sign_message)
+    }
+
+    /// Signs a version 2 transaction. With an empty `payload` it is a skip.
+    pub fn sign_in_session(
+        key: &SigningKey,
+        chain_id: ChainId,
+        position: SessionPosition,
+        window: ValidityWindow,
+        payload: &[u8],
+    ) -> Result<Self, TransactionError> {
+        let sign_message = |message: &[u8]| key.sign_message(SignatureDomain::Transaction, chain_id, message);
+        Self::sign_externally_in_session(key.get_public_key(), position, window, payload, sign_message)
+    }
+
+    /// [`Self::sign_externally`] for version 2.
+    pub fn sign_externally_in_session(
+        signer: Address,
+        position: SessionPosition,
+        window: ValidityWindow,
+        payload: &[u8],
+        sign_message: impl FnOnce(&[u8]) -> Signature,
+    ) -> Result<Self, TransactionError> {
+        let after_offset =
+            match position.after.map(|after| u32::try_from((window.valid_from - after).as_micros())) {
+                None => 0,
+                Some(Ok(offset @ 1..)) => offset,
+                Some(_) => return Err(TransactionError::InvalidAfter),
+            };
+        let fields = (
+            SESSION_VERSION,
+            signer,
+            position.session_id,
+            window.valid_from,
+            window.expires_at,
+            after_offset,
+        );
+        Self::sign_fields(&fields, payload, sign_message)
+    }
+
+    fn sign_fields(
+        fields: &impl BorshSerialize,
+        payload: &[u8],
+        sign_message: impl FnOnce(&[u8]) -> Signature,
+    ) -> Result<Self, TransactionError> {
+        let mut bytes = crate::encode_value(fields);
         bytes.extend_from_slice(payload);
         let signature = sign_message(&bytes);
         bytes.extend_from_slice(&signature.0);
@@ -137,17 +212,26 @@ impl Transaction {
         bytes[..NONCE_KEY_OFFSET].copy_from_slice(&id.0);
         bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_key.0);
         let transaction = Self(buffer);
-        let window = transaction.get_window();
+        transaction.check_fields()?;
+        Ok(transaction)
+    }
+
+    fn check_fields(&self) -> Result<(), TransactionError> {
+        let window = self.get_window();
         let window_length = window.expires_at - window.valid_from;
-        match transaction.0[ENCODING_OFFSET] {
-            FORMAT_VERSION if window_length.is_zero() || window_length > MAX_VALIDITY_WINDOW => {
+        match self.0[ENCODING_OFFSET] {
+            version if version != INDEPENDENT_VERSION && version != SESSION_VERSION => {
+                Err(TransactionError::UnsupportedVersion(version))
+            }
+            SESSION_VERSION if self.get_size() < SESSION_ENVELOPE_BYTES => {
+                Err(TransactionError::Truncated(self.get_size()))
+            }
+            SESSION_VERSION if self.get_after() == Some(Timestamp(0)) => Err(TransactionError::InvalidAfter),
+            _ if window_length.is_zero() || window_length > MAX_VALIDITY_WINDOW => {
                 Err(TransactionError::InvalidWindow)
             }
-            FORMAT_VERSION if transaction.get_signer().is_small_order() => {
-                Err(TransactionError::SmallOrderSigner)
-            }
-            FORMAT_VERSION => Ok(transaction),
-            version => Err(TransactionError::UnsupportedVersion(version)),
+            _ if self.get_signer().is_small_order() => Err(TransactionError::SmallOrderSigner),
+            _ => Ok(()),
         }
     }
 
@@ -164,7 +248,7 @@ impl Transaction {
     /// Starts to load the ID, the signer and the first 64 bytes of the payload into the processor's caches.
     #[inline]
     pub fn prefetch_header(&self) {
-        for offset in (0..PAYLOAD_OFFSET + 128).step_by(64) {
+        for offset in (0..SESSION_PAYLOAD_OFFSET + 128).step_by(64) {
             prefetch_index::prefetch_index(&*self.0, offset);
         }
     }
@@ -172,7 +256,7 @@ impl Transaction {
     /// Like [`Self::prefetch_header`], for a caller that does not read the payload.
     #[inline]
     pub fn prefetch_envelope(&self) {
-        for offset in [0, 64, PAYLOAD_OFFSET - 1] {
+        for offset in [0, 64, SESSION_PAYLOAD_OFFSET - 1] {
             prefetch_index::prefetch_index(&*self.0, offset);
         }
     }
@@ -197,6 +281,7 @@ impl Transaction {
         PublicKey(self.read_field(SIGNER_OFFSET))
     }
 
+    /// The nonce of version 1, or the `session_id` of version 2.
     #[inline]
     pub fn get_nonce(&self) -> u64 {
         u64::from_le_bytes(self.read_field(NONCE_OFFSET))
@@ -208,9 +293,42 @@ impl Transaction {
         ValidityWindow { valid_from: read_time(VALID_FROM_OFFSET), expires_at: read_time(EXPIRES_AT_OFFSET) }
     }
 
+    /// Whether this is a version 2 transaction.
+    #[inline]
+    pub fn is_in_session(&self) -> bool {
+        self.0[ENCODING_OFFSET] == SESSION_VERSION
+    }
+
+    /// Returns `None` for version 1.
+    #[inline]
+    pub fn get_session_position(&self) -> Option<SessionPosition> {
+        self.is_in_session()
+            .then(|| SessionPosition { session_id: self.get_nonce(), after: self.get_after() })
+    }
+
+    /// Only version 2 has the field.
+    #[inline]
+    fn get_after(&self) -> Option<Timestamp> {
+        let after_offset = u32::from_le_bytes(self.read_field(COMMON_FIELDS_END));
+        (after_offset > 0).then(|| self.get_window().valid_from - Duration::from_micros(after_offset.into()))
+    }
+
+    /// A skip only advances the floor of its client session: it has no fee, effect or history entry.
+    #[inline]
+    pub fn is_skip(&self) -> bool {
+        self.is_in_session() && self.get_size() == SESSION_ENVELOPE_BYTES
+    }
+
+    /// Returns the block time until which the replay set keeps the nonce key of an included transaction.
+    #[inline]
+    pub fn get_replay_expiry(&self) -> Timestamp {
+        read_replay_expiry(self.as_bytes())
+    }
+
     #[inline]
     pub fn get_payload(&self) -> &[u8] {
-        &self.0[PAYLOAD_OFFSET..self.0.len() - SIGNATURE_BYTES]
+        let offset = if self.is_in_session() { SESSION_PAYLOAD_OFFSET } else { COMMON_FIELDS_END };
+        &self.0[offset..self.0.len() - SIGNATURE_BYTES]
     }
 
     pub(crate) fn apply_verdict(self, is_valid: bool) -> Result<VerifiedTransaction, TransactionId> {
@@ -247,23 +365,34 @@ fn allocate_buffer(size: usize) -> Result<Arc<[u8]>, TransactionError> {
 }
 
 /// `encoding` has passed `check_size`.
-fn get_signer_and_nonce(encoding: &[u8]) -> &[u8] {
-    &encoding[SIGNER_OFFSET - ENCODING_OFFSET..VALID_FROM_OFFSET - ENCODING_OFFSET]
+fn get_nonce_key_preimage(encoding: &[u8]) -> &[u8] {
+    let start_offset = if encoding[0] == SESSION_VERSION { ENCODING_OFFSET } else { SIGNER_OFFSET };
+    &encoding[start_offset - ENCODING_OFFSET..VALID_FROM_OFFSET - ENCODING_OFFSET]
+}
+
+/// `encoding` has passed `check_size`. A session's record outlasts every transaction that its floor excludes.
+#[inline]
+fn read_replay_expiry(encoding: &[u8]) -> Timestamp {
+    let read_time =
+        |offset: usize| Timestamp(u64::from_le_bytes(encoding[offset - ENCODING_OFFSET..].as_chunks().0[0]));
+    match encoding[0] {
+        SESSION_VERSION => read_time(VALID_FROM_OFFSET) + MAX_VALIDITY_WINDOW,
+        _ => read_time(EXPIRES_AT_OFFSET),
+    }
 }
 
 fn compute_nonce_key(encoding: &[u8]) -> NonceKey {
-    NonceKey::from_digest(hash_parts(&[get_signer_and_nonce(encoding)]))
+    NonceKey::from_digest(hash_parts(&[get_nonce_key_preimage(encoding)]))
 }
 
-/// Returns the nonce key and the `expires_at` of an encoded transaction, unless it has expired at `time`.
+/// Returns the nonce key and the replay expiry of an encoded transaction, unless that has passed at `time`.
 pub(crate) fn read_open_nonce(
     encoding: &[u8],
     time: Timestamp,
 ) -> Result<Option<(NonceKey, Timestamp)>, TransactionError> {
     check_size(encoding.len())?;
-    let expires_at =
-        Timestamp(u64::from_le_bytes(encoding[EXPIRES_AT_OFFSET - ENCODING_OFFSET..].as_chunks().0[0]));
-    Ok((expires_at > time).then(|| (compute_nonce_key(encoding), expires_at)))
+    let expiry = read_replay_expiry(encoding);
+    Ok((expiry > time).then(|| (compute_nonce_key(encoding), expiry)))
 }
 
 fn get_unique_bytes(buffer: &mut Arc<[u8]>) -> &mut [u8] {
@@ -356,7 +485,7 @@ pub fn deserialize_transactions<R: io::Read>(reader: &mut R) -> io::Result<Vec<T
         }
         let encodings = buffers.iter().map(|buffer| &buffer[ENCODING_OFFSET..]);
         let (ids, digests) =
-            (hash_messages(encodings.clone()), hash_messages(encodings.map(get_signer_and_nonce)));
+            (hash_messages(encodings.clone()), hash_messages(encodings.map(get_nonce_key_preimage)));
         transactions.reserve(buffers.len());
         for ((buffer, id), digest) in buffers.drain(..).zip(ids).zip(digests) {
             let transaction = Transaction::from_hashed_buffer(buffer, id, NonceKey::from_digest(digest));
@@ -369,7 +498,7 @@ pub fn deserialize_transactions<R: io::Read>(reader: &mut R) -> io::Result<Vec<T
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::sign_transaction;
+    use crate::testing::{sign_session_transaction, sign_transaction};
 
     #[test]
     fn list_decoder_agrees_with_borsh() {
@@ -382,13 +511,14 @@ mod tests {
             actual.map(|buffers| buffers.len())
         };
         let sign_nonce = |nonce: u64| {
-            sign_transaction(
-                ChainId::default(),
-                nonce % 3,
-                nonce,
-                Timestamp(0),
-                &vec![1; nonce as usize * 37 % 200],
-            )
+            let payload = vec![1; nonce as usize * 37 % 200];
+            let position = SessionPosition { session_id: nonce, after: Some(Timestamp(1)) };
+            match nonce % 2 {
+                0 => sign_transaction(ChainId::default(), nonce % 3, nonce, Timestamp(0), &payload),
+                _ => {
+                    sign_session_transaction(ChainId::default(), nonce % 3, position, Timestamp(2), &payload)
+                }
+            }
         };
         let transactions = Vec::from_iter((0..600).map(sign_nonce));
         for count in [0, 1, 8, 17, 256, 600] {

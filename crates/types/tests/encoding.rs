@@ -34,7 +34,7 @@ fn malformed_transaction_names_its_defect() {
     let cases = [
         (valid[1..].to_vec(), TransactionError::Truncated(valid.len() - 1)),
         (vec![1; MAX_TRANSACTION_BYTES + 1], TransactionError::Oversized(MAX_TRANSACTION_BYTES + 1)),
-        (overwrite(0, &[2]), TransactionError::UnsupportedVersion(2)),
+        (overwrite(0, &[3]), TransactionError::UnsupportedVersion(3)),
         (overwrite(1, &[0; 32]), TransactionError::SmallOrderSigner),
         (overwrite(49, &0u64.to_le_bytes()), TransactionError::InvalidWindow),
         (overwrite(49, &120_000_001u64.to_le_bytes()), TransactionError::InvalidWindow),
