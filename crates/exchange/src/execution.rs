@@ -103,6 +103,11 @@ impl Exchange {
             };
             ledger.prefetch_requests(&requests);
             for (request, transaction) in requests.iter().zip(batch) {
+                if request.is_skip {
+                    receipts.push_skip(request);
+                    ledger.transaction_index += 1;
+                    continue;
+                }
                 let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
                 let missing_accounts = ledger.list_missing_accounts(list_addresses);
                 let receipt = require_condition(
@@ -150,6 +155,8 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
 pub(crate) struct Request<'a> {
     pub signer: Address,
     pub valid_from: Timestamp,
+    /// A skip has no fee, effect or history entry. Its `payload` does not decode.
+    pub is_skip: bool,
     pub payload: Result<PayloadView<'a>, FailureReason>,
 }
 
@@ -158,6 +165,7 @@ impl<'a> Request<'a> {
         Self {
             signer: transaction.get_signer(),
             valid_from: transaction.get_window().valid_from,
+            is_skip: transaction.is_skip(),
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
     }

@@ -31,7 +31,10 @@ fn compute_max_debit(item: &Operation) -> u128 {
 }
 
 /// Charges both a trade key and its account, which needs no read of the grant.
-fn add_debit(debits: &mut BlockDebits, fee: u64, Request { signer, payload, .. }: &Request) {
+fn add_debit(debits: &mut BlockDebits, fee: u64, Request { signer, payload, is_skip, .. }: &Request) {
+    if *is_skip {
+        return;
+    }
     let items = payload.iter().flat_map(|payload| payload.operation.get_items());
     let amount = u128::from(fee) + items.map(compute_max_debit).sum::<u128>();
     *debits.amounts.entry(*signer).or_default() += amount;
@@ -74,7 +77,7 @@ fn check_bounds(
             all_debits.any(|debits| debits.changed_grants.contains(&(account, request.signer)))
         };
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
-        let is_covered = balance >= debits.get_amount(&payer) + u128::from(fee);
+        let is_covered = request.is_skip || balance >= debits.get_amount(&payer) + u128::from(fee);
         verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
         add_debit(&mut debits, fee, request);
     });
@@ -168,7 +171,8 @@ pub(crate) fn find_uncertain(
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
     let is_fee_current = is_fee_current(ancestors);
-    verdicts.into_iter().map(|is_covered| !(is_covered && is_fee_current)).collect()
+    let items = verdicts.into_iter().zip(block.get_transactions());
+    items.map(|(is_covered, item)| !(is_covered && (is_fee_current || item.is_skip()))).collect()
 }
 
 /// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are

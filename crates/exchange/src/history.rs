@@ -11,7 +11,7 @@ use crate::{AccountList, DecodeError, FailureReason, Link, Operation, Position, 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LinkedReceipt {
     pub receipt: Receipt,
-    /// `None` if the sender has no account, and either could not pay the fee or met a full state.
+    /// `None` for a skip, and for a sender that has no account and cannot get one.
     pub sender_link: Option<Link>,
     /// Only a successful transfer or mint to another account has one: a failed one could pass for a payment.
     pub recipient_link: Option<Link>,
@@ -101,6 +101,12 @@ impl ReceiptList {
             Some(link)
         });
         self.receipts.push((LinkedReceipt { receipt, sender_link, recipient_link }, sender));
+    }
+
+    pub fn push_skip(&mut self, request: &Request) {
+        let receipt =
+            LinkedReceipt { receipt: Receipt::EMPTY_SUCCESS, sender_link: None, recipient_link: None };
+        self.receipts.push((receipt, request.signer));
     }
 
     fn supersede_link(&mut self, index: usize, address: Address) {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, Priority, PublicKey, Timestamp};
+use jonquil_types::{Address, Priority, PublicKey, Timestamp, Transaction};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -201,6 +201,12 @@ impl Side {
 }
 
 impl Operation {
+    /// Returns a replacement that keeps `order_id`. Whichever such replacements fail or expire, a final cancel of
+    /// `order_id` leaves nothing open.
+    pub fn build_replacement(market: MarketId, order_id: OrderId, price: u64, quantity: u64) -> Self {
+        Self::Replace { market, order_id, new_order_id: order_id, price, quantity, post_only: false }
+    }
+
     /// Returns the market that the operation names. A batch names none; its items do.
     pub fn get_market(&self) -> Option<MarketId> {
         match *self {
@@ -336,9 +342,16 @@ pub fn check_payload(bytes: &[u8]) -> Result<(), PayloadError> {
     decode_payload(bytes).map(drop)
 }
 
-/// Returns `High` for a revocation, and for the order operations and batches that can never take liquidity.
+/// As [`check_payload`], but it admits a skip.
+pub fn check_transaction(transaction: &Transaction) -> Result<(), PayloadError> {
+    if transaction.is_skip() { Ok(()) } else { check_payload(transaction.get_payload()) }
+}
+
+/// Returns `High` for a revocation, for the order operations and batches that can never take liquidity, and for the
+/// empty payload of a skip, which must not delay a cancel that follows it.
 pub fn classify_payload(bytes: &[u8]) -> Priority {
     match decode_payload(bytes) {
+        Err(_) if bytes.is_empty() => Priority::High,
         Ok(payload) if payload.operation.get_items().iter().all(Operation::has_high_priority) => {
             Priority::High
         }

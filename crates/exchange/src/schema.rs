@@ -23,6 +23,7 @@
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
 //! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
+//! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.

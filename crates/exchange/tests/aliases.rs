@@ -155,16 +155,3 @@ fn aliases_of_revoked_grants_leave_room_for_another() {
         "an alias has outlived its order"
     );
 }
-
-#[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "a failed replacement cancelled its order")]
-fn order_outlasts_the_failed_replacements_of_any_number_of_signers() {
-    let (mut chain, key_count) = (build_chain(1..2), MAX_ORDER_ALIASES as u64 + 1);
-    grant_keys(&mut chain, key_count);
-    for grant_id in 1..=key_count {
-        assert_eq!(chain.list_order_ids(ACCOUNT), [1]);
-        commit_delegated(&mut chain, grant_id, 1, build_failing_replacement(1, 10));
-    }
-    assert_eq!(chain.list_order_ids(ACCOUNT), [1], "a failed replacement cancelled its order");
-}

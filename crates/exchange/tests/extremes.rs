@@ -39,11 +39,11 @@ fn balances_exceed_64_bits_and_an_overflowing_order_changes_nothing() {
     assert_eq!(receipts[1].get_fills()[0].price, u64::MAX);
     let account = chain.run_query(AccountQuery { address: get_address(2) });
     assert_eq!(json!(account.balances[0]), json!({"asset": 0, "free": "36893488147419103230", "held": "0"}));
-    let root = chain.compute_unchanged_root(&[2]);
+    let entries = chain.compute_unchanged_entries(&[2]);
     let receipts = chain.commit_operations([(2, build_order(1, Side::Buy, u64::MAX, 2))]);
     assert_eq!(
-        (receipts[0].get_failure_reason(), chain.state.get_root()),
-        (Some(FailureReason::Overflow), root)
+        (receipts[0].get_failure_reason(), chain.list_entries()),
+        (Some(FailureReason::Overflow), entries)
     );
 }
 
@@ -168,9 +168,10 @@ fn encodings_are_pinned() {
 #[test]
 fn a_signer_that_cannot_pay_the_fee_adds_nothing_to_the_state() {
     let mut chain = Chain::new(1, [(1, 0, 0)]);
-    let (root, cancel) = (chain.compute_unchanged_root(&[]), Operation::Cancel { market: 0, order_id: 1 });
+    let (entries, cancel) =
+        (chain.compute_unchanged_entries(&[]), Operation::Cancel { market: 0, order_id: 1 });
     chain.commit_operations([(2, cancel.clone())]);
-    assert_eq!((chain.state.get_root(), chain.list_linked_receipts()[0].sender_link), (root, None));
+    assert_eq!((chain.list_entries(), chain.list_linked_receipts()[0].sender_link), (entries, None));
     assert_eq!(chain.commit_operations([(1, cancel)]), [FailureReason::InsufficientFee.into()]);
     assert!(chain.list_linked_receipts()[0].sender_link.is_some());
 }

@@ -50,12 +50,12 @@ fn takers_beyond_the_match_limit_are_truncated_and_leave_the_book_uncrossed() {
 #[test]
 fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
     let mut chain = build_book(2 * MAX_BLOCK_REVERSIBLE_STEPS);
-    let root = chain.compute_unchanged_root(&[2, 2]);
+    let entries = chain.compute_unchanged_entries(&[2, 2]);
     let aborted = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000), build_bid(0)]));
     let expected = [(1, FailureReason::ZeroAmount), (0, FailureReason::WorkLimit)]
         .map(|(item_index, reason)| Receipt::BatchAborted { item_index, reason });
     assert_eq!(chain.commit_operations([aborted.clone(), aborted.clone()]), expected);
-    assert_eq!((chain.state.get_root(), chain.verify_events(0)), (root, MarketEvents::default()));
+    assert_eq!((chain.list_entries(), chain.verify_events(0)), (entries, MarketEvents::default()));
     let successful = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000)]));
     let receipts = chain.commit_operations([
         successful.clone(),

@@ -18,7 +18,7 @@ fn build_market(market: MarketId, tick_size: u64, lot_size: u64) -> Setting {
 fn invalid_setting_names_its_cause_and_voids_the_whole_change() {
     let (mut chain, weak_key) = (Chain::new(1, []), PublicKey([0; 32]));
     chain.commit_block(&chain.build_raw_block(Vec::new()));
-    let (root, parameters) = (chain.state.get_root(), chain.run_query(ChainParametersQuery::default()));
+    let (entries, parameters) = (chain.list_entries(), chain.run_query(ChainParametersQuery::default()));
     let weak_definition = AssetDefinition { symbol: "A".into(), decimals: 0, issuer: Some(weak_key) };
     let symbols = ["", "12", "A B", "\u{410}", "THIRTEENCHARS"]
         .map(|symbol| (build_asset(4, symbol, 0), "expected a symbol"));
@@ -40,7 +40,7 @@ fn invalid_setting_names_its_cause_and_voids_the_whole_change() {
         assert!(error.to_string().contains(expected), "{error}");
         chain.settings = Some(settings);
         chain.commit_block(&chain.build_raw_block(Vec::new()));
-        assert_eq!(chain.state.get_root(), root);
+        assert_eq!(chain.list_entries(), entries);
     }
     let truncated = ParameterChange { block_interval_us: None, settings: vec![2, 0] };
     assert_eq!(parameters.apply_change(&truncated), Err(SettingError::Malformed));

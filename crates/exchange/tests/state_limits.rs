@@ -144,10 +144,10 @@ fn removal_without_a_free_balance_pays_from_its_hold_or_is_prepaid() {
     assert_eq!((fee_counts, chain.list_order_ids(1)), ([3, 3, 4], Vec::new()));
 
     for account in [1, 99] {
-        let root = chain.compute_unchanged_root(&[account; 3]);
+        let entries = chain.compute_unchanged_entries(&[account; 3]);
         let block = chain.build_timed_block(removals.clone().map(|removal| (account, 2, removal)));
         assert_eq!(chain.commit_block(&block), vec![InsufficientFee.into(); 3]);
-        assert_eq!(chain.state.get_root(), root);
+        assert_eq!(chain.list_entries(), entries);
     }
 }
 

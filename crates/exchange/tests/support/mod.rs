@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use jonquil_exchange::*;
-use jonquil_state::{Application, FeeVerdict, State, execute_block};
+use jonquil_state::{Application, FeeVerdict, OverlayBuilder, State, execute_block};
 use jonquil_types::*;
 
 pub struct Chain {
@@ -17,6 +17,19 @@ pub struct Chain {
     pub settings: Option<Vec<Setting>>,
     block_id: BlockId,
     pub last_output: Option<Arc<ExecutionOutput>>,
+}
+
+pub type Entries = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// Keys from this first byte on belong to consensus.
+const FIRST_RESERVED_TAG: u8 = 240;
+
+fn list_overlay_entries(overlay: &mut OverlayBuilder) -> Entries {
+    let mut entries = Entries::new();
+    for tag in 0..FIRST_RESERVED_TAG {
+        entries.extend(overlay.iter_prefix(&[tag], &[tag]).map(|(key, value)| (key.into(), value.into())));
+    }
+    entries
 }
 
 pub fn get_address(account: u64) -> Address {
@@ -150,11 +163,18 @@ impl Chain {
         self.run_query(query).orders.iter().map(|order| order.order_id).collect()
     }
 
-    /// Returns the state root after a block that changes only the history: a malformed payload of each of `accounts`.
-    pub fn compute_unchanged_root(&self, accounts: &[u64]) -> Hash {
+    /// Returns the entries of the exchange, without those of consensus, which every block changes.
+    pub fn list_entries(&self) -> Entries {
+        list_overlay_entries(&mut OverlayBuilder::new(&self.state))
+    }
+
+    /// Returns the entries after a block that changes only the history: a malformed payload of each of `accounts`.
+    pub fn compute_unchanged_entries(&self, accounts: &[u64]) -> Entries {
         let block =
             self.build_raw_block(accounts.iter().map(|account| build_transaction(*account, &[])).collect());
-        execute_block::<Exchange>(&self.state, &block).unwrap().1.result.state_root
+        let mut overlay = OverlayBuilder::new(&self.state);
+        Exchange::execute_block(&block, &mut overlay);
+        list_overlay_entries(&mut overlay)
     }
 
     pub fn list_linked_receipts(&self) -> Vec<LinkedReceipt> {
