@@ -69,6 +69,16 @@ pub struct SessionPosition {
     pub after: Option<Timestamp>,
 }
 
+/// How a version 2 transaction relates to the floor of its client session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SessionStatus {
+    /// `floor < after`: its predecessor is not included yet.
+    Blocked,
+    Ready,
+    /// `valid_from <= floor`: no descendant block can include it.
+    Superseded,
+}
+
 /// Proposer policy: `High` goes ahead of other accounts' `Normal` transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -306,11 +316,33 @@ impl Transaction {
             .then(|| SessionPosition { session_id: self.get_nonce(), after: self.get_after() })
     }
 
-    /// Only version 2 has the field.
+    /// Returns the `valid_from` of the predecessor in the client session. Version 1 has none.
     #[inline]
-    fn get_after(&self) -> Option<Timestamp> {
+    pub fn get_after(&self) -> Option<Timestamp> {
         let after_offset = u32::from_le_bytes(self.read_field(COMMON_FIELDS_END));
-        (after_offset > 0).then(|| self.get_window().valid_from - Duration::from_micros(after_offset.into()))
+        (self.is_in_session() && after_offset > 0)
+            .then(|| self.get_window().valid_from - Duration::from_micros(after_offset.into()))
+    }
+
+    /// The session rule: a block may include this version 2 transaction only where `after <= floor < valid_from`.
+    /// A `floor` of `None` precedes every time.
+    #[inline]
+    pub fn compare_with_floor(&self, floor: Option<Timestamp>) -> SessionStatus {
+        if floor >= Some(self.get_window().valid_from) {
+            SessionStatus::Superseded
+        } else if floor < self.get_after() {
+            SessionStatus::Blocked
+        } else {
+            SessionStatus::Ready
+        }
+    }
+
+    /// Whether this is a skip at the position that `successor` waits for, and `successor` is no skip.
+    pub fn is_skip_for(&self, successor: &Self) -> bool {
+        self.is_skip()
+            && !successor.is_skip()
+            && self.get_nonce_key() == successor.get_nonce_key()
+            && successor.get_after() == Some(self.get_window().valid_from)
     }
 
     /// A skip only advances the floor of its client session: it has no fee, effect or history entry.

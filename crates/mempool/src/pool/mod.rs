@@ -109,9 +109,14 @@ pub enum AdmissionError {
     Expired,
     #[error("valid_from is further in the future than max_valid_from_lead allows")]
     NotYetValid,
-    #[error("a committed transaction of this account has the same nonce")]
+    #[error(
+        "a committed transaction of this account has the same nonce, or the same session and at least this \
+         valid_from"
+    )]
     NonceUsed,
-    #[error("a different pending transaction of this account has the same nonce")]
+    #[error(
+        "a different pending transaction of this account has the same nonce, or the same session and valid_from"
+    )]
     NonceConflict,
     #[error("the mempool is full")]
     MempoolFull,

@@ -1,13 +1,15 @@
-//! The nonces of committed transactions whose validity windows are still open.
+//! The greatest [`Transaction::get_replay_expiry`] among the committed transactions of each nonce key. It marks a
+//! version 1 nonce as used, and determines the floor of a client session.
 //!
-//! Every lookup compares the stored `expires_at` with the time in question, so its result does not depend
+//! Every lookup compares the stored expiry with the time in question, so its result does not depend
 //! on whether an expired record has been collected.
 
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::probing::{Cell, Table};
-use jonquil_types::{NonceKey, Timestamp};
+use jonquil_types::{NonceKey, SessionStatus, Timestamp, Transaction};
 
 use super::containers::{SHARD_COUNT, get_shard_index};
 
@@ -77,6 +79,17 @@ impl Shard {
     }
 }
 
+/// Returns the floor that a session's record with `expiry` stands for, or `None` if it would be negative.
+pub(super) fn convert_expiry_to_floor(expiry: Timestamp) -> Option<Timestamp> {
+    expiry.0.checked_sub(MAX_VALIDITY_WINDOW.as_micros() as u64).map(Timestamp)
+}
+
+/// Whether an unexpired record of its nonce key with `expiry` excludes `transaction`.
+pub(super) fn is_excluded(transaction: &Transaction, expiry: Timestamp) -> bool {
+    !transaction.is_in_session()
+        || transaction.compare_with_floor(convert_expiry_to_floor(expiry)) == SessionStatus::Superseded
+}
+
 impl ReplaySet {
     pub fn new(seed: u64) -> Self {
         Self {
@@ -110,7 +123,18 @@ impl ReplaySet {
         shard.find_record(key).is_some_and(|(_, record)| u64::from(record.expiry_offset) > offset)
     }
 
-    /// Returns the `expires_at` of the committed transaction with `key`, if that is after the committed time.
+    /// Returns the floor of the client session `key` at the start of a child of the last committed block with `time`.
+    pub fn get_session_floor(&self, key: NonceKey, time: Timestamp) -> Option<Timestamp> {
+        convert_expiry_to_floor(self.find_expiry(key).unwrap_or(self.committed_time).max(time))
+    }
+
+    /// Whether a committed transaction excludes `transaction`: in version 1 one with its nonce, and in version 2 one of
+    /// its client session with at least its `valid_from`. That may be `transaction` itself.
+    pub fn is_replayed(&self, transaction: &Transaction) -> bool {
+        self.find_expiry(transaction.get_nonce_key()).is_some_and(|expiry| is_excluded(transaction, expiry))
+    }
+
+    /// Returns the expiry of the record of `key`, if that is after the committed time.
     pub fn find_expiry(&self, key: NonceKey) -> Option<Timestamp> {
         let (shard_index, key) = self.locate_key(key);
         let shard = &self.shards[shard_index];
@@ -123,6 +147,11 @@ impl ReplaySet {
         self.committed_time = self.committed_time.max(block_time);
         self.shards[self.next_shard_index].collect_expired(self.committed_time, self.next_shard_index, 0);
         self.next_shard_index = (self.next_shard_index + 1) % SHARD_COUNT;
+    }
+
+    /// Records a transaction of the block that was last passed to `advance_time`.
+    pub fn insert_transaction(&mut self, transaction: &Transaction) {
+        self.insert_nonce(transaction.get_nonce_key(), transaction.get_replay_expiry());
     }
 
     /// Records a nonce of the block that was last passed to `advance_time`.
