@@ -27,16 +27,38 @@ class Place:
     time_in_force: TimeInForce = "gtc"
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class Replace:
     """Atomically cancels `order_id`, and places an order with the same side and time in force."""
 
     market: int
     order_id: int
-    new_order_id: int
+    new_order_id: int | None = None
+    """`None` keeps `order_id`, so that its cancel removes the order whichever replacements executed."""
     price: int
     quantity: int
     post_only: bool = False
+
+    @property
+    def _signed_new_order_id(self) -> int:
+        return self.order_id if self.new_order_id is None else self.new_order_id
+
+    def _get_signed_fields(self) -> tuple[int, ...]:
+        return (
+            self.market,
+            self.order_id,
+            self._signed_new_order_id,
+            self.price,
+            self.quantity,
+            self.post_only,
+        )
+
+    def __eq__(self, other: object) -> bool:
+        """A decoded replacement always has a `new_order_id`, and equals the one that was signed."""
+        return isinstance(other, Replace) and self._get_signed_fields() == other._get_signed_fields()
+
+    def __hash__(self) -> int:
+        return hash(self._get_signed_fields())
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -60,6 +60,13 @@ def test_operations_survive_serialization() -> None:
         assert {signed, restored, pickle.loads(pickle.dumps(signed))} == {signed}
 
 
+def test_replacement_keeps_its_order_id_by_default() -> None:
+    operation = replace(Replace(market=0, order_id=1, price=2, quantity=3), order_id=7)
+    decoded = SIGNER.sign_operation(operation).operation
+    assert isinstance(decoded, Replace) and (decoded.order_id, decoded.new_order_id) == (7, 7)
+    assert {decoded} == {operation} != {replace(operation, new_order_id=0)}
+
+
 def test_window_and_memo_follow_the_arguments() -> None:
     transaction = SIGNER.sign_operation(ORDER, memo="é", nonce=9, valid_from_us=100, lifetime=2)
     assert (transaction.valid_from_us, transaction.expires_at_us) == (100, 2_000_100)

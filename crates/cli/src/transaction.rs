@@ -14,7 +14,7 @@ use jonquil_exchange::{
 };
 use jonquil_node::read_key_file;
 use jonquil_types::{Address, Timestamp, Transaction, strip_byte_order_mark};
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 use self::receipt::format_receipt;
 use crate::session::{AccountName, Session, SessionOptions};
@@ -24,7 +24,7 @@ pub const TRANSFER_EXAMPLE: &str =
 const BATCH_EXAMPLE: &str = r#"Example:
   echo '[{"op": "cancel_all", "market": 3},
     {"op": "place", "market": 3, "orderId": "1", "side": "buy", "price": "99", "quantity": "7", "timeInForce": "post_only"},
-    {"op": "replace", "market": 4, "orderId": "2", "newOrderId": "3", "price": "101", "quantity": "7", "postOnly": true},
+    {"op": "replace", "market": 4, "orderId": "2", "price": "101", "quantity": "7", "postOnly": true},
     {"op": "cancel", "market": 4, "orderId": "5"}]' | jonquil tx batch - --account 0"#;
 
 #[derive(Debug, Subcommand)]
@@ -77,11 +77,11 @@ pub enum TransactionCommand {
     },
     /// Atomically replace an open order; the new one has the same side and time in force
     #[command(after_help = "Example:\n  \
-        jonquil tx replace --account 0 --market 3 --order-id 1 --new-order-id 2 --price 10051 --quantity 7")]
+        jonquil tx replace --account 0 --market 3 --order-id 1 --price 10051 --quantity 7")]
     Replace {
         #[command(flatten)]
         order: OrderName,
-        /// ID of the new order [default: --order-id]
+        /// Another ID for the new order. Until the replacement is confirmed, cancel both IDs [default: --order-id]
         #[arg(long, value_name = "ID")]
         new_order_id: Option<OrderId>,
         #[command(flatten)]
@@ -93,7 +93,7 @@ pub enum TransactionCommand {
         options: SigningOptions,
     },
     /// Lower the quantity of an open order, which keeps its queue position
-    #[command(after_help = "Example:\n  jonquil tx reduce --account 0 --market 3 --order-id 2 --quantity 4")]
+    #[command(after_help = "Example:\n  jonquil tx reduce --account 0 --market 3 --order-id 1 --quantity 4")]
     Reduce {
         #[command(flatten)]
         order: OrderName,
@@ -104,7 +104,7 @@ pub enum TransactionCommand {
         options: SigningOptions,
     },
     /// Cancel an open order
-    #[command(after_help = "Example:\n  jonquil tx cancel --account 0 --market 3 --order-id 2")]
+    #[command(after_help = "Example:\n  jonquil tx cancel --account 0 --market 3 --order-id 1")]
     Cancel {
         #[command(flatten)]
         order: OrderName,
@@ -321,10 +321,20 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
     }
 }
 
+/// A replacement without `newOrderId` keeps its `orderId`.
 fn read_items(path: &Path) -> Result<Vec<Operation>> {
     let text =
         if path == "-" { std::io::read_to_string(std::io::stdin())? } else { std::fs::read_to_string(path)? };
-    Ok(serde_json::from_str(strip_byte_order_mark(&text))?)
+    let items: Vec<Map<String, Value>> = serde_json::from_str(strip_byte_order_mark(&text))?;
+    let decode_item = |(index, mut item): (usize, Map<String, Value>)| {
+        if item.get("op").is_some_and(|name| name == "replace")
+            && let Some(order_id) = item.get("orderId").cloned()
+        {
+            item.entry("newOrderId").or_insert(order_id);
+        }
+        serde_json::from_value(item.into()).with_context(|| format!("the item at index {index} is invalid"))
+    };
+    items.into_iter().enumerate().map(decode_item).collect()
 }
 
 async fn find_delegation(session: &Session, account: Address, key: Address) -> Result<Delegation> {

@@ -82,8 +82,11 @@ fn trade_key_sends_batches_until_it_is_revoked() {
     assert_eq!([&results[1]["reason"], &results[2]["restingQuantity"]], ["order_not_found", "2"]);
     assert_eq!(workspace.run_json(&format!("tx cancel-all --market 1 {bot}"))["receipt"]["orderCount"], 1);
 
-    write_items(json!([{"op": "cancel_all", "market": 1}]));
+    write_items(json!([{"op": "cancel_all", "market": 1},
+        {"op": "replace", "market": 0, "orderId": "1", "price": "2", "quantity": "5", "postOnly": true}]));
     workspace.run_json(&format!("tx batch items.json {bot}"));
+    let order = workspace.run_json("query orders 500")["orders"][0].take();
+    assert_eq!([&order["orderId"], &order["price"]], ["1", "2"]);
 
     let withheld = workspace.run_json(&format!("tx cancel-all {bot} --sign-only"))["transaction"].clone();
     workspace.run_json(&format!("tx revoke-key {owner}"));

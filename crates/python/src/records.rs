@@ -79,8 +79,9 @@ macro_rules! convert_variants {
     };
 }
 
+/// Like `convert_variants`, in both directions. `field = name` reads the field from the attribute `name`.
 macro_rules! convert_operations {
-    ($($variant:ident { $($field:ident $(: $alias:ident)?),* })*) => {
+    ($($variant:ident { $($field:ident $(: $alias:ident)? $(= $source:ident)?),* })*) => {
         convert_variants!(Operation: $($variant { $($field $(: $alias)?),* })*);
 
         impl FromPython for Operation {
@@ -89,7 +90,7 @@ macro_rules! convert_operations {
                 $(if object.is_instance(get_class!(py, $variant))? {
                     return Ok(Self::$variant {$(
                         $field: {
-                            const NAME: &str = get_field_name!($field $($alias)?);
+                            const NAME: &str = get_field_name!($field $($alias)? $($source)?);
                             convert_argument(NAME, &object.getattr(intern!(py, NAME))?)?
                         },
                     )*});
@@ -103,7 +104,7 @@ macro_rules! convert_operations {
 convert_operations! {
     Transfer { to, asset, amount }
     Place { market, order_id, side, price, quantity, time_in_force }
-    Replace { market, order_id, new_order_id, price, quantity, post_only }
+    Replace { market, order_id, new_order_id = _signed_new_order_id, price, quantity, post_only }
     Cancel { market, order_id }
     CancelAll { market, from_order_id }
     Batch { mode, items }
