@@ -13,9 +13,10 @@ from http.client import HTTPConnection, HTTPException
 
 from nacl.signing import SigningKey
 
+from block_bodies import encode_session_entries, list_session_entries
 from formats import Json, build_committee, derive_test_key, encode_address, hash_bytes
-from record import Call, Network, Transaction, build_transfer_operation
-from transactions import sign_transaction
+from record import Call, Network, Record, Transaction, build_transfer_operation
+from transactions import Envelope, encode_payload, sign_envelope
 
 OWN_ACCOUNT_COUNT = 8
 FUNDING_ACCOUNT_INDEX = 9_999
@@ -72,6 +73,9 @@ class Connection:
 class Clients:
     """One thread per node. They share the highest height shown, as one client that fails over would."""
 
+    reads_bodies = False
+    """Whether the archiver downloads every block, so that the sessions of the load are checked too."""
+
     def __init__(self, network: Network, round_interval: float = 0.2, archive_timeout: float = 0.5) -> None:
         self.network, self.record = network, network.record
         self.round_interval, self.archive_timeout = round_interval, archive_timeout
@@ -110,15 +114,19 @@ class Clients:
         seconds: float,
         nonce: int | None = None,
         is_forged: bool = False,
+        *,
+        after: int | None = None,
+        valid_from: int | None = None,
     ) -> Transaction:
-        """`seconds` is the length of the validity window."""
-        valid_from = time.time_ns() // 1000 - 1_000_000
+        """`seconds` is the length of the validity window. With `after`, `nonce` is the ID of a session."""
+        valid_from = valid_from or max(time.time_ns() // 1000 - 1_000_000, (after or 0) + 1)
         window = valid_from, valid_from + int(seconds * 1e6)
         nonce = random.getrandbits(64) if nonce is None else nonce
-        data = sign_transaction(key, bytes(32) if is_forged else self.chain_id, nonce, window, payload)
+        envelope = Envelope(bytes(key.verify_key), nonce, *window, after, encode_payload(payload))
+        data = sign_envelope(key, bytes(32) if is_forged else self.chain_id, envelope)
         identity = hash_bytes(data).hex(), b64encode(data).decode(), get_address(key)
         flags = is_forged, key == FUNDING_KEY
-        transaction = Transaction(*identity, payload, nonce, *window, time.monotonic(), *flags)
+        transaction = Transaction(*identity, payload, nonce, *window, time.monotonic(), *flags, after)
         self.record.transactions.append(transaction)
         return transaction
 
@@ -194,12 +202,14 @@ class Clients:
             call_method("sendTransaction", transaction=earlier.encoded)
             call_method("getTransaction", id=generator.choice(transactions).id)
 
+    def list_answering_nodes(self) -> list[int]:
+        return [call.node for call in list(self.statuses.values()) if call.result]
+
     def run_waiting_client(self) -> None:
         """Sends new and earlier transfers with `sendTransactionAndWait`, each to a random node."""
         generator = random.Random(-1)
         while not self.stop_event.wait(self.round_interval / 2):
-            nodes = [call.node for call in list(self.statuses.values()) if call.result]
-            if nodes:
+            if nodes := self.list_answering_nodes():
                 for transfer in self.draw_transfer(generator), *generator.choices(self.transfers, k=3):
                     self.send_and_wait(Connection(self.network, generator.choice(nodes)), transfer)
 
@@ -209,13 +219,22 @@ class Clients:
             parameters = {"transaction": transaction.encoded, "timeoutMs": 1000}
             self.call_node(connection, "sendTransactionAndWait", **parameters)
 
+    def archive_body(self, node: int, block: Json) -> bool:
+        """Returns whether `node` served the body. Only its session entries fit in the record."""
+        connection = Connection(Network(self.network.endpoints, Record(genesis=None)), node)
+        if body := connection.call_method("getBlock", height=block["height"], detail="full").result:
+            entries = list_session_entries(body["contents"], block["transactionIds"])
+            self.record.session_entries.append((block["height"], encode_session_entries(entries)))
+        return bool(body)
+
     def archive_block(self, height: int) -> None:
         """Fetches the transaction IDs at `height` from any node that answers and has not pruned it."""
         statuses = [call for call in list(self.statuses.values()) if call.result]
         nodes = [call.node for call in statuses if call.result["earliestHeight"] <= height]
         for node in random.sample(nodes, len(nodes)):
             connection = Connection(self.network, node, self.archive_timeout)
-            if connection.call_method("getBlock", height=height, detail="transactionIds").result:
+            block = connection.call_method("getBlock", height=height, detail="transactionIds").result
+            if block and (not self.reads_bodies or self.archive_body(node, block)):
                 self.archived_heights.add(height)
                 return
 

@@ -176,15 +176,20 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     return Commit(height, block_id, parent_id, time, count, fragments_hash, *struct.unpack("32s" * 3, result))
 
 
+def read_metadata_entries(reader: Reader) -> list[tuple[int, ...]]:
+    """Reads the fields of a block's metadata that precede its optional change."""
+    if reader.read_integer("B"):
+        read_vote(reader)
+        reader.read(struct.calcsize("<H64s") * reader.read_integer())
+    return [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+
+
 def verify_rules_version(commit: Commit, contents: str) -> int | None:
     """Returns the version of a block's execution rules, or None if the block changes the validators."""
     reader = Reader(b64decode(contents))
     header = reader.read(HEADER_BYTES)
     require_valid(hash_value("header", header) == commit.block_id, "the contents are of another block")
-    if reader.read_integer("B"):
-        read_vote(reader)
-        reader.read(struct.calcsize("<H64s") * reader.read_integer())
-    entries = [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+    entries = read_metadata_entries(reader)
     metadata_hash = hash_value("metadata", reader.getvalue()[HEADER_BYTES : reader.tell()])
     if reader.read_integer("B"):
         return None

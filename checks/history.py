@@ -7,6 +7,7 @@ from functools import cached_property
 
 import formats
 import links
+from block_bodies import decode_session_entries
 from formats import Commit, Committee, InvalidAnswerError, Json, require_valid
 from links import Heads, Link, Position
 from record import Call, Record
@@ -45,17 +46,24 @@ class History:
         self.own_positions: dict[str, Position] = {}
         """The own transactions in the chain, in execution order."""
         self.own_indexes: dict[int, list[tuple[int, str]]] = {}
+        self.skip_counts = {
+            height: sum(entry.is_skip for entry in decode_session_entries(encoded))
+            for height, encoded in record.session_entries
+        }
         self.add_calls(record.calls)
 
     @cached_property
     def replay(self) -> Replay:
         times = {height: commit.time for height, (commit, _) in sorted(self.blocks.items())}
+        charged_counts = {
+            height: len(ids) - self.skip_counts.get(height, 0) for height, (_, ids) in self.blocks.items()
+        }
         return Replay(
             self.own_positions,
             self.transactions,
             times,
             {item.height: item.settings for item in self.changes},
-            {height: len(ids) for height, (_, ids) in self.blocks.items()},
+            charged_counts,
         )
 
     def apply_mutation(self, record: Record) -> "History":

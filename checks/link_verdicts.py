@@ -22,7 +22,7 @@ def check_links(history: History) -> Iterator[str]:
             # The load may use the funding account too, so its history is not modelled.
             start = int(history.transactions[item.id].is_funding)
             actual, expected = item.links[start:], history.replay.build_links(item.id, item.position)[start:]
-            if actual != expected or item.links[0] is None:
+            if actual != expected or (start and item.links[0] is None):
                 yield f"{describe_call(item.call)}: {item.position} has {item.links}, expected {expected}"
     for call, height, heads in history.heads:
         expected_heads = history.replay.get_heads(call.parameters["address"], height)

@@ -10,7 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from formats import InvalidAnswerError, Json, Reader, decode_address, require_valid, verify_balance_record
-from transactions import DELEGATION_TAG, ENVELOPE_LAYOUT, check_payload
+from transactions import DELEGATION_TAG, check_payload, decode_envelope
 
 Position = tuple[int, int]
 """The height, and the index in the block. For fills, the index is the market."""
@@ -108,8 +108,7 @@ def has_valid_delegation(payload: bytes) -> bool:
 @cache
 def find_history_link(address: str, transaction: str, receipt: Receipt) -> Link | None:
     """Returns the link of `receipt` that belongs to the history of `address`."""
-    reader = Reader(b64decode(transaction)[:-64])
-    signer, payload = reader.read_fields(ENVELOPE_LAYOUT)[1], reader.read()
+    signer, *_, payload = decode_envelope(b64decode(transaction))
     is_delegated = has_valid_delegation(payload) and receipt.result != bytes([FAILURE_TAG, UNAUTHORIZED_KEY])
     # Only a transfer has a link of the recipient. Its `to` is at the offset of a delegation's account.
     named_key = payload[1:33]

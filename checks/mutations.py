@@ -32,7 +32,7 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
         return append_call(record, replace(call, result=call.result | result_members))
 
     # A transfer to its own signer changes no balance, whatever its amount.
-    transfers = (item for item in record.transactions if item.signer in record.accounts)
+    transfers = (item for item in record.transactions if item.signer in record.accounts and not item.is_skip)
     payment_ids = {item.id for item in transfers if item.signer != item.payload["operation"]["to"]}
     answers = (item for item in history.confirmations if "confirmation" in item.call.result)
     payments = (item for item in answers if item.id in payment_ids and item.receipt[0] == 0)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from formats import Json, parse_block_interval
+from transactions import SKIP_PAYLOAD
 
 
 @dataclass(frozen=True)
@@ -29,12 +30,19 @@ class Transaction:
     signer: str
     payload: Json
     nonce: int
+    """In version 2, the session ID."""
     valid_from: int
     expires_at: int
     signed_at: float
     is_forged: bool
     is_funding: bool
     """A transfer from an account of the genesis, whose balance is not modelled."""
+    after: int | None = None
+    """`None` in version 1, and 0 for a version 2 transaction without a predecessor."""
+
+    @property
+    def is_skip(self) -> bool:
+        return bool(self.payload == SKIP_PAYLOAD)
 
 
 @dataclass(frozen=True)
@@ -74,6 +82,8 @@ class Record:
     healed_at: float = 0.0
     calls: list[Call] = field(default_factory=list)
     transactions: list[Transaction] = field(default_factory=list)
+    session_entries: list[tuple[int, str]] = field(default_factory=list)
+    """Each height whose body was read, and its version 2 transactions in the encoding of block_bodies.py."""
     stalls: list[Stall] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     starts: list[tuple[int, float, float]] = field(default_factory=list)

@@ -31,12 +31,15 @@ class Replay:
         transactions: dict[str, Transaction],
         times: dict[int, int],
         changes: dict[int, Settings],
-        transaction_counts: dict[int, int],
+        charged_counts: dict[int, int],
     ) -> None:
-        """`positions` is in execution order. The block `times` and the `changes` are by ascending height."""
+        """`positions` is in execution order. The block `times` and the `changes` are by ascending height.
+
+        `charged_counts` has the number of transactions other than skips at each height.
+        """
         self.receipts: dict[str, bytes] = {}
         """The results, without their links."""
-        self.parties: dict[str, tuple[str, str | None]] = {}
+        self.parties: dict[str, tuple[str | None, str | None]] = {}
         """The sender and the recipient, by transaction ID."""
         self.entries: dict[str, list[Position]] = defaultdict(list)
         """The account history, oldest first, by address."""
@@ -63,7 +66,8 @@ class Replay:
             for transaction_id, position in blocks.get(height, []):
                 self.execute_transaction(state, transactions[transaction_id], position)
             # The accounts of the background load can always pay the fee.
-            background_count = transaction_counts[height] - len(blocks.get(height, []))
+            own_count = sum(not transactions[key].is_skip for key, _ in blocks.get(height, []))
+            background_count = charged_counts[height] - own_count
             state.totals[state.fee_account, 0] += state.fee * background_count
             state.apply_settings(changes.get(height, Settings()))
             for market, address in sorted(
@@ -74,6 +78,9 @@ class Replay:
             self.states.append(state)
 
     def execute_transaction(self, state: State, transaction: Transaction, position: Position) -> None:
+        if transaction.is_skip:
+            self.receipts[transaction.id], self.parties[transaction.id] = SUCCESS_RECEIPT, (None, None)
+            return
         operation, delegation = transaction.payload["operation"], transaction.payload.get("delegation")
         if transaction.is_funding:
             state.totals[transaction.signer, operation["asset"]] += operation["amount"]

@@ -53,6 +53,8 @@ def build_batch(generator: random.Random, items: list[Json]) -> Json:
 
 
 class Traders(Subscribers):
+    reads_bodies = True
+
     def __init__(self, network: Network) -> None:
         super().__init__(network)
         self.trader_keys = {get_address(key): key for key in generate_keys(TRADER_COUNT)}

@@ -4,6 +4,7 @@ Operations and payloads have the JSON form of docs/exchange.md.
 """
 
 import struct
+from typing import NamedTuple
 
 from nacl.bindings import crypto_core_ed25519_add
 from nacl.exceptions import BadSignatureError
@@ -45,6 +46,39 @@ OPERATIONS = {
     "burn": {"asset": "u16", "amount": "u64"},
 }
 ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all", "schedule_cancel", "reduce"}
+SKIP_PAYLOAD = {"operation": {"op": "skip"}}
+"""Stands for the empty payload of a skip."""
+
+
+class Envelope(NamedTuple):
+    """All of a transaction that precedes its signature."""
+
+    signer: bytes
+    nonce: int
+    """In version 2, the session ID."""
+    valid_from: int
+    expires_at: int
+    after: int | None
+    """`None` in version 1, and 0 for a version 2 transaction without a predecessor."""
+    payload: bytes
+
+
+def encode_envelope(envelope: Envelope) -> bytes:
+    if envelope.after is None:
+        return struct.pack(ENVELOPE_LAYOUT, 1, *envelope[:4]) + envelope.payload
+    after_offset = envelope.after and envelope.valid_from - envelope.after
+    return struct.pack(ENVELOPE_LAYOUT + "I", 2, *envelope[:4], after_offset) + envelope.payload
+
+
+def decode_envelope(transaction: bytes) -> Envelope:
+    reader, after = Reader(transaction[:-64]), None
+    version, signer, nonce, valid_from, expires_at = reader.read_fields(ENVELOPE_LAYOUT)
+    require_valid(version in (1, 2), f"version {version} is unknown")
+    if version == 2:
+        after_offset = reader.read_integer()
+        after = after_offset and valid_from - after_offset
+        require_valid(after_offset == 0 or after > 0, f"{after_offset=} is not below {valid_from=}")
+    return Envelope(signer, nonce, valid_from, expires_at, after, reader.read())
 
 
 def encode_field(name: str, kind: str, value: Json) -> bytes:
@@ -67,6 +101,8 @@ def encode_operation(operation: Json) -> bytes:
 
 
 def encode_payload(payload: Json) -> bytes:
+    if payload == SKIP_PAYLOAD:
+        return b""
     prefix, memo = b"", bytes.fromhex(payload.get("memo", ""))
     if delegation := payload.get("delegation"):
         account = decode_address(delegation["account"])
@@ -74,10 +110,8 @@ def encode_payload(payload: Json) -> bytes:
     return prefix + encode_operation(payload["operation"]) + struct.pack("<I", len(memo)) + memo
 
 
-def sign_transaction(
-    key: SigningKey, chain_id: bytes, nonce: int, window: tuple[int, int], payload: Json
-) -> bytes:
-    message = struct.pack(ENVELOPE_LAYOUT, 1, bytes(key.verify_key), nonce, *window) + encode_payload(payload)
+def sign_envelope(key: SigningKey, chain_id: bytes, envelope: Envelope) -> bytes:
+    message = encode_envelope(envelope)
     return message + key.sign(build_signed_bytes(TRANSACTION_TAG, chain_id, message)).signature
 
 
@@ -128,11 +162,10 @@ def check_payload(payload: bytes) -> None:
 def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
     """Checks what a node checks without its state or its clock."""
     message, signature = transaction[:-64], transaction[-64:]
-    reader = Reader(message)
-    version, signer, _, valid_from, expires_at = reader.read_fields(ENVELOPE_LAYOUT)
-    require_valid(version == 1, f"version {version} is unknown")
+    signer, _, valid_from, expires_at, after, payload = decode_envelope(transaction)
     require_valid(0 < expires_at - valid_from <= MAX_WINDOW_MICROSECONDS, "the validity window is invalid")
-    check_payload(reader.read())
+    if payload or after is None:
+        check_payload(payload)
     try:
         VerifyKey(signer).verify(build_signed_bytes(TRANSACTION_TAG, chain_id, message), signature)
     except BadSignatureError as error:

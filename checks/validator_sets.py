@@ -58,14 +58,24 @@ def read_added_key(reader: Reader) -> bytes:
     return public_key
 
 
+def read_change(reader: Reader) -> tuple[tuple[int, bytes], list[bytes], list[bytes], Settings]:
+    """Returns the epoch with its ID, the removed keys, the added keys and the settings."""
+    epoch, removed_keys = reader.read_fields("<I32s"), reader.read_hashes()
+    added_keys = [read_added_key(reader) for _ in range(reader.read_integer())]
+    return (
+        epoch,
+        removed_keys,
+        added_keys,
+        Settings() if removed_keys or added_keys else read_settings(reader),
+    )
+
+
 @cache
 def verify_change_proof(committee: Committee, encoded: str) -> ChangeProof:
     reader = Reader(b64decode(encoded))
-    has_epoch = reader.read_fields("<I32s") == (committee.epoch, committee.epoch_id)
+    epoch, removed_keys, added_keys, settings = read_change(reader)
+    has_epoch = epoch == (committee.epoch, committee.epoch_id)
     require_valid(has_epoch, f"the change is not of epoch {committee.epoch}")
-    removed_keys = reader.read_hashes()
-    added_keys = [read_added_key(reader) for _ in range(reader.read_integer())]
-    settings = Settings() if removed_keys or added_keys else read_settings(reader)
     change = reader.getvalue()[: reader.tell()]
     remainder_hash, header = reader.read_fields(f"32s{formats.HEADER_BYTES}s")
     metadata_hash = hash_value("change metadata", change + remainder_hash)

@@ -1,7 +1,6 @@
 """Holds the files in vectors/ against the independent verifier. Exits non-zero at the first difference."""
 
 import json
-import struct
 from base64 import b64decode
 from collections.abc import Callable
 from pathlib import Path
@@ -44,10 +43,11 @@ def check_signing(committee: Committee, vectors: Json) -> None:
         transactions.verify_transaction(committee.epoch_id, b64decode(case["transaction"]))
         return formats.hash_bytes(b64decode(case["transaction"])).hex()
 
-    for case in vectors["signing"]:
-        fields = (1, bytes(key.verify_key), int(case["nonce"]), case["validFrom"], case["expiresAt"])
-        message = struct.pack(transactions.ENVELOPE_LAYOUT, *fields)
-        message += transactions.encode_payload(case["payload"])
+    for case in [*vectors["signing"], *vectors["sessionSigning"]]:
+        nonce, after = (case["nonce"], None) if "nonce" in case else (case["sessionId"], case["after"] or 0)
+        fields = bytes(key.verify_key), int(nonce), case["validFrom"], case["expiresAt"], after
+        payload = transactions.encode_payload(case["payload"] or transactions.SKIP_PAYLOAD)
+        message = transactions.encode_envelope(transactions.Envelope(*fields, payload))
         signed_bytes = formats.build_signed_bytes(transactions.TRANSACTION_TAG, committee.epoch_id, message)
         actual = (signed_bytes.hex(), message + key.sign(signed_bytes).signature, verify_transaction(case))
         require_equal(case["name"], actual, (case["signedBytes"], b64decode(case["transaction"]), case["id"]))

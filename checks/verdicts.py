@@ -75,6 +75,8 @@ def check_uniqueness(history: History) -> Iterator[str]:
         transaction, block_time = history.transactions[transaction_id], history.blocks[height][0].time
         if transaction.is_forged or not transaction.valid_from <= block_time < transaction.expires_at:
             yield f"{transaction_id} at height {height} is forged or outside its validity window"
+        if transaction.after is not None:
+            continue
         if block_time < nonce_expiries.get((transaction.signer, transaction.nonce), 0):
             yield f"{transaction_id} at height {height} reuses a nonce that has not expired"
         nonce_expiries[transaction.signer, transaction.nonce] = transaction.expires_at

@@ -1,5 +1,6 @@
 //! `signing.json`: how each operation is signed, and the transactions and addresses that are invalid.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_api::Base64;
@@ -7,8 +8,8 @@ use jonquil_client::TransactionSigner;
 use jonquil_exchange::{Payload, check_payload};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
-    Address, ChainId, SignatureDomain, Transaction, ValidityWindow, build_signed_bytes, encode_value,
-    verify_transactions,
+    Address, ChainId, SessionPosition, SignatureDomain, Transaction, ValidityWindow, build_signed_bytes,
+    encode_value, verify_transactions,
 };
 use serde_json::{Value, json};
 
@@ -78,6 +79,37 @@ fn build_signing_case((index, (name, payload)): (usize, (&str, Value))) -> Value
     })
 }
 
+/// One session: a transfer, an order, the skip that replaces the order, and the successor of either.
+fn list_session_cases() -> Vec<Value> {
+    let (key, chain_id) = (derive_account_key(0, SIGNER_INDEX), GENESIS.compute_chain_id());
+    let payloads = BTreeMap::from_iter(list_payloads());
+    let compute_time = |offset_ms| START_TIME + Duration::from_millis(offset_ms);
+    let cases = [
+        ("first of a session", 0, None, &payloads["transfer"]),
+        ("successor", 70, Some(0), &payloads["place"]),
+        ("skip of that successor", 70, Some(0), &Value::Null),
+        ("successor of either", 20_000, Some(70), &payloads["cancel"]),
+    ];
+    let build_case = |(name, offset_ms, after_ms, payload): (&str, u64, Option<u64>, &Value)| {
+        let window = ValidityWindow {
+            valid_from: compute_time(offset_ms),
+            expires_at: compute_time(offset_ms + 30_000),
+        };
+        let position = SessionPosition { session_id: u64::MAX - 1, after: after_ms.map(compute_time) };
+        let decoded: Option<Payload> = serde_json::from_value(payload.clone()).unwrap();
+        let bytes = decoded.map(|payload| payload.to_bytes()).unwrap_or_default();
+        let transaction = Transaction::sign_in_session(&key, chain_id, position, window, &bytes).unwrap();
+        let (message, _) = transaction.as_bytes().split_last_chunk::<64>().unwrap();
+        json!({
+            "name": name, "sessionId": position.session_id.to_string(), "validFrom": window.valid_from,
+            "expiresAt": window.expires_at, "after": position.after, "payload": payload,
+            "signedBytes": hex::encode(build_signed_bytes(SignatureDomain::Transaction, chain_id, message)),
+            "transaction": Base64::from_bytes(transaction.as_bytes()), "id": transaction.get_id(),
+        })
+    };
+    cases.map(build_case).into()
+}
+
 /// Each invalid case but the first four has a correct signature, so only the named rule rejects it.
 fn list_transaction_cases() -> Vec<Value> {
     let (key, chain_id) = (derive_account_key(0, SIGNER_INDEX), GENESIS.compute_chain_id());
@@ -97,6 +129,10 @@ fn list_transaction_cases() -> Vec<Value> {
     let sign_operation = |operation: &[u8]| sign_fields(1, 30, &append_memo(operation, 0));
     let payload = append_memo(&transfer, 0);
     let (valid, message) = (sign_fields(1, 120, &payload), build_message(1, 30, &payload));
+    let sign_early_skip = |after_offset: u32| {
+        let envelope = (2u8, key.get_public_key(), 1u64, 1000u64, 2000u64, after_offset);
+        sign_as(SignatureDomain::Transaction, chain_id, encode_value(&envelope))
+    };
     let mut altered = valid.clone();
     altered[valid.len() - 64 - 12] ^= 1;
     let invalid = [
@@ -107,7 +143,11 @@ fn list_transaction_cases() -> Vec<Value> {
             sign_as(SignatureDomain::Transaction, ChainId([1; 32]), message.clone()),
         ),
         ("signed with the tag of a vote", sign_as(SignatureDomain::Vote, chain_id, message)),
-        ("version 2", sign_fields(2, 30, &payload)),
+        ("version 3", sign_fields(3, 30, &payload)),
+        ("version 1 without a payload", sign_fields(1, 30, &[])),
+        ("version 2 with a truncated after_offset", sign_fields(2, 30, &[0; 3])),
+        ("version 2 with an unknown operation", sign_fields(2, 30, &append_memo(&[0, 0, 0, 0, 200], 0))),
+        ("after_offset that equals valid_from", sign_early_skip(1000)),
         ("empty window", sign_fields(1, 0, &payload)),
         ("window of 121 s", sign_fields(1, 121, &payload)),
         ("byte after the memo", sign_fields(1, 30, &[&payload[..], &[0]].concat())),
@@ -121,8 +161,9 @@ fn list_transaction_cases() -> Vec<Value> {
             sign_operation(&[&encode_value(&(255u8, get_address(2), 4u64))[..], &transfer].concat()),
         ),
     ];
-    let id = Transaction::from_bytes(&valid).unwrap().get_id();
-    let cases = std::iter::once(("window of 120 s", valid, Some(id)))
+    let cases = [("window of 120 s", valid), ("skip with the largest after_offset", sign_early_skip(999))]
+        .map(|(name, bytes)| (name, bytes.clone(), Some(Transaction::from_bytes(&bytes).unwrap().get_id())))
+        .into_iter()
         .chain(invalid.map(|(name, bytes)| (name, bytes, None)));
     cases.map(|(name, bytes, id)| json!({"name": name, "transaction": Base64::from_bytes(&bytes), "expected": id})).collect()
 }
@@ -153,13 +194,16 @@ fn signing_vectors_hold() {
     let signing: Vec<_> = list_payloads().into_iter().enumerate().map(build_signing_case).collect();
     let generated = json!({
         "chainId": chain_id, "secretKey": hex::encode(key.to_bytes()), "address": key.get_public_key(),
-        "signing": signing, "transactions": list_transaction_cases(), "addresses": list_address_cases(),
+        "signing": signing, "sessionSigning": list_session_cases(),
+        "transactions": list_transaction_cases(), "addresses": list_address_cases(),
     });
     let vectors = read_vectors("signing.json", generated);
     check_cases(&vectors, "transactions", |case| {
         let bytes = parse_member::<Base64>(case, "transaction").decode_bytes().unwrap();
         let transaction = Transaction::from_bytes(&bytes).ok()?;
-        check_payload(transaction.get_payload()).ok()?;
+        if !transaction.is_skip() {
+            check_payload(transaction.get_payload()).ok()?;
+        }
         Some(json!(verify_transactions(chain_id, vec![transaction]).pop()?.ok()?.get_id()))
     });
     check_cases(&vectors, "addresses", |case| {

@@ -1,0 +1,64 @@
+"""The checks of client sessions (docs/formats.md). Each yields its violations."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from block_bodies import SessionEntry, decode_session_entries
+from exchange_verdicts import MIN_CASE_COUNT
+from formats import decode_address
+from history import History
+from record import Transaction
+from transactions import MAX_WINDOW_MICROSECONDS
+
+
+def list_session_transactions(history: History) -> Iterator[tuple[int, Transaction]]:
+    """Yields the own version 2 transactions of the chain with their heights, in execution order."""
+    for transaction_id, (height, _) in history.own_positions.items():
+        if (transaction := history.transactions[transaction_id]).after is not None:
+            yield height, transaction
+
+
+def build_entry(item: Transaction) -> SessionEntry:
+    window = item.valid_from, item.expires_at
+    return SessionEntry(decode_address(item.signer), item.nonce, *window, item.after or 0, item.is_skip)
+
+
+def find_floor_violations(history: History, entries: Iterable[tuple[int, SessionEntry]]) -> Iterator[str]:
+    last_times: dict[tuple[bytes, int], int] = {}
+    for height, entry in entries:
+        session, block_time = (entry.signer, entry.session_id), history.blocks[height][0].time
+        floor = max(last_times.get(session, 0), block_time - MAX_WINDOW_MICROSECONDS)
+        if not entry.after <= floor < entry.valid_from <= block_time < entry.expires_at:
+            yield f"height {height} has {entry} with {floor=} and {block_time=}"
+        last_times[session] = entry.valid_from
+
+
+def check_session_floors(history: History) -> Iterator[str]:
+    """Each version 2 transaction, also of the load, is in its window with `after <= floor < valid_from`."""
+    own_entries = ((height, build_entry(item)) for height, item in list_session_transactions(history))
+    yield from find_floor_violations(history, own_entries)
+    bodies = sorted(dict(history.record.session_entries).items())
+    entries = ((height, entry) for height, encoded in bodies for entry in decode_session_entries(encoded))
+    yield from find_floor_violations(history, entries)
+
+
+def check_signing_order(history: History) -> Iterator[str]:
+    """The operations of a session execute in the order in which the client recorded their signing."""
+    previous_transactions: dict[tuple[str, int], Transaction] = {}
+    for height, transaction in list_session_transactions(history):
+        if not transaction.is_skip:
+            session = transaction.signer, transaction.nonce
+            previous = previous_transactions.get(session, transaction)
+            if transaction.signed_at < previous.signed_at:
+                yield f"{transaction.id} at height {height} follows the later signed {previous.id}"
+            previous_transactions[session] = transaction
+
+
+def check_session_coverage(history: History) -> Iterator[str]:
+    executed = [item for _, item in list_session_transactions(history)]
+    counts = Counter("skips" if item.is_skip else "successors" for item in executed if item.after)
+    if min(counts["skips"], counts["successors"]) < MIN_CASE_COUNT:
+        yield f"too few skips or successors executed: {dict(counts)}"
+
+
+SESSION_CHECKS = [check_session_floors, check_signing_order, check_session_coverage]
