@@ -61,7 +61,8 @@ fn build_samples() -> Vec<(usize, Option<u64>)> {
 #[test]
 fn unresolved_transactions_are_infinite_and_the_warm_up_is_left_out() {
     let json = serde_json::to_value(build_report(0, &build_samples())).unwrap();
-    let expected = serde_json::json!({"p50": 100.0, "p99": 198.0, "p999": null, "max": null, "count": 200});
+    // These are the upper bounds of the buckets of 100 ms and 198 ms.
+    let expected = serde_json::json!({"p50": 100.351, "p99": 198.655, "p999": null, "max": null, "count": 200});
     assert_eq!(json["confirm_latency_ms"], expected);
     assert_eq!([&json["offered"], &json["confirmed"], &json["unresolved"]], [201, 200, 1]);
     assert_eq!(json["per_second"][0]["confirm_latency_ms"]["max"], 9000.0);
@@ -98,6 +99,51 @@ fn repeated_overlapping_and_unrelated_reports_do_not_merge() {
         let error = build_report(0, &samples).merge_report(other).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+/// A part of a run with a warm-up of 2 s, in which each region sends 100 transactions per second. They take 300 ms,
+/// except for those of `outliers`: a second, a count and a latency, all in asia.
+fn build_windowed_report(index: u32, second_count: usize, outliers: &[(usize, u64, Option<u64>)]) -> Report {
+    let mut measurements = Measurements {
+        run: RunDescription { transaction_count: u64::MAX, warm_up_s: 2, ..Default::default() },
+        parts: vec![Part { region_index: None, shard: Shard { index, count: 2 } }],
+        ..Default::default()
+    };
+    for (region, second) in (0..second_count).flat_map(|second| [("asia", second), ("europe", second)]) {
+        let outlier = outliers.iter().find(|outlier| region == "asia" && outlier.0 == second);
+        let (_, outlier_count, latency) = outlier.copied().unwrap_or_default();
+        let mut tally = Tally::default();
+        tally.confirm_latency.record_durations(convert_millis(300), 100 - outlier_count);
+        if let Some(latency) = latency {
+            tally.confirm_latency.record_durations(convert_millis(latency), outlier_count);
+        }
+        (tally.counts.offered, tally.counts.confirmed) = (100, tally.confirm_latency.count_finite());
+        measurements.add_second(region, second, tally);
+    }
+    Report::new(measurements, NodeFigures::default())
+}
+
+#[test]
+fn the_worst_window_slides_over_each_region_after_the_warm_up() {
+    let find_p99 =
+        |second_count, outliers: &[_]| build_windowed_report(0, second_count, outliers).worst_window_p99_ms;
+    let report = build_windowed_report(0, 60, &[(17, 6, Some(900)), (26, 5, Some(900))]);
+    assert_eq!(serde_json::to_value(&report).unwrap()["worst_window_p99_ms"], 900.0);
+    assert!(report.per_region["asia"].confirm_latency_ms.p99.unwrap() < 303.0);
+    assert!(report.to_string().contains("p99 900.0 ms in asia, from 17 s to 27 s"), "{report}");
+    assert!(find_p99(60, &[(17, 6, Some(900)), (27, 5, Some(900))]).unwrap() < 303.0);
+    assert_eq!(find_p99(60, &[(1, 100, None)]), Some(300.0));
+    assert_eq!(find_p99(60, &[(5, 50, Some(900)), (59, 11, None)]), None);
+    assert_eq!(find_p99(5, &[(4, 4, Some(900))]), Some(900.0));
+    assert_eq!(build_windowed_report(0, 2, &[]).worst_window, None);
+}
+
+#[test]
+fn the_worst_window_of_merged_reports_is_that_of_all_their_samples() {
+    let first = build_windowed_report(0, 60, &[(10, 15, Some(2000)), (40, 10, Some(900))]);
+    let second = build_windowed_report(1, 60, &[(25, 15, Some(2000)), (45, 11, Some(900))]);
+    assert_eq!([first.worst_window_p99_ms, second.worst_window_p99_ms], [Some(2000.0); 2]);
+    assert_eq!(first.merge_report(second).unwrap().worst_window_p99_ms, Some(900.0));
 }
 
 /// Validator 0 proposes every 200 ms, and every node commits 150 ms later, `block_count` times. The node

@@ -1,26 +1,30 @@
-//! A sparse latency histogram that merges exactly and counts infinite samples.
+//! A latency histogram that merges exactly and counts infinite samples.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use hdrhistogram::serialization::{Deserializer, Serializer, V2Serializer};
+use jonquil_api::Base64;
 use serde::{Deserialize, Serialize};
 
-const BUCKETS_PER_DECADE: u64 = 900;
+/// A percentile is at most 1/128 too high.
+const SIGNIFICANT_DIGITS: u8 = 2;
+/// Longer durations, of over 12 days, are recorded as this one.
+const MAX_DURATION_US: u64 = 1 << 40;
 
-/// Durations rounded up to three significant digits, so a percentile is at most 1% too high.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
     buckets: Buckets,
+    /// Exact, unlike the highest bucket.
     max_us: u64,
     infinite_count: u64,
 }
 
-/// Sample count by bucket index. Its text form has one word per bucket, in ascending order: `COUNT`, or
-/// `SKIPPED:COUNT` after empty buckets.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-struct Buckets(BTreeMap<u16, u64>);
+/// Sample counts by microseconds. A run keeps 28 of these per second, so the counters have only 32 bits. The text
+/// form is the V2 encoding of HdrHistogram in base64.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "Base64", try_from = "Base64")]
+struct Buckets(hdrhistogram::Histogram<u32>);
 
 /// Percentiles in milliseconds. `None` is an infinite latency, or there is no sample.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,44 +36,32 @@ pub struct Percentiles {
     pub count: u64,
 }
 
-/// Returns the index of the lowest bound that is at least `micros`.
-fn find_bucket(micros: u64) -> u16 {
-    let exponent = micros.max(1).ilog10().saturating_sub(2);
-    (u64::from(exponent) * BUCKETS_PER_DECADE + micros.div_ceil(10u64.pow(exponent))) as u16
-}
-
-fn get_upper_bound(index: u16) -> u64 {
-    let exponent = u64::from(index).saturating_sub(100) / BUCKETS_PER_DECADE;
-    (u64::from(index) - exponent * BUCKETS_PER_DECADE).saturating_mul(10u64.saturating_pow(exponent as u32))
-}
-
-impl From<Buckets> for String {
-    fn from(buckets: Buckets) -> Self {
-        let mut next_index = 0;
-        let format_bucket = |(index, count): (u16, u64)| match index
-            - std::mem::replace(&mut next_index, index.saturating_add(1))
-        {
-            0 => count.to_string(),
-            skipped_count => format!("{skipped_count}:{count}"),
-        };
-        buckets.0.into_iter().map(format_bucket).collect::<Vec<_>>().join(" ")
+impl Default for Buckets {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("SIGNIFICANT_DIGITS is at most 5"))
     }
 }
 
-impl TryFrom<String> for Buckets {
+impl From<Buckets> for Base64 {
+    fn from(buckets: Buckets) -> Self {
+        let mut bytes = Vec::new();
+        V2Serializer::new().serialize(&buckets.0, &mut bytes).expect("32-bit counts are encodable");
+        Self::from_bytes(&bytes)
+    }
+}
+
+impl TryFrom<Base64> for Buckets {
     type Error = String;
 
-    fn try_from(text: String) -> Result<Self, String> {
-        let mut next_index = 0_u16;
-        let mut parse_bucket = |word: &str| {
-            let (skipped_count, count) = word.split_once(':').unwrap_or(("0", word));
-            let index = next_index.checked_add(skipped_count.parse().ok()?)?;
-            next_index = index.checked_add(1)?;
-            Some((index, count.parse().ok()?))
+    fn try_from(text: Base64) -> Result<Self, String> {
+        let decode_buckets = || -> anyhow::Result<Self> {
+            let decoded = Deserializer::new().deserialize(&mut text.decode_bytes()?.as_slice())?;
+            // A decoded histogram has a fixed range, and the precision that the text states.
+            let mut buckets = Self::default();
+            buckets.0.add::<hdrhistogram::Histogram<u32>>(decoded)?;
+            Ok(buckets)
         };
-        let parse_word =
-            |word| parse_bucket(word).ok_or_else(|| format!("invalid histogram bucket {word:?}"));
-        text.split_whitespace().map(parse_word).collect::<Result<_, _>>().map(Self)
+        decode_buckets().map_err(|error| format!("buckets is not an HdrHistogram V2 encoding: {error}"))
     }
 }
 
@@ -79,8 +71,9 @@ impl Histogram {
     }
 
     pub fn record_durations(&mut self, duration: Duration, count: u64) {
-        let micros = duration.as_micros().min(u128::from(u64::MAX / 2)) as u64;
-        *self.buckets.0.entry(find_bucket(micros)).or_default() += count;
+        let micros = duration.as_micros().min(MAX_DURATION_US.into()) as u64;
+        let count = count.try_into().unwrap_or(u32::MAX);
+        self.buckets.0.record_n(micros, count).expect("the histogram resizes itself");
         self.max_us = self.max_us.max(micros);
     }
 
@@ -93,13 +86,11 @@ impl Histogram {
     }
 
     pub fn count_finite(&self) -> u64 {
-        self.buckets.0.values().sum()
+        self.buckets.0.len()
     }
 
     pub fn add_histogram(&mut self, other: &Self) {
-        for (index, count) in &other.buckets.0 {
-            *self.buckets.0.entry(*index).or_default() += count;
-        }
+        self.buckets.0.add(&other.buckets.0).expect("the histogram resizes itself");
         self.max_us = self.max_us.max(other.max_us);
         self.infinite_count += other.infinite_count;
     }
@@ -109,12 +100,11 @@ impl Histogram {
         let count = self.count_finite() + self.infinite_count;
         let find_percentile = |per_mille: u64| {
             let rank = (count * per_mille).div_ceil(1000);
-            let mut cumulative_count = 0;
-            let (index, _) = self.buckets.0.iter().find(|(_, bucket_count)| {
-                cumulative_count += **bucket_count;
-                cumulative_count >= rank
-            })?;
-            Some(self.max_us.min(get_upper_bound(*index)) as f64 / 1000.0)
+            (1..=self.count_finite()).contains(&rank).then(|| {
+                // The library rounds the rank up, so half a sample less excludes a floating-point error.
+                let quantile = (rank as f64 - 0.5) / self.count_finite() as f64;
+                self.max_us.min(self.buckets.0.value_at_quantile(quantile)) as f64 / 1000.0
+            })
         };
         let [p50, p99, p999, max] = [500, 990, 999, 1000].map(find_percentile);
         Percentiles { p50, p99, p999, max, count }

@@ -11,6 +11,7 @@ mod outcomes;
 mod stage_trace;
 mod summary;
 mod surge;
+mod worst_window;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ pub use self::nodes::*;
 pub use self::outcomes::{OutcomeTallies, RequestKey};
 pub use self::stage_trace::{ClientTrace, StageSamples, StageTrace, TraceSampler, TracedStage};
 pub use self::surge::SurgeFigures;
+pub use self::worst_window::WorstWindow;
 use crate::{LoadOptions, Shard, Surge, Violation};
 
 const MAX_EXPECTED_SEND_LAG_MS: f64 = 10.0;
@@ -51,7 +53,7 @@ pub struct Counts {
 }
 
 /// The outcomes of a set of requests. The histograms hold only the finite latencies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     pub counts: Counts,
     pub confirm_latency: Histogram,
@@ -84,7 +86,7 @@ pub struct Part {
     pub shard: Shard,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Measurements {
     pub run: RunDescription,
     pub started_at: Timestamp,
@@ -134,6 +136,9 @@ pub struct Report {
     pub warm_up_s: u64,
     #[serde(flatten)]
     pub total: ClientFigures,
+    /// The `p99_ms` of `worst_window`. `None` is an infinite latency, or there is no sample.
+    pub worst_window_p99_ms: Option<f64>,
+    pub worst_window: Option<WorstWindow>,
     pub confirmed_per_s: f64,
     pub mean_tx_bytes: f64,
     #[serde(flatten)]
@@ -308,11 +313,14 @@ impl Report {
                 "send lag p99 is {lag_ms:.0} ms: the driver lacks CPU, and latencies include that"
             ));
         }
+        let worst_window = WorstWindow::new(&measurements);
         Self {
             validators: validator_count,
             duration_s,
             warm_up_s,
             total,
+            worst_window_p99_ms: worst_window.as_ref().and_then(|window| window.p99_ms),
+            worst_window,
             confirmed_per_s: compute_ratio(
                 measurements.measured_confirmation_count as f64,
                 duration_s - warm_up_s as f64,
