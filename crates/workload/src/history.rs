@@ -1,7 +1,7 @@
 //! The record of what one client was told.
 //!
-//! File format: a magic string with the format version, the chain ID, then Borsh-encoded events (62 bytes
-//! for a confirmation). `None` in place of an event marks a complete file.
+//! File format: a magic string with the format version, the chain ID, then Borsh-encoded events (104 bytes
+//! for a confirmed transaction). `None` in place of an event marks a complete file.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
@@ -46,6 +46,11 @@ pub enum HistoryEvent {
         height: Height,
         started_at_us: u64,
         shown_at_us: u64,
+    },
+    /// The client has sent a transaction. `sequence` ascends in signing order.
+    Signed {
+        id: TransactionId,
+        sequence: u64,
     },
 }
 

@@ -23,6 +23,10 @@ pub enum ViolationKind {
     DuplicateTransaction,
     ReplayedNonce,
     OutsideValidityWindow,
+    /// A version 2 transaction is included although `after <= floor < valid_from` does not hold.
+    InvalidSessionPosition,
+    /// Two transactions of a client session are included in another order than that of their signing.
+    SigningOrderChanged,
     /// A confirmed transaction is absent from the height that the client was given.
     LostTransaction,
     ReceiptMismatch,

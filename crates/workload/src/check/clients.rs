@@ -6,6 +6,7 @@ use hashbrown::HashMap;
 use jonquil_types::{BlockId, Hash, Height, TransactionId};
 
 use super::chains::get_tip;
+use super::sessions::check_signing_order;
 use super::transactions::TransactionIndex;
 use super::{Findings, Records, ReferenceChain};
 use crate::violation::ViolationLog;
@@ -58,12 +59,12 @@ impl ConfirmationChecker<'_> {
         receipt: ReceiptDigest,
         log: &mut ViolationLog,
     ) {
-        match self.index.inclusions.get(&id) {
-            Some((chain_height, _)) if *chain_height != height => log.add_violation(
+        match self.index.inclusions.get(&id).map(|inclusion| (inclusion.height, inclusion.receipt)) {
+            Some((chain_height, _)) if chain_height != height => log.add_violation(
                 ViolationKind::LostTransaction,
                 format_args!("transaction {id} was confirmed at height {height}, but is at {chain_height}"),
             ),
-            Some((_, Some(chain_receipt))) if *chain_receipt != receipt => log.add_violation(
+            Some((_, Some(chain_receipt))) if chain_receipt != receipt => log.add_violation(
                 ViolationKind::ReceiptMismatch,
                 format_args!("transaction {id} at height {height} has another receipt than the client's"),
             ),
@@ -122,7 +123,7 @@ pub(super) fn check_histories(
     let max_certified_height = find_max_certified_height(records, chain);
     let mut checker =
         ConfirmationChecker { index, max_certified_height, checked_count: 0, unchecked_count: 0 };
-    let (mut expired_count, mut read_count) = (0, 0);
+    let (mut expired_count, mut read_count, mut ordered_count) = (0, 0, 0);
     for history in &records.histories {
         for event in &history.events {
             match *event {
@@ -134,22 +135,24 @@ pub(super) fn check_histories(
                 }
                 HistoryEvent::Expired { id } => {
                     expired_count += 1;
-                    let Some((height, _)) = index.inclusions.get(&id) else { continue };
+                    let Some(height) = index.inclusions.get(&id).map(|inclusion| inclusion.height) else { continue };
                     let detail =
                         format_args!("transaction {id} was reported expired, but is at height {height}");
                     findings.log.add_violation(ViolationKind::ExpiredButIncluded, detail);
                 }
                 HistoryEvent::Read { .. } => read_count += 1,
-                HistoryEvent::Refused { .. } => {}
+                HistoryEvent::Refused { .. } | HistoryEvent::Signed { .. } => {}
             }
         }
         check_reads(history, &mut findings.log);
+        ordered_count += check_signing_order(history, index, &mut findings.log);
         if history.is_truncated {
             findings.unchecked.push(format!("the end of history {}: the file is truncated", history.name));
         }
     }
     checker.describe_coverage(findings);
     findings.checked.extend([
+        format!("in the signing order of their client session: {ordered_count} transactions"),
         format!("reported expired and absent from the chain: {expired_count} transactions"),
         format!("no older than a height that the account had been shown: {read_count} reads"),
     ]);

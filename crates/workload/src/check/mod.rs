@@ -7,6 +7,7 @@ mod chains;
 mod clients;
 mod homes;
 mod overlay_disk;
+mod sessions;
 mod sources;
 mod transactions;
 
@@ -15,7 +16,7 @@ use std::fmt;
 
 use jonquil_types::{
     Block, BlockId, CertifiedHeader, ChangeError, Committee, Evidence, ExecutionResult, Hash, Height,
-    NonceKey, Receipts, TransactionId, ValidatorHistory, ValidatorIndex, ValidityWindow,
+    NonceKey, Receipts, SessionPosition, TransactionId, ValidatorHistory, ValidatorIndex, ValidityWindow,
 };
 use serde::Serialize;
 
@@ -63,6 +64,8 @@ pub struct BlockBody {
 pub struct IncludedTransaction {
     pub id: TransactionId,
     pub nonce_key: NonceKey,
+    /// `None` for version 1.
+    pub session: Option<SessionPosition>,
     pub window: ValidityWindow,
     pub receipt: Option<ReceiptDigest>,
 }
@@ -148,6 +151,7 @@ impl BlockBody {
             block.get_transactions().iter().enumerate().map(|(index, transaction)| IncludedTransaction {
                 id: transaction.get_id(),
                 nonce_key: transaction.get_nonce_key(),
+                session: transaction.get_session_position(),
                 window: transaction.get_window(),
                 receipt: receipts.and_then(|receipts| receipts.get_receipt(index)).map(ReceiptDigest::new),
             });

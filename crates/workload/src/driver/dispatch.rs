@@ -171,11 +171,11 @@ impl Dispatcher {
     /// Returns the future that reports the outcome of a transaction.
     fn dispatch_request(self: &Arc<Self>, request: Request) -> Option<impl Future<Output = ()> + use<>> {
         let Request { key, endpoint, content } = request;
-        let transaction_bytes = match &content {
-            RequestContent::Transaction(transaction) => Some(transaction.get_size()),
+        let transaction = match &content {
+            RequestContent::Transaction(transaction) => Some((transaction.get_id(), transaction.get_size())),
             RequestContent::Read(_) => None,
         };
-        self.report_step(key, Step::Sent { transaction_bytes });
+        self.report_step(key, Step::Sent { transaction });
         match content {
             _ if Arc::strong_count(self) > MAX_OUTSTANDING_REQUESTS => self.report_step(key, Step::Dropped),
             RequestContent::Transaction(transaction) => {
@@ -193,7 +193,7 @@ impl Dispatcher {
         transaction: Transaction,
     ) -> impl Future<Output = ()> + use<> {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
-        let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
+        let is_audited = key.sequence.is_multiple_of(AUDIT_INTERVAL);
         let submitted_at_us = self.clock.read_elapsed_us();
         record_signing(&transaction);
         // The client queues the transaction in this call, which keeps each account's order.

@@ -29,9 +29,9 @@ pub(super) struct RequestEvent {
 }
 
 pub(super) enum Step {
-    /// `transaction_bytes` is `None` for a read.
     Sent {
-        transaction_bytes: Option<usize>,
+        /// The ID and the size in bytes; `None` for a read.
+        transaction: Option<(TransactionId, usize)>,
     },
     /// The driver had too many outstanding requests.
     Dropped,
@@ -95,7 +95,11 @@ impl Recorder {
             Step::Audited { .. } => {}
         }
         match step {
-            Step::Sent { transaction_bytes } => self.tallies.record_send(key, time_us, transaction_bytes),
+            Step::Sent { transaction: None } => self.tallies.record_send(key, time_us, None),
+            Step::Sent { transaction: Some((id, size)) } => {
+                self.tallies.record_send(key, time_us, Some(size));
+                self.write_event(HistoryEvent::Signed { id, sequence: key.sequence })?;
+            }
             Step::Dropped => self.tallies.count_cause("not sent: too many outstanding requests".into()),
             Step::Resolved { id, outcome, submitted_at_us, accepted_at_us, delivery } => {
                 if let Outcome::Confirmed(confirmation) = &outcome {

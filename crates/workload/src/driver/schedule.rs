@@ -37,6 +37,7 @@ pub struct Schedule {
     records: Box<dyn Iterator<Item = Result<TraceRecord>> + Send>,
     /// A record that was read, and belongs to the next batch.
     next_record: Option<TraceRecord>,
+    next_sequence: u64,
     signing_clock: SigningClock,
     duration: Option<Duration>,
     warm_up_s: Option<u64>,
@@ -152,6 +153,7 @@ impl Schedule {
             run,
             records,
             next_record: None,
+            next_sequence: 0,
             signing_clock: SigningClock::default(),
             duration,
             warm_up_s,
@@ -234,8 +236,10 @@ impl Schedule {
             let TraceRecord { at_us, region, account, operation, .. } = record;
             let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
             let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
+            let sequence = self.next_sequence;
+            self.next_sequence += 1;
             batch.push((
-                RequestKey { at_us, region, account, is_cancel, is_fair_cancel: is_fair && is_cancel },
+                RequestKey { at_us, sequence, region, account, is_cancel, is_fair_cancel: is_fair && is_cancel },
                 TraceRecord { at_us: self.signing_clock.assign_time(account, at_us), ..record },
             ));
         }

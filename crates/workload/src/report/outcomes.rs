@@ -14,6 +14,8 @@ const LATENCY_RESOLUTION_US: u64 = 100;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestKey {
     pub at_us: u64,
+    /// The index of the request among those of this process.
+    pub sequence: u64,
     pub region: u32,
     pub account: u32,
     pub is_cancel: bool,

@@ -20,7 +20,7 @@ pub struct TestChain {
     pub genesis: Genesis,
     pub state: State,
     parent_id: BlockId,
-    time: Timestamp,
+    pub time: Timestamp,
     nonce: u64,
 }
 
