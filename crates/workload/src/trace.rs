@@ -76,7 +76,9 @@ pub enum TraceOperation {
     Replace {
         market: MarketId,
         order_id: u64,
-        new_order_id: u64,
+        /// `None` keeps `order_id`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        new_order_id: Option<u64>,
         price: u64,
         quantity: u64,
         /// Gives the replacement the priority of a post-only order, and makes it fail if it crosses.
@@ -111,7 +113,7 @@ impl TraceOperation {
             }
             Self::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let (order_id, new_order_id, price) =
-                    (shift_id(order_id), shift_id(new_order_id), shift_price(price));
+                    (shift_id(order_id), shift_id(new_order_id.unwrap_or(order_id)), shift_price(price));
                 Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
             }
             Self::Cancel { market, order_id } => Operation::Cancel { market, order_id: shift_id(order_id) },

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use jonquil_exchange::{AccountQuery, ParametersQuery, Query};
+use jonquil_exchange::{AccountQuery, Operation, ParametersQuery, Query};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{PublicKey, TRANSACTION_ENVELOPE_BYTES};
 use jonquil_workload::Allocations;
@@ -60,6 +60,18 @@ fn size_is_the_size_of_the_signed_transaction() {
     let records = parse_trace(&build_lines().join("\n")).unwrap();
     let payload = records[0].to_payload(|_| PublicKey([9; 32])).unwrap();
     assert_eq!(TRANSACTION_ENVELOPE_BYTES + payload.to_bytes().len(), 250);
+}
+
+#[test]
+fn a_replacement_keeps_its_order_id_unless_it_has_a_new_one() {
+    for (field, expected_id) in [("", 91), (r#","new_order_id":92"#, 92)] {
+        let operation = format!(r#""op":"replace","market":3,"order_id":91,"price":1,"quantity":7{field}"#);
+        let records = parse_trace(&format!("{HEADER}\n{}", format_record(0, &operation))).unwrap();
+        let operation = records[0].to_payload(|_| PublicKey([9; 32])).unwrap().operation;
+        assert!(
+            matches!(operation, Operation::Replace { order_id: 91, new_order_id, .. } if new_order_id == expected_id)
+        );
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The market makers' quotes, which are updated in rotation.
 //!
-//! A quote alternates between two order IDs, so it recovers from a lost transaction, and no order is ever left
-//! behind on the book. A ladder is a quote of many orders at consecutive prices, updated by one batch.
+//! A quote keeps its order ID, so no lost transaction leaves an order behind on the book. A ladder is a quote of many
+//! orders at consecutive prices, updated by one batch.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -39,8 +39,8 @@ impl Quotes {
         Self { has_ladders, has_separate_cancels, quote_count, update_count: 0, pending_place: None }
     }
 
-    fn compute_order_id(&self, slot: u64) -> u64 {
-        if self.has_ladders { FIRST_LADDER_ORDER_ID + slot * MAX_BATCH_ITEMS as u64 } else { slot }
+    fn compute_order_id(&self, quote: u64) -> u64 {
+        if self.has_ladders { FIRST_LADDER_ORDER_ID + quote * MAX_BATCH_ITEMS as u64 } else { quote }
     }
 
     fn get_batch_shape(&self, quote: u64, side: Side) -> Option<BatchShape> {
@@ -62,15 +62,11 @@ impl Quotes {
         let side = if quote % 2 == 0 { Side::Buy } else { Side::Sell };
         let price = compute_resting_price(side, random.random_range(2..=MAX_PRICE_OFFSET / 2));
         let quantity = random.random_range(2_000..=10_000);
-        let position = step + quote % (QUOTE_CYCLE_LENGTH - 1);
-        let (cycle, phase) = (position / QUOTE_CYCLE_LENGTH, position % QUOTE_CYCLE_LENGTH);
-        // A cycle ends by cancelling one ID and the next starts by placing the other, which leaves exactly
-        // one order whether none, one or both were open.
-        let slot = quote * 2 + (step + cycle) % 2;
-        let (order_id, new_order_id) = (self.compute_order_id(slot ^ 1), self.compute_order_id(slot));
+        let phase = (step + quote % (QUOTE_CYCLE_LENGTH - 1)) % QUOTE_CYCLE_LENGTH;
+        let order_id = self.compute_order_id(quote);
         let (batch, time_in_force) = (self.get_batch_shape(quote, side), TimeInForce::PostOnly);
         let place =
-            TraceOperation::Place { market, order_id: new_order_id, side, price, quantity, time_in_force };
+            TraceOperation::Place { market, order_id, side, price, quantity, time_in_force };
         let operation = if step == 0 || phase == 0 {
             place
         } else if phase == QUOTE_CYCLE_LENGTH - 1 {
@@ -79,7 +75,7 @@ impl Quotes {
             self.pending_place = Some(Content { account, operation: place, batch });
             TraceOperation::Cancel { market, order_id }
         } else {
-            TraceOperation::Replace { market, order_id, new_order_id, price, quantity, post_only: true }
+            TraceOperation::Replace { market, order_id, new_order_id: None, price, quantity, post_only: true }
         };
         Content { account, operation, batch }
     }
