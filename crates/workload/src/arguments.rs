@@ -1,6 +1,6 @@
 //! Command-line arguments of `load` and `check`.
 
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU8, NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -94,6 +94,15 @@ pub struct LoadOptions {
     /// Length of each validity window, 10s to 2m. Validators store each nonce until its window ends
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_validity_window)]
     pub validity_window: Duration,
+    /// Sign before the start, and submit without the client library's failover and back-off. Needs 64 bytes per transaction
+    #[arg(long)]
+    pub presign: bool,
+    /// Connections to each endpoint for presigned transactions
+    #[arg(long, value_name = "COUNT", default_value = "2", requires = "presign")]
+    pub connections: NonZeroU8,
+    /// Send every transaction to the endpoint with this index, without failover. Reads use all endpoints
+    #[arg(long, value_name = "INDEX")]
+    pub submit_to: Option<usize>,
     /// Initial whole seconds that percentiles leave out [default: a fifth of the run, at most 5s]
     #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
     pub warm_up: Option<u64>,

@@ -25,6 +25,11 @@ pub(super) struct ThreadAssignment {
     endpoint_demands: Vec<Demand>,
 }
 
+/// The hash is multiplicative, because shards and traces select their accounts by remainders.
+pub(super) fn select_connection(account: u32, connection_count: usize) -> usize {
+    (account.wrapping_mul(0x9E37_79B9) as usize * connection_count) >> u32::BITS
+}
+
 impl Demand {
     /// Returns the thread count.
     fn add_request(&mut self, at_us: u64, max_requests_per_thread: usize) -> usize {
@@ -52,8 +57,7 @@ impl ThreadAssignment {
             self.total_demand.add_request(at_us, MAX_REQUESTS_PER_THREAD).min(self.max_thread_count);
         let demand = self.endpoint_demands[endpoint_index].add_request(at_us, MAX_REQUESTS_PER_CONNECTION);
         let connection_count = demand.min(thread_count);
-        // The hash is multiplicative, because shards and traces select their accounts by remainders.
-        let connection = (account.wrapping_mul(0x9E37_79B9) as usize * connection_count) >> u32::BITS;
+        let connection = select_connection(account, connection_count);
         (endpoint_index + connection * thread_count / connection_count) % thread_count
     }
 }

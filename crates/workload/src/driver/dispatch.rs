@@ -18,8 +18,9 @@ use tokio::task::unconstrained;
 
 use super::RunClock;
 use super::assignment::ThreadAssignment;
+use super::direct::DirectSenders;
 use super::endpoints::Endpoints;
-use super::recorder::{Event, RequestEvent, Step};
+use super::recorder::{Event, RequestEvent, Resolution, Step};
 use super::schedule::Batch;
 use super::signing::{Query, Request, RequestContent};
 use crate::report::{RequestKey, RunDescription};
@@ -38,13 +39,21 @@ const TASKS_PER_TURN: u32 = 2;
 /// One confirmation in this many is looked up on a second node, which must give the same height.
 const AUDIT_INTERVAL: u64 = 1000;
 
-/// The state of one client thread. Each outstanding request holds one reference.
-struct Dispatcher {
-    endpoints: Endpoints,
-    clock: RunClock,
+/// What the dispatchers of a run share.
+#[derive(Clone)]
+pub(super) struct Dispatch {
+    pub clock: RunClock,
+    /// Its sender is dropped at the end of the run.
+    pub stop_signal: watch::Receiver<()>,
     events: Sender<Event>,
     /// The highest height that each account has been shown.
     shown_heights: Arc<[AtomicU64]>,
+}
+
+/// The state of one client thread, or of the direct connections. Each request in the library holds one reference.
+pub(super) struct Dispatcher {
+    pub endpoints: Endpoints,
+    pub shared: Dispatch,
 }
 
 struct ClientThread {
@@ -53,52 +62,74 @@ struct ClientThread {
     completion: oneshot::Receiver<()>,
 }
 
-/// Starts one client thread for each of `thread_endpoints`. They end when the returned sender is dropped.
-pub(super) fn start_dispatch(
-    endpoints: Arc<Endpoints>,
-    thread_endpoints: Vec<Endpoints>,
-    batches: Receiver<Batch>,
-    account_count: u32,
-    clock: RunClock,
-) -> Result<(Receiver<Event>, watch::Sender<()>)> {
-    let ((events, receiver), stop_signal) = (unbounded(), watch::Sender::new(()));
-    let shown_heights: Arc<[_]> = (0..account_count).map(|_| AtomicU64::new(0)).collect();
-    let start_thread = |endpoints| {
-        Dispatcher { endpoints, clock, events: events.clone(), shown_heights: shown_heights.clone() }
-            .start_thread(stop_signal.subscribe())
-    };
-    let threads = thread_endpoints.into_iter().map(start_thread).collect::<Result<_>>()?;
-    thread::Builder::new().name("load-dispatch".into()).spawn(move || {
-        // The recorder waits for the last event, so a panic must produce one too.
-        let dispatch =
-            std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, &endpoints, threads, clock));
-        let summary =
-            std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
-        events.send(Event::ScheduleEnded(summary)).ok();
-    })?;
-    Ok((receiver, stop_signal))
+impl Dispatch {
+    /// The threads of the run end when the returned sender is dropped.
+    pub fn new(account_count: u32, clock: RunClock) -> (Self, Receiver<Event>, watch::Sender<()>) {
+        let ((events, receiver), (stop_sender, stop_signal)) = (unbounded(), watch::channel(()));
+        let shown_heights = (0..account_count).map(|_| AtomicU64::new(0)).collect();
+        (Self { clock, stop_signal, events, shown_heights }, receiver, stop_sender)
+    }
+
+    pub fn create_dispatcher(&self, endpoints: Endpoints) -> Dispatcher {
+        Dispatcher { endpoints, shared: self.clone() }
+    }
+
+    /// Starts the dispatch thread, and one client thread for each of `dispatchers`.
+    pub fn start_threads(
+        &self,
+        endpoints: Arc<Endpoints>,
+        dispatchers: Vec<Dispatcher>,
+        direct_senders: Option<DirectSenders>,
+        batches: Receiver<Batch>,
+    ) -> Result<()> {
+        let threads = dispatchers.into_iter().map(Dispatcher::start_thread).collect::<Result<_>>()?;
+        let (events, clock) = (self.events.clone(), self.clock);
+        thread::Builder::new().name("load-dispatch".into()).spawn(move || {
+            // The recorder waits for the last event, so a panic must produce one too.
+            let dispatch = std::panic::AssertUnwindSafe(|| {
+                dispatch_batches(&batches, &endpoints, threads, direct_senders, clock)
+            });
+            let summary =
+                std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
+            events.send(Event::ScheduleEnded(summary)).ok();
+        })?;
+        Ok(())
+    }
 }
 
 fn dispatch_batches(
     batches: &Receiver<Batch>,
     endpoints: &Endpoints,
     threads: Vec<ClientThread>,
+    mut direct_senders: Option<DirectSenders>,
     clock: RunClock,
 ) -> Result<RunDescription> {
     let mut assignment = ThreadAssignment::new(threads.len(), endpoints.nodes.len());
     let summary = loop {
+        // After a pause in the schedule, the next batch arrives only shortly before its time.
+        if batches.is_empty() {
+            direct_senders.iter_mut().try_for_each(DirectSenders::flush_calls)?;
+        }
         let requests = match batches.recv().context("the schedule thread stopped")? {
             Batch::Requests(requests) => requests.recv().context("a signing thread stopped")?,
             Batch::End(summary) => break summary?,
         };
         for request in requests {
-            wait_until(clock, request.key.at_us);
-            let RequestKey { at_us, region, account, .. } = request.key;
-            let index =
-                assignment.select_thread(at_us, endpoints.get_node_index(region, request.endpoint), account);
-            threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
+            let (RequestKey { at_us, account, .. }, node_index) = (request.key, endpoints.get_node_index(&request));
+            direct_senders.iter_mut().try_for_each(|senders| senders.advance_time(at_us))?;
+            wait_until(clock, at_us);
+            match (&mut direct_senders, request) {
+                (Some(senders), Request { key, endpoint, content: RequestContent::Transaction(transaction) }) => {
+                    senders.queue_transaction(node_index, key, endpoint, transaction)?;
+                }
+                (_, request) => {
+                    let index = assignment.select_thread(at_us, node_index, account);
+                    threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
+                }
+            }
         }
     };
+    direct_senders.map(DirectSenders::finish_sending).transpose()?;
     for ClientThread { requests, completion } in threads {
         drop(requests);
         completion.blocking_recv().context("a client thread stopped")?;
@@ -115,7 +146,8 @@ fn wait_until(clock: RunClock, at_us: u64) {
 }
 
 impl Dispatcher {
-    fn start_thread(self, mut stop_signal: watch::Receiver<()>) -> Result<ClientThread> {
+    fn start_thread(self) -> Result<ClientThread> {
+        let mut stop_signal = self.shared.stop_signal.clone();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .event_interval(TASKS_PER_TURN)
             .enable_all()
@@ -163,9 +195,9 @@ impl Dispatcher {
     }
 
     /// The recorder stops only together with this thread.
-    fn report_step(&self, key: RequestKey, step: Step) {
-        let event = RequestEvent { key, time_us: self.clock.read_elapsed_us(), step };
-        self.events.send(Event::Request(event)).ok();
+    pub fn report_step(&self, key: RequestKey, step: Step) {
+        let event = RequestEvent { key, time_us: self.shared.clock.read_elapsed_us(), step };
+        self.shared.events.send(Event::Request(event)).ok();
     }
 
     /// Returns the future that reports the outcome of a transaction.
@@ -193,29 +225,31 @@ impl Dispatcher {
         transaction: Transaction,
     ) -> impl Future<Output = ()> + use<> {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
-        let is_audited = key.sequence.is_multiple_of(AUDIT_INTERVAL);
-        let submitted_at_us = self.clock.read_elapsed_us();
+        let submitted_at_us = self.shared.clock.read_elapsed_us();
         record_signing(&transaction);
         // The client queues the transaction in this call, which keeps each account's order.
         let outcome =
-            self.endpoints.select_client(key.region, endpoint).submit_traced_transaction(transaction);
+            self.endpoints.select_submission_client(key.region, endpoint).submit_traced_transaction(transaction);
         async move {
             let (outcome, trace) = outcome.await;
-            let convert_time = |time: Instant| (time - dispatcher.clock.start).as_micros() as u64;
+            let convert_time = |time: Instant| (time - dispatcher.shared.clock.start).as_micros() as u64;
             let accepted_at_us = trace.accepted_at.map(convert_time);
             let delivery =
                 trace.delivery.map(|delivery| (delivery.endpoint, convert_time(delivery.received_at)));
-            let mut audited = None;
-            if let Outcome::Confirmed(confirmation) = &outcome {
-                dispatcher.raise_shown_height(key.account, confirmation.get_height());
-                audited = is_audited.then(|| confirmation.get_height());
-            }
-            dispatcher
-                .report_step(key, Step::Resolved { id, outcome, submitted_at_us, accepted_at_us, delivery });
-            if let Some(first_height) = audited {
-                tokio::spawn(dispatcher.audit_confirmation(key, endpoint, id, first_height));
+            let resolution = Resolution { id, outcome, submitted_at_us, accepted_at_us, delivery };
+            dispatcher.report_resolution(key, endpoint, resolution);
+        }
+    }
+
+    pub fn report_resolution(self: &Arc<Self>, key: RequestKey, endpoint: u32, resolution: Resolution) {
+        if let Outcome::Confirmed(confirmation) = &resolution.outcome {
+            let height = confirmation.get_height();
+            self.raise_shown_height(key.account, height);
+            if key.sequence.is_multiple_of(AUDIT_INTERVAL) {
+                tokio::spawn(self.clone().audit_confirmation(key, endpoint, resolution.id, height));
             }
         }
+        self.report_step(key, Step::Resolved(resolution));
     }
 
     async fn audit_confirmation(
@@ -234,8 +268,8 @@ impl Dispatcher {
     /// The checker relies on two orders: a read takes its start time before it loads the shown height, and
     /// an outcome takes its time after it has raised that height.
     async fn execute_read(self: Arc<Self>, key: RequestKey, endpoint: u32, query: Query) {
-        let started_at_us = self.clock.read_elapsed_us();
-        let min_height = Height(self.shown_heights[key.account as usize].load(Ordering::SeqCst));
+        let started_at_us = self.shared.clock.read_elapsed_us();
+        let min_height = Height(self.shared.shown_heights[key.account as usize].load(Ordering::SeqCst));
         let client = self.endpoints.select_client(key.region, endpoint).with_min_height(min_height);
         let header = match query {
             Query::Account(address) => client.get_account(address).await.map(|answer| answer.header),
@@ -250,6 +284,6 @@ impl Dispatcher {
     }
 
     fn raise_shown_height(&self, account: u32, height: Height) {
-        self.shown_heights[account as usize].fetch_max(height.0, Ordering::SeqCst);
+        self.shared.shown_heights[account as usize].fetch_max(height.0, Ordering::SeqCst);
     }
 }

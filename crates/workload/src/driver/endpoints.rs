@@ -8,6 +8,8 @@ use jonquil_client::{Client, ClientConfig, ClientError, NodeStatus};
 use jonquil_types::testing::get_reference_delay;
 use jonquil_types::{Genesis, NodePhase};
 
+use super::{Request, RequestContent};
+
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long discovery waits for a node to be active.
 const READY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,6 +22,8 @@ pub(super) struct Endpoints {
     clients: Vec<Vec<Client>>,
     /// The failover order of each of `clients`.
     orders: Vec<Vec<Vec<usize>>>,
+    /// The index in `nodes` of the endpoint that gets all transactions, if there is one.
+    submission_node: Option<usize>,
 }
 
 /// Returns the region names in order of first appearance, which is what a record's `region` indexes.
@@ -124,17 +128,20 @@ impl Endpoints {
                 .map(|client| orders.iter().map(|order| client.with_endpoint_order(order)).collect())
         };
         let nodes = build_views(&(0..endpoint_count).map(|index| vec![index]).collect())?;
-        Ok(Self { nodes, clients: orders.iter().map(build_views).collect::<Result<_, _>>()?, orders })
+        Ok(Self { nodes, clients: orders.iter().map(build_views).collect::<Result<_, _>>()?, orders, submission_node: None })
     }
 
-    /// Returns `count` copies, each of which opens its own connections. So does each region, which would otherwise get
-    /// its certificates from another region without the delay between them.
-    pub fn create_copies(&self, count: usize, genesis: &Genesis, addresses: &[String]) -> Result<Vec<Self>> {
-        let create_copy = |_| {
-            let create_client = || Client::new(genesis, addresses, ClientConfig::default());
-            Self::from_orders(create_client, addresses.len(), self.orders.clone())
-        };
-        (0..count).map(create_copy).collect()
+    pub fn with_submission_node(self, submission_node: Option<usize>) -> Result<Self> {
+        let (index, count) = (submission_node.unwrap_or(0), self.nodes.len());
+        ensure!(index < count, "--submit-to {index} is not below the number of endpoints, {count}");
+        Ok(Self { submission_node, ..self })
+    }
+
+    /// Returns a copy that opens its own connections. So does each region, which would otherwise get its certificates
+    /// from another region without the delay between them.
+    pub fn create_copy(&self, genesis: &Genesis, addresses: &[String]) -> Result<Self> {
+        let create_client = || Client::new(genesis, addresses, ClientConfig::default());
+        Self::from_orders(create_client, addresses.len(), self.orders.clone())?.with_submission_node(self.submission_node)
     }
 
     /// `region` is an index of [`list_regions`]. A region with no endpoint uses the nearest one's.
@@ -143,10 +150,15 @@ impl Endpoints {
         &clients[endpoint as usize % clients.len()]
     }
 
-    /// Returns the index in `nodes` of the first endpoint of [`Self::select_client`].
-    pub fn get_node_index(&self, region: u32, endpoint: u32) -> usize {
-        let orders = &self.orders[region as usize];
-        orders[endpoint as usize % orders.len()][0]
+    pub fn select_submission_client(&self, region: u32, endpoint: u32) -> &Client {
+        self.submission_node.map_or_else(|| self.select_client(region, endpoint), |index| &self.nodes[index])
+    }
+
+    /// Returns the index in `nodes` of the first endpoint that `request` is sent to.
+    pub fn get_node_index(&self, request: &Request) -> usize {
+        let orders = &self.orders[request.key.region as usize];
+        let submission_node = self.submission_node.filter(|_| matches!(request.content, RequestContent::Transaction(_)));
+        submission_node.unwrap_or_else(|| orders[request.endpoint as usize % orders.len()][0])
     }
 
     /// Returns a client in the region after `region`, for a second opinion.

@@ -5,15 +5,21 @@
 //! (one second ahead)                    (at `at_us`)       (verification)    (tallies, history)
 //! ```
 //!
+//! With `--presign` the signing threads only rebuild transactions around stored signatures, and the dispatch thread
+//! passes them to the [`direct`] connections instead of the client library.
+//!
 //! A run owns its threads and its Tokio runtimes, so nothing of it outlives the report or a cancellation.
 
 mod assignment;
+mod direct;
 mod dispatch;
 mod endpoints;
 mod monitor;
+mod presigning;
 mod recorder;
 mod schedule;
 mod signing;
+mod signing_times;
 
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
@@ -27,13 +33,15 @@ use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Genesis, Timestamp};
 use tokio::sync::oneshot;
 
-use self::dispatch::start_dispatch;
+use self::direct::DirectSenders;
+use self::dispatch::Dispatch;
 use self::endpoints::Endpoints;
 pub(crate) use self::endpoints::fetch_status;
 pub use self::endpoints::{build_failover_order, list_regions};
 use self::monitor::Monitor;
+use self::presigning::presign_run;
 use self::recorder::{Event, Recorder};
-pub use self::schedule::Schedule;
+pub use self::schedule::{Schedule, ScheduledRecord};
 pub use self::signing::{Request, RequestContent, Signer};
 use crate::report::{Measurements, NodeFigures, RunDescription};
 use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
@@ -53,12 +61,12 @@ struct RunClock {
 }
 
 impl RunClock {
-    fn new(start_at: Option<Timestamp>) -> Result<Self> {
+    fn new(start_at: Option<Timestamp>, earliest_start: Timestamp) -> Result<Self> {
         let (instant, now) = (Instant::now(), Timestamp::read_system_clock());
-        let started_at = start_at.unwrap_or(now + START_DELAY);
+        let started_at = start_at.unwrap_or(earliest_start.max(now + START_DELAY));
         ensure!(
             started_at >= now,
-            "--start-at was {:.1?} ago when the endpoints were ready",
+            "--start-at was {:.1?} ago when the driver was ready",
             now - started_at
         );
         Ok(Self { start: instant + (started_at - now), started_at })
@@ -129,18 +137,25 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let history =
         options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
     let mut warnings = Vec::new();
-    let endpoints = Arc::new(Endpoints::discover_nodes(genesis, addresses, &mut warnings).await?);
+    let endpoints = Arc::new(Endpoints::discover_nodes(genesis, addresses, &mut warnings).await?.with_submission_node(options.submit_to)?);
     check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
 
-    let clock = RunClock::new(options.start_at)?;
+    let mut signer = Signer::new(network_seed, account_count, chain_id, Timestamp(0), options.validity_window);
+    let signatures = if options.presign { Some(presign_run(options, genesis, &mut signer).await?) } else { None };
+    let clock = RunClock::new(options.start_at, signer.started_at)?;
+    if !options.presign {
+        signer.started_at = clock.started_at;
+    }
+    let signer = Arc::new(signer);
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
     let monitor = Monitor::start_polling(&endpoints, clock, is_first_part);
-    let signer =
-        Signer::new(network_seed, account_count, chain_id, clock.started_at, options.validity_window);
-    let batches = schedule.start_signing(signer, clock)?;
-    let thread_endpoints =
-        endpoints.create_copies((2 * count_cores()).min(MAX_CLIENT_THREADS), genesis, addresses)?;
-    let (events, stop_signal) = start_dispatch(endpoints, thread_endpoints, batches, account_count, clock)?;
+    let batches = schedule.start_signing(&signer, signatures, clock)?;
+    let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock);
+    let create_dispatcher = || Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses)?));
+    let start_senders = || DirectSenders::start_senders(create_dispatcher()?, signer.clone(), addresses, options);
+    let direct_senders = options.presign.then(start_senders).transpose()?;
+    let dispatchers = (0..(2 * count_cores()).min(MAX_CLIENT_THREADS)).map(|_| create_dispatcher());
+    dispatch.start_threads(endpoints.clone(), dispatchers.collect::<Result<_>>()?, direct_senders, batches)?;
     let mut recorder = Recorder::new(list_regions(genesis), history);
     let run = record_events(&mut recorder, &events, clock, options).await?;
     drop((events, stop_signal));

@@ -28,6 +28,15 @@ pub(super) struct RequestEvent {
     pub step: Step,
 }
 
+pub(super) struct Resolution {
+    pub id: TransactionId,
+    pub outcome: Outcome,
+    pub submitted_at_us: u64,
+    pub accepted_at_us: Option<u64>,
+    /// See [`ClientTrace::delivery`].
+    pub delivery: Option<(usize, u64)>,
+}
+
 pub(super) enum Step {
     Sent {
         /// The ID and the size in bytes; `None` for a read.
@@ -35,14 +44,7 @@ pub(super) enum Step {
     },
     /// The driver had too many outstanding requests.
     Dropped,
-    Resolved {
-        id: TransactionId,
-        outcome: Outcome,
-        submitted_at_us: u64,
-        accepted_at_us: Option<u64>,
-        /// See [`ClientTrace::delivery`].
-        delivery: Option<(usize, u64)>,
-    },
+    Resolved(Resolution),
     Read {
         started_at_us: u64,
         min_height: Height,
@@ -91,7 +93,7 @@ impl Recorder {
     pub fn record_event(&mut self, RequestEvent { key, time_us, step }: RequestEvent) -> Result<()> {
         match step {
             Step::Sent { .. } => self.outstanding_count += 1,
-            Step::Dropped | Step::Resolved { .. } | Step::Read { .. } => self.outstanding_count -= 1,
+            Step::Dropped | Step::Resolved(_) | Step::Read { .. } => self.outstanding_count -= 1,
             Step::Audited { .. } => {}
         }
         match step {
@@ -101,7 +103,7 @@ impl Recorder {
                 self.write_event(HistoryEvent::Signed { id, sequence: key.sequence })?;
             }
             Step::Dropped => self.tallies.count_cause("not sent: too many outstanding requests".into()),
-            Step::Resolved { id, outcome, submitted_at_us, accepted_at_us, delivery } => {
+            Step::Resolved(Resolution { id, outcome, submitted_at_us, accepted_at_us, delivery }) => {
                 if let Outcome::Confirmed(confirmation) = &outcome {
                     let Header { height, proposer, time: block_time, .. } = confirmation.header.header;
                     self.sampler.offer_trace(ClientTrace {

@@ -1,15 +1,16 @@
 //! Reads or generates the records, selects this process's part, and has them signed ahead of time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, Sender, bounded};
-use jonquil_types::Genesis;
+use jonquil_types::{Genesis, Signature};
 
+use super::presigning::StoredSignatures;
 use super::signing::{Request, Signer};
+use super::signing_times::{SessionTails, SigningClock};
 use super::{RunClock, count_cores, list_regions};
 use crate::report::{Part, RequestKey, RunDescription};
 use crate::surge::FairShareTracker;
@@ -39,6 +40,7 @@ pub struct Schedule {
     next_record: Option<TraceRecord>,
     next_sequence: u64,
     signing_clock: SigningClock,
+    session_tails: SessionTails,
     duration: Option<Duration>,
     warm_up_s: Option<u64>,
     region_count: u32,
@@ -51,27 +53,19 @@ pub(super) enum Batch {
     End(Result<RunDescription>),
 }
 
-/// The `at_us` of the key is the send time, and that of the record is the signing time.
-pub(super) type KeyedRecord = (RequestKey, TraceRecord);
-type SigningJob = (Vec<KeyedRecord>, Sender<Vec<Request>>);
-
-/// Gives the transactions of each account strictly increasing signing times, also where their send times are equal,
-/// because a cancel voids only orders with a smaller `valid_from`.
-#[derive(Default)]
-struct SigningClock {
-    at_us: u64,
-    /// The last signing time of each account, unless it is below `at_us`.
-    last_times_us: BTreeMap<u32, u64>,
+/// The `at_us` of `key` is the send time, and that of `record` is the signing time.
+pub struct ScheduledRecord {
+    pub key: RequestKey,
+    pub record: TraceRecord,
+    /// The signing time of the predecessor in the client session.
+    pub after_us: Option<u64>,
 }
 
-impl SigningClock {
-    /// `at_us` must not decrease between calls.
-    fn assign_time(&mut self, account: u32, at_us: u64) -> u64 {
-        if std::mem::replace(&mut self.at_us, at_us) != at_us {
-            self.last_times_us.retain(|_, time_us| *time_us >= at_us);
-        }
-        *self.last_times_us.entry(account).and_modify(|time_us| *time_us += 1).or_insert(at_us)
-    }
+struct SigningJob {
+    records: Vec<ScheduledRecord>,
+    /// The seed and the signatures of a presigned batch.
+    stored: Option<(u64, Box<[Signature]>)>,
+    reply: Sender<Vec<Request>>,
 }
 
 /// Whether `part` sends the records of `account` in `region`. The parts of one shard count are disjoint
@@ -155,6 +149,7 @@ impl Schedule {
             next_record: None,
             next_sequence: 0,
             signing_clock: SigningClock::default(),
+            session_tails: SessionTails::new(options.validity_window),
             duration,
             warm_up_s,
             region_count,
@@ -163,15 +158,18 @@ impl Schedule {
     }
 
     /// Returns the batches in order of time. The threads end when the receiver is dropped.
-    pub(super) fn start_signing(self, signer: Signer, clock: RunClock) -> Result<Receiver<Batch>> {
+    pub(super) fn start_signing(self, signer: &Arc<Signer>, mut signatures: Option<StoredSignatures>, clock: RunClock) -> Result<Receiver<Batch>> {
         let (job_sender, jobs) = bounded::<SigningJob>(MAX_QUEUED_BATCHES);
-        let signer = Arc::new(signer);
         for _ in 0..count_cores().min(MAX_SIGNING_THREADS) {
             let (jobs, signer) = (jobs.clone(), signer.clone());
             thread::Builder::new().name("load-signer".into()).spawn(move || {
                 lower_signing_priority();
-                for (records, reply) in jobs {
-                    reply.send(signer.prepare_requests(&records, rand::random())).ok();
+                for SigningJob { records, stored, reply } in jobs {
+                    let requests = match stored {
+                        Some((seed, signatures)) => signer.restore_requests(&records, seed, &signatures),
+                        None => signer.prepare_requests(&records, rand::random()),
+                    };
+                    reply.send(requests).ok();
                 }
             })?;
         }
@@ -180,11 +178,12 @@ impl Schedule {
             let summary = self.emit_batches(|records| {
                 thread::sleep(
                     clock
-                        .compute_delay(records[0].0.at_us)
+                        .compute_delay(records[0].key.at_us)
                         .saturating_sub(Duration::from_micros(LOOKAHEAD_US)),
                 );
                 let (reply, requests) = bounded(1);
-                let is_sent = job_sender.send((records, reply)).is_ok()
+                let stored = signatures.as_mut().map(|signatures| signatures.take_batch(&records)).transpose()?;
+                let is_sent = job_sender.send(SigningJob { records, stored, reply }).is_ok()
                     && batch_sender.send(Batch::Requests(requests)).is_ok();
                 ensure!(is_sent, "the run has stopped");
                 Ok(())
@@ -196,7 +195,7 @@ impl Schedule {
 
     fn emit_batches(
         mut self,
-        mut emit_batch: impl FnMut(Vec<KeyedRecord>) -> Result<()>,
+        mut emit_batch: impl FnMut(Vec<ScheduledRecord>) -> Result<()>,
     ) -> Result<RunDescription> {
         while let Some(batch) = self.read_batch()? {
             emit_batch(batch)?;
@@ -225,25 +224,35 @@ impl Schedule {
     }
 
     /// Returns the next records of this part, or `None` at the end. No batch is empty.
-    pub fn read_batch(&mut self) -> Result<Option<Vec<KeyedRecord>>> {
-        let mut batch: Vec<KeyedRecord> = Vec::with_capacity(MAX_BATCH_RECORDS);
+    pub fn read_batch(&mut self) -> Result<Option<Vec<ScheduledRecord>>> {
+        let mut batch: Vec<ScheduledRecord> = Vec::with_capacity(MAX_BATCH_RECORDS);
         while batch.len() < MAX_BATCH_RECORDS {
             if self.next_record.is_none() {
                 self.next_record = self.read_record()?;
             }
-            let end_us = batch.first().map_or(u64::MAX, |(first, _)| first.at_us + MAX_BATCH_SPAN_US);
+            let end_us = batch.first().map_or(u64::MAX, |first| first.key.at_us + MAX_BATCH_SPAN_US);
             let Some(record) = self.next_record.take_if(|record| record.at_us <= end_us) else { break };
-            let TraceRecord { at_us, region, account, operation, .. } = record;
-            let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
-            let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
-            let sequence = self.next_sequence;
-            self.next_sequence += 1;
-            batch.push((
-                RequestKey { at_us, sequence, region, account, is_cancel, is_fair_cancel: is_fair && is_cancel },
-                TraceRecord { at_us: self.signing_clock.assign_time(account, at_us), ..record },
-            ));
+            batch.push(self.schedule_record(record));
         }
         Ok((!batch.is_empty()).then_some(batch))
+    }
+
+    fn schedule_record(&mut self, record: TraceRecord) -> ScheduledRecord {
+        let TraceRecord { at_us, region, account, operation, .. } = record;
+        let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
+        let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
+        let key = RequestKey {
+            at_us,
+            sequence: self.next_sequence,
+            region,
+            account,
+            is_cancel,
+            is_fair_cancel: is_fair && is_cancel,
+        };
+        self.next_sequence += 1;
+        let record = TraceRecord { at_us: self.signing_clock.assign_time(account, at_us), ..record };
+        let after_us = if operation.is_read() { None } else { self.session_tails.append_record(&record) };
+        ScheduledRecord { key, record, after_us }
     }
 
     /// Describes the whole workload once `read_batch` has returned `None`.
@@ -257,13 +266,6 @@ impl Schedule {
 mod tests {
     use super::*;
     use crate::Shard;
-
-    #[test]
-    fn signing_times_increase_strictly_for_each_account() {
-        let mut clock = SigningClock::default();
-        let records = [(0, 0), (1, 0), (0, 0), (0, 0), (0, 1), (1, 1), (0, 9)];
-        assert_eq!(records.map(|(account, at_us)| clock.assign_time(account, at_us)), [0, 0, 1, 2, 3, 1, 9]);
-    }
 
     #[test]
     fn shards_partition_the_records_and_keep_to_one_region() {

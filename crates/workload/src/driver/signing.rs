@@ -4,6 +4,7 @@
 //! scalars, so each takes a point addition instead of a multiplication. Two such signatures reveal the key:
 //! this is only for test accounts, whose keys anyone can derive from the network seed.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
@@ -11,20 +12,19 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_client::build_default_window;
 use jonquil_exchange::MarketId;
 use jonquil_types::{
-    Address, ChainId, PublicKey, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
+    Address, ChainId, PublicKey, SessionPosition, TransactionError, ValidityWindow, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
 };
-use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
-use super::schedule::KeyedRecord;
+use super::schedule::ScheduledRecord;
 use crate::allocations::derive_scalar;
 use crate::report::RequestKey;
 use crate::trace::{TraceOperation, TraceRecord};
 
-/// Deriving an address costs several times as much as a signature. A new address evicts the one in its slot.
-const MAX_CACHED_ADDRESSES: u32 = 1 << 21;
+/// The commitments of one batch share a field inversion.
+const COMMITMENT_BATCH_LENGTH: usize = 64;
 
 pub struct Request {
     pub key: RequestKey,
@@ -46,9 +46,13 @@ pub enum Query {
 pub struct Signer {
     network_seed: u64,
     chain_id: ChainId,
-    started_at: Timestamp,
+    /// The time from which the signing times of the records count.
+    pub(super) started_at: Timestamp,
     window_length: Duration,
-    addresses: Vec<Mutex<Option<(u32, Address)>>>,
+    /// `None` selects version 1.
+    first_session_id: Option<u64>,
+    /// Indexed by account. Deriving an address costs several times as much as a signature.
+    addresses: Vec<OnceLock<Address>>,
 }
 
 /// The nonce of one signature, with the encoding of its multiple of the base point.
@@ -57,13 +61,28 @@ struct Commitment {
     point: [u8; 32],
 }
 
-fn generate_commitments(count: usize, seed: [u8; 32]) -> impl Iterator<Item = Commitment> {
-    let first_nonce = Scalar::from_bytes_mod_order(seed);
-    let add_base_point = |point: &EdwardsPoint| Some(point + ED25519_BASEPOINT_POINT);
-    let points = std::iter::successors(Some(EdwardsPoint::mul_base(&first_nonce)), add_base_point);
-    let encodings = EdwardsPoint::compress_batch_alloc(&points.take(count).collect::<Vec<_>>());
-    (encodings.into_iter().zip(0_u64..))
-        .map(move |(point, index)| Commitment { nonce: first_nonce + Scalar::from(index), point: point.0 })
+/// An endless supply of commitments.
+pub(super) struct Commitments {
+    next_nonce: Scalar,
+    batch: Vec<Commitment>,
+}
+
+impl Commitments {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { next_nonce: Scalar::from_bytes_mod_order(seed), batch: Vec::new() }
+    }
+
+    fn take_commitment(&mut self) -> Commitment {
+        if self.batch.is_empty() {
+            let add_base_point = |point: &EdwardsPoint| Some(point + ED25519_BASEPOINT_POINT);
+            let points = std::iter::successors(Some(EdwardsPoint::mul_base(&self.next_nonce)), add_base_point);
+            for point in EdwardsPoint::compress_batch_alloc(&Vec::from_iter(points.take(COMMITMENT_BATCH_LENGTH))) {
+                self.batch.push(Commitment { nonce: self.next_nonce, point: point.0 });
+                self.next_nonce += Scalar::ONE;
+            }
+        }
+        self.batch.pop().expect("the batch was refilled")
+    }
 }
 
 impl Signer {
@@ -74,53 +93,108 @@ impl Signer {
         started_at: Timestamp,
         window_length: Duration,
     ) -> Self {
-        let addresses = (0..account_count.clamp(1, MAX_CACHED_ADDRESSES)).map(|_| Mutex::new(None)).collect();
-        Self { network_seed, chain_id, started_at, window_length, addresses }
+        let addresses = vec![OnceLock::new(); account_count as usize];
+        Self { network_seed, chain_id, started_at, window_length, first_session_id: None, addresses }
+    }
+
+    /// Signs version 2, in one client session for each account, region and endpoint.
+    pub fn with_sessions(self, first_session_id: u64) -> Self {
+        Self { first_session_id: Some(first_session_id), ..self }
     }
 
     fn get_address(&self, account: u32) -> Address {
-        let mut slot = self.addresses[account as usize % self.addresses.len()].lock();
-        slot.take_if(|(cached_account, _)| *cached_account != account);
-        let derive_address =
-            || PublicKey(EdwardsPoint::mul_base(&derive_scalar(self.network_seed, account)).compress().0);
-        slot.get_or_insert_with(|| (account, derive_address())).1
+        *self.addresses[account as usize].get_or_init(|| {
+            PublicKey(EdwardsPoint::mul_base(&derive_scalar(self.network_seed, account)).compress().0)
+        })
     }
 
-    fn sign_transaction(
+    /// Caches the addresses that `record` needs.
+    pub(super) fn derive_addresses(&self, record: &TraceRecord) {
+        self.get_address(record.account);
+        if let TraceOperation::Transfer { to, .. } = record.operation {
+            self.get_address(to);
+        }
+    }
+
+    fn sign_message(&self, account: u32, message: &[u8], commitments: &mut Commitments) -> Signature {
+        let commitment = commitments.take_commitment();
+        let signed_bytes = build_signed_bytes(SignatureDomain::Transaction, self.chain_id, message);
+        let hasher = Sha512::new_with_prefix(commitment.point).chain_update(self.get_address(account).0);
+        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
+        let response = commitment.nonce + challenge * derive_scalar(self.network_seed, account);
+        Signature(std::array::from_fn(|index| [&commitment.point, response.as_bytes()][index / 32][index % 32]))
+    }
+
+    pub(super) fn sign_in_session(
         &self,
-        record: &TraceRecord,
+        account: u32,
+        position: SessionPosition,
+        window: ValidityWindow,
+        payload: &[u8],
+        commitments: &mut Commitments,
+    ) -> Result<Transaction, TransactionError> {
+        let sign_message = |message: &[u8]| self.sign_message(account, message, commitments);
+        Transaction::sign_externally_in_session(self.get_address(account), position, window, payload, sign_message)
+    }
+
+    fn build_window(&self, signing_time_us: u64) -> ValidityWindow {
+        let valid_from = build_default_window(self.started_at + Duration::from_micros(signing_time_us)).valid_from;
+        ValidityWindow { valid_from, expires_at: valid_from + self.window_length }
+    }
+
+    fn build_transaction(
+        &self,
+        ScheduledRecord { record, after_us, .. }: &ScheduledRecord,
         nonce: u64,
         payload: &[u8],
-        commitment: &Commitment,
+        sign_message: impl FnOnce(&[u8]) -> Signature,
     ) -> Transaction {
-        let address = self.get_address(record.account);
-        let sign_message = |message: &[u8]| {
-            let signed_bytes = build_signed_bytes(SignatureDomain::Transaction, self.chain_id, message);
-            let hasher = Sha512::new_with_prefix(commitment.point).chain_update(address.0);
-            let challenge =
-                Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
-            let response = commitment.nonce + challenge * derive_scalar(self.network_seed, record.account);
-            Signature(std::array::from_fn(|index| {
-                [&commitment.point, response.as_bytes()][index / 32][index % 32]
-            }))
+        let (address, window) = (self.get_address(record.account), self.build_window(record.at_us));
+        let result = match self.first_session_id {
+            Some(first_session_id) => {
+                let position = SessionPosition {
+                    session_id: first_session_id ^ (u64::from(record.region) << 32 | u64::from(record.endpoint)),
+                    after: after_us.map(|time_us| self.build_window(time_us).valid_from),
+                };
+                Transaction::sign_externally_in_session(address, position, window, payload, sign_message)
+            }
+            None => Transaction::sign_externally(address, nonce, window, payload, sign_message),
         };
-        let mut window = build_default_window(self.started_at + Duration::from_micros(record.at_us));
-        window.expires_at = window.valid_from + self.window_length;
-        Transaction::sign_externally(address, nonce, window, payload, sign_message)
-            .expect("the record's size is within the limit")
+        result.expect("the record's size is within the limit, and after precedes valid_from")
     }
 
-    /// The transactions get consecutive nonces from `first_nonce`, which also seeds their memos and signatures.
-    /// The driver draws it at random, so that equal records and repeated runs give distinct transactions.
-    pub fn prepare_requests(&self, records: &[KeyedRecord], first_nonce: u64) -> Vec<Request> {
-        let (mut random, mut nonce) = (ChaCha8Rng::seed_from_u64(first_nonce), first_nonce);
-        let commitments = generate_commitments(records.len(), random.random());
-        let prepare_request = |(&(key, ref record), commitment): (&KeyedRecord, Commitment)| {
-            let TraceRecord { endpoint, account, operation, .. } = *record;
-            let content = match (record.to_payload(|to| self.get_address(to)), operation) {
+    /// `seed` determines the memos and the signatures, and is the first nonce of version 1. The driver draws it at
+    /// random, so that repeated runs give distinct transactions.
+    pub fn prepare_requests(&self, records: &[ScheduledRecord], seed: u64) -> Vec<Request> {
+        let mut commitments = Commitments::new(ChaCha8Rng::seed_from_u64(!seed).random());
+        self.build_requests(records, seed, |account, message| self.sign_message(account, message, &mut commitments))
+    }
+
+    /// Returns what [`Self::prepare_requests`] returned for `records` and `seed`, given the signatures of that result.
+    pub(super) fn restore_requests(
+        &self,
+        records: &[ScheduledRecord],
+        seed: u64,
+        signatures: &[Signature],
+    ) -> Vec<Request> {
+        let mut signatures = signatures.iter();
+        self.build_requests(records, seed, |_, _| *signatures.next().expect("each transaction has a signature"))
+    }
+
+    fn build_requests(
+        &self,
+        records: &[ScheduledRecord],
+        seed: u64,
+        mut sign_message: impl FnMut(u32, &[u8]) -> Signature,
+    ) -> Vec<Request> {
+        let (mut random, mut nonce) = (ChaCha8Rng::seed_from_u64(seed), seed);
+        let build_request = |scheduled: &ScheduledRecord| {
+            let TraceRecord { endpoint, account, operation, .. } = scheduled.record;
+            let content = match (scheduled.record.to_payload(|to| self.get_address(to)), operation) {
                 (Some(mut payload), _) => {
                     random.fill(payload.memo.as_mut_slice());
-                    let transaction = self.sign_transaction(record, nonce, &payload.to_bytes(), &commitment);
+                    let sign_message = |message: &[u8]| sign_message(account, message);
+                    let transaction = self.build_transaction(scheduled, nonce, &payload.to_bytes(), sign_message);
                     nonce = nonce.wrapping_add(1);
                     RequestContent::Transaction(transaction)
                 }
@@ -129,9 +203,9 @@ impl Signer {
                 }
                 (None, _) => RequestContent::Read(Query::Account(self.get_address(account))),
             };
-            Request { key, endpoint, content }
+            Request { key: scheduled.key, endpoint, content }
         };
-        records.iter().zip(commitments).map(prepare_request).collect()
+        records.iter().map(build_request).collect()
     }
 }
 
@@ -143,21 +217,12 @@ mod tests {
 
     #[test]
     fn signatures_verify_under_the_derived_keys() {
-        let signer = Signer::new(7, 3, ChainId([1; 32]), Timestamp(1 << 40), Duration::from_secs(30));
+        let signer = Signer::new(7, 10, ChainId([1; 32]), Timestamp(1 << 40), Duration::from_secs(30));
         let operation = TraceOperation::Transfer { to: 1, asset: 0, amount: 1 };
-        let build_record = |account| {
-            (
-                RequestKey { account, ..RequestKey::default() },
-                TraceRecord {
-                    at_us: 0,
-                    region: 0,
-                    endpoint: 0,
-                    account,
-                    size: Some(250),
-                    batch: None,
-                    operation,
-                },
-            )
+        let build_record = |account| ScheduledRecord {
+            key: RequestKey { account, ..RequestKey::default() },
+            record: TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), batch: None, operation },
+            after_us: None,
         };
         for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record), u64::MAX) {
             let RequestContent::Transaction(transaction) = request.content else {

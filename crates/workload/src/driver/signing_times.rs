@@ -1,0 +1,79 @@
+//! Assigns each transaction its signing time and its predecessor, so that any thread can sign it in any order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use jonquil_exchange::CLOCK_SKEW_ALLOWANCE;
+
+use crate::trace::TraceRecord;
+
+/// Gives the transactions of each account strictly increasing signing times, also where their send times are equal,
+/// because a cancel voids only orders with a smaller `valid_from`.
+#[derive(Default)]
+pub(super) struct SigningClock {
+    at_us: u64,
+    /// The last signing time of each account, unless it is below `at_us`.
+    last_times_us: BTreeMap<u32, u64>,
+}
+
+impl SigningClock {
+    /// `at_us` must not decrease between calls.
+    pub fn assign_time(&mut self, account: u32, at_us: u64) -> u64 {
+        if std::mem::replace(&mut self.at_us, at_us) != at_us {
+            self.last_times_us.retain(|_, time_us| *time_us >= at_us);
+        }
+        *self.last_times_us.entry(account).and_modify(|time_us| *time_us += 1).or_insert(at_us)
+    }
+}
+
+/// The signing time of the last transaction of each client session.
+pub(super) struct SessionTails {
+    /// The time from the signing of a transaction to the end of its window.
+    lifetime_us: u64,
+    /// The key is the account, the region and the endpoint.
+    last_times_us: HashMap<[u32; 3], u64>,
+    next_pruning_us: u64,
+}
+
+impl SessionTails {
+    pub fn new(window_length: Duration) -> Self {
+        let lifetime_us = window_length.saturating_sub(CLOCK_SKEW_ALLOWANCE).as_micros() as u64;
+        Self { lifetime_us, last_times_us: HashMap::new(), next_pruning_us: 0 }
+    }
+
+    /// Returns the signing time of the predecessor of `record`, unless that has expired by the time of `record`.
+    pub fn append_record(&mut self, record: &TraceRecord) -> Option<u64> {
+        let TraceRecord { at_us, account, region, endpoint, .. } = *record;
+        let is_open = |time_us: &u64| time_us + self.lifetime_us > at_us;
+        if at_us >= self.next_pruning_us {
+            self.last_times_us.retain(|_, time_us| is_open(time_us));
+            self.next_pruning_us = at_us + self.lifetime_us;
+        }
+        self.last_times_us.insert([account, region, endpoint], at_us).filter(is_open)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::TraceOperation;
+
+    #[test]
+    fn signing_times_increase_strictly_for_each_account() {
+        let mut clock = SigningClock::default();
+        let records = [(0, 0), (1, 0), (0, 0), (0, 0), (0, 1), (1, 1), (0, 9)];
+        assert_eq!(records.map(|(account, at_us)| clock.assign_time(account, at_us)), [0, 0, 1, 2, 3, 1, 9]);
+    }
+
+    #[test]
+    fn the_predecessor_is_the_last_unexpired_transaction_of_the_account_at_that_endpoint() {
+        let (mut tails, operation) =
+            (SessionTails::new(Duration::from_secs(30)), TraceOperation::Cancel { market: 0, order_id: 0 });
+        let records = [(0, 0, 1), (1, 0, 2), (0, 1, 3), (0, 0, 4), (0, 1, 25_000_002), (0, 0, 25_000_004)];
+        let predecessors = records.map(|(account, endpoint, at_us)| {
+            tails.append_record(&TraceRecord { at_us, region: 0, endpoint, account, size: None, batch: None, operation })
+        });
+        assert_eq!(predecessors, [None, None, None, Some(1), Some(3), None]);
+    }
+}
