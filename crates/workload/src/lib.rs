@@ -17,7 +17,8 @@ pub use allocations::{Allocations, FILLER_ACCOUNTS};
 pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard};
 pub use check::{CheckReport, check_records, run_check};
 pub use driver::{
-    Request, RequestContent, Schedule, ScheduledRecord, Signer, build_failover_order, list_regions, run_load, run_load_command,
+    Request, RequestContent, Schedule, ScheduledRecord, Signer, build_failover_order, list_regions, run_load,
+    run_load_command,
 };
 pub use generator::{Generator, GeneratorConfig, RateVariation, Sweeps};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};

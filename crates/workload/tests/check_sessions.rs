@@ -42,16 +42,24 @@ fn build_records(blocks: &[&[&Transaction]], signed: &[&Transaction]) -> Records
         node.headers.push(certified);
     }
     records.chains.push(node);
-    let build_event =
-        |(sequence, transaction): (_, &&Transaction)| HistoryEvent::Signed { id: transaction.get_id(), sequence };
-    records.histories.push(History { events: (0..).zip(signed).map(build_event).collect(), ..History::default() });
+    let build_event = |(sequence, transaction): (_, &&Transaction)| HistoryEvent::Signed {
+        id: transaction.get_id(),
+        sequence,
+    };
+    records
+        .histories
+        .push(History { events: (0..).zip(signed).map(build_event).collect(), ..History::default() });
     records
 }
 
 #[track_caller]
 fn assert_violations(expected: &[ViolationKind], records: &Records) {
     let report = check_records(records);
-    assert_eq!(Vec::from_iter(report.violations.iter().map(|violation| violation.kind)), expected, "{report}");
+    assert_eq!(
+        Vec::from_iter(report.violations.iter().map(|violation| violation.kind)),
+        expected,
+        "{report}"
+    );
 }
 
 #[test]
@@ -69,7 +77,10 @@ fn a_missing_predecessor_and_a_valid_from_at_the_floor_are_reported() {
     let [first, second, third] = &sign_session();
     assert_violations(&[InvalidSessionPosition], &build_records(&[&[second]], &[]));
     assert_violations(&[InvalidSessionPosition], &build_records(&[&[first], &[third]], &[]));
-    assert_violations(&[InvalidSessionPosition], &build_records(&[&[first, second, &sign_cancel(7, None, 2)]], &[]));
+    assert_violations(
+        &[InvalidSessionPosition],
+        &build_records(&[&[first, second, &sign_cancel(7, None, 2)]], &[]),
+    );
     assert_violations(
         &[InvalidSessionPosition, InvalidSessionPosition, SigningOrderChanged],
         &build_records(&[&[first, third, second]], &[first, second, third]),
@@ -95,7 +106,10 @@ fn a_skip_expires_a_transaction_before_the_end_of_its_window() {
 fn the_floor_is_at_least_120_seconds_before_the_block_time() {
     let floor_us = -((Duration::from_secs(120) - BLOCK_INTERVAL).as_micros() as i64);
     assert_violations(&[], &build_records(&[&[&sign_cancel(7, Some(floor_us), 1)]], &[]));
-    assert_violations(&[InvalidSessionPosition], &build_records(&[&[&sign_cancel(7, Some(floor_us + 1), 1)]], &[]));
+    assert_violations(
+        &[InvalidSessionPosition],
+        &build_records(&[&[&sign_cancel(7, Some(floor_us + 1), 1)]], &[]),
+    );
 }
 
 #[test]

@@ -19,18 +19,18 @@ use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_chec
 const NETWORK_SEED: u64 = 7;
 const ACCOUNT_COUNT: u32 = 200;
 
-fn create_homes(directory: &Path) -> Vec<Home> {
-    let state = Allocations::for_generator(ACCOUNT_COUNT).unwrap().build_genesis_state(NETWORK_SEED).unwrap();
+/// The clients of one process share the certificates of a chain, so each running network needs its own `seed`.
+fn create_homes(directory: &Path, seed: u64) -> Vec<Home> {
+    let state = Allocations::for_generator(ACCOUNT_COUNT).unwrap().build_genesis_state(seed).unwrap();
     jonquil_workers::write_genesis_state(&directory.join("genesis.state"), &state).unwrap();
-    let genesis = build_genesis(NETWORK_SEED, 4, Duration::from_millis(100), state.get_root());
+    let genesis = build_genesis(seed, 4, Duration::from_millis(100), state.get_root());
     let mut addresses = ports::reserve_addresses(8).into_iter();
     let mut config = NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
     for validator in genesis.validators.as_slice() {
         config.network.peers.insert(validator.public_key, addresses.next().unwrap().to_string());
     }
     let create_home = |index| {
-        let (key, path) =
-            (derive_validator_key(NETWORK_SEED, index), directory.join(format!("node-{index}")));
+        let (key, path) = (derive_validator_key(seed, index), directory.join(format!("node-{index}")));
         config.network.listen_address = config.network.peers[&key.get_public_key()].parse().unwrap();
         config.rpc.listen_address = addresses.next().unwrap();
         write_home(&path, &config, &genesis, &key).unwrap();
@@ -56,7 +56,7 @@ async fn wait_for_transactions(genesis: &Genesis, endpoints: &[String], min_coun
 #[test]
 fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let directory = tempfile::tempdir().unwrap();
-    let homes = create_homes(directory.path());
+    let homes = create_homes(directory.path(), NETWORK_SEED);
     let start_node = |home| Node::start_validator(home, |engine| engine).unwrap();
     let mut nodes: Vec<_> = homes.iter().map(start_node).collect();
     let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
@@ -104,9 +104,39 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
 }
 
 #[test]
+fn a_presigned_run_at_one_validator_is_confirmed_and_passes_the_check() {
+    let directory = tempfile::tempdir().unwrap();
+    let homes = create_homes(directory.path(), NETWORK_SEED + 1);
+    let nodes =
+        Vec::from_iter(homes.iter().map(|home| Node::start_validator(home, |engine| engine).unwrap()));
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
+    let (runtime, history) = (tokio::runtime::Runtime::new().unwrap(), directory.path().join("history"));
+    let options = LoadOptions {
+        accounts: ACCOUNT_COUNT,
+        rate: 400,
+        duration: Some(Duration::from_secs(2)),
+        presign: true,
+        submit_to: Some(2),
+        history: Some(history.clone()),
+        ..LoadOptions::default()
+    };
+    let report = runtime.block_on(run_load(&options, &homes[0].genesis, &endpoints)).unwrap();
+    let counts = report.total.counts;
+    assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (800, 800, 40), "{report}");
+    assert_eq!(report.stage_trace.as_ref().unwrap().tail_shares["endpoint"], [(endpoints[2].clone(), 1.0)]);
+    assert!((245.0..255.0).contains(&report.mean_tx_bytes), "{report}");
+
+    let genesis = Some(homes[0].directory.join("genesis.json"));
+    let arguments = CheckArguments { genesis, histories: vec![history], endpoints, ..Default::default() };
+    let report = runtime.block_on(run_check(&arguments)).unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.to_string().contains("with the client's receipt: 800 transactions"), "{report}");
+}
+
+#[test]
 fn check_names_the_first_differing_height_of_homes_with_conflicting_changes() {
     let directory = tempfile::tempdir().unwrap();
-    let homes = create_homes(directory.path());
+    let homes = create_homes(directory.path(), NETWORK_SEED);
     let committee = homes[0].genesis.to_committee();
     let added = vec![build_added_validator(NETWORK_SEED, 4, "host:1".into())];
     let change = ValidatorChange::new(&committee, Vec::new(), added);

@@ -215,6 +215,6 @@ fn the_default_workload_is_pinned() {
     let text = serde_json::to_vec(&generate_records(build_config(2_000_000, 5000), 15)).unwrap();
     assert_eq!(
         jonquil_types::hash_parts(&[&text]).to_string(),
-        "f579c7fd468175f09a7723bb910913449291a0e435023613beacf59bcccf3741"
+        "3c554b7ff43fcd2c49f1c07d927aad31f80a6a93f9f57d2dc76a118f09f7ad0f"
     );
 }

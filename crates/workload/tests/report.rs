@@ -62,7 +62,8 @@ fn build_samples() -> Vec<(usize, Option<u64>)> {
 fn unresolved_transactions_are_infinite_and_the_warm_up_is_left_out() {
     let json = serde_json::to_value(build_report(0, &build_samples())).unwrap();
     // These are the upper bounds of the buckets of 100 ms and 198 ms.
-    let expected = serde_json::json!({"p50": 100.351, "p99": 198.655, "p999": null, "max": null, "count": 200});
+    let expected =
+        serde_json::json!({"p50": 100.351, "p99": 198.655, "p999": null, "max": null, "count": 200});
     assert_eq!(json["confirm_latency_ms"], expected);
     assert_eq!([&json["offered"], &json["confirmed"], &json["unresolved"]], [201, 200, 1]);
     assert_eq!(json["per_second"][0]["confirm_latency_ms"]["max"], 9000.0);
@@ -333,7 +334,8 @@ fn merged_stage_trace_weights_the_parts_and_attributes_the_tail() {
         build_traced_report(0, 80_000, u64::MAX).merge_report(build_traced_report(1, 2000, 2)).unwrap();
     let trace = report.stage_trace.as_ref().unwrap();
     let medians: Vec<_> = trace.stages.iter().map(|stage| stage.duration_ms.p50.unwrap()).collect();
-    assert_eq!(medians, [1.0, 100.0, 200.0, 10.0, 2.0, 4.0, 313.0]);
+    // A percentile below the maximum is the upper bound of its bucket.
+    assert_eq!(medians, [1.0, 100.0, 200.0, 10.047, 2.0, 4.0, 313.343]);
     let tail_means: Vec<_> = trace.stages.iter().map(|stage| stage.tail_mean_ms).collect();
     assert_eq!(tail_means, [1.0, 100.0, 200.0, 510.0, 2.0, 4.0, 813.0]);
     assert_eq!(trace.stages[0].duration_ms.count, 82_000);

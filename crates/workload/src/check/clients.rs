@@ -135,7 +135,9 @@ pub(super) fn check_histories(
                 }
                 HistoryEvent::Expired { id } => {
                     expired_count += 1;
-                    let Some(height) = index.inclusions.get(&id).map(|inclusion| inclusion.height) else { continue };
+                    let Some(height) = index.inclusions.get(&id).map(|inclusion| inclusion.height) else {
+                        continue;
+                    };
                     let detail =
                         format_args!("transaction {id} was reported expired, but is at height {height}");
                     findings.log.add_violation(ViolationKind::ExpiredButIncluded, detail);

@@ -30,7 +30,12 @@ impl SessionChecker {
         }
     }
 
-    pub fn check_transaction(&mut self, transaction: &IncludedTransaction, header: &Header, log: &mut ViolationLog) {
+    pub fn check_transaction(
+        &mut self,
+        transaction: &IncludedTransaction,
+        header: &Header,
+        log: &mut ViolationLog,
+    ) {
         let Some(position) = transaction.session else { return };
         let (id, height, valid_from) = (transaction.id, header.height, transaction.window.valid_from);
         let last_valid_from = self.floors.entry(transaction.nonce_key).or_default();
@@ -66,7 +71,11 @@ impl SessionChecker {
 
 /// Requires that the included transactions of each session are in the order in which the client signed them. This
 /// uses neither `after` nor `valid_from`, so it also catches a client that sets them wrongly. Returns their number.
-pub(super) fn check_signing_order(history: &History, index: &TransactionIndex, log: &mut ViolationLog) -> usize {
+pub(super) fn check_signing_order(
+    history: &History,
+    index: &TransactionIndex,
+    log: &mut ViolationLog,
+) -> usize {
     let find_inclusion = |event: &HistoryEvent| {
         let HistoryEvent::Signed { id, sequence } = *event else { return None };
         let inclusion = index.inclusions.get(&id)?;
@@ -74,11 +83,14 @@ pub(super) fn check_signing_order(history: &History, index: &TransactionIndex, l
     };
     let mut inclusions: Vec<_> = history.events.iter().filter_map(find_inclusion).collect();
     inclusions.sort_unstable();
-    for [(first_key, _, first_sequence, first_id), (key, (height, _), sequence, id)] in inclusions.array_windows() {
+    for [(first_key, _, first_sequence, first_id), (key, (height, _), sequence, id)] in
+        inclusions.array_windows()
+    {
         if first_key == key && first_sequence > sequence {
             let name = &history.name;
-            let detail =
-                format_args!("{name}: transaction {id} at height {height} follows {first_id}, which was signed later");
+            let detail = format_args!(
+                "{name}: transaction {id} at height {height} follows {first_id}, which was signed later"
+            );
             log.add_violation(ViolationKind::SigningOrderChanged, detail);
         }
     }

@@ -48,8 +48,11 @@ impl TransactionIndex {
             let detail = format_args!("transaction {id} is at heights {first_height} and {height}");
             return findings.log.add_violation(ViolationKind::DuplicateTransaction, detail);
         }
-        self.inclusions.insert(id, Inclusion { height, index, receipt, session_key: session.map(|_| nonce_key) });
-        if session.is_none() && let Some((first_height, expires_at)) = self.nonces.insert(nonce_key, (height, window.expires_at))
+        self.inclusions
+            .insert(id, Inclusion { height, index, receipt, session_key: session.map(|_| nonce_key) });
+        if session.is_none()
+            && let Some((first_height, expires_at)) =
+                self.nonces.insert(nonce_key, (height, window.expires_at))
             && block_time < expires_at
         {
             let detail =

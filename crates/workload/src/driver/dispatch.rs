@@ -115,11 +115,15 @@ fn dispatch_batches(
             Batch::End(summary) => break summary?,
         };
         for request in requests {
-            let (RequestKey { at_us, account, .. }, node_index) = (request.key, endpoints.get_node_index(&request));
+            let (RequestKey { at_us, account, .. }, node_index) =
+                (request.key, endpoints.get_node_index(&request));
             direct_senders.iter_mut().try_for_each(|senders| senders.advance_time(at_us))?;
             wait_until(clock, at_us);
             match (&mut direct_senders, request) {
-                (Some(senders), Request { key, endpoint, content: RequestContent::Transaction(transaction) }) => {
+                (
+                    Some(senders),
+                    Request { key, endpoint, content: RequestContent::Transaction(transaction) },
+                ) => {
                     senders.queue_transaction(node_index, key, endpoint, transaction)?;
                 }
                 (_, request) => {
@@ -228,8 +232,10 @@ impl Dispatcher {
         let submitted_at_us = self.shared.clock.read_elapsed_us();
         record_signing(&transaction);
         // The client queues the transaction in this call, which keeps each account's order.
-        let outcome =
-            self.endpoints.select_submission_client(key.region, endpoint).submit_traced_transaction(transaction);
+        let outcome = self
+            .endpoints
+            .select_submission_client(key.region, endpoint)
+            .submit_traced_transaction(transaction);
         async move {
             let (outcome, trace) = outcome.await;
             let convert_time = |time: Instant| (time - dispatcher.shared.clock.start).as_micros() as u64;

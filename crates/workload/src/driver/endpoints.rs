@@ -128,7 +128,12 @@ impl Endpoints {
                 .map(|client| orders.iter().map(|order| client.with_endpoint_order(order)).collect())
         };
         let nodes = build_views(&(0..endpoint_count).map(|index| vec![index]).collect())?;
-        Ok(Self { nodes, clients: orders.iter().map(build_views).collect::<Result<_, _>>()?, orders, submission_node: None })
+        Ok(Self {
+            nodes,
+            clients: orders.iter().map(build_views).collect::<Result<_, _>>()?,
+            orders,
+            submission_node: None,
+        })
     }
 
     pub fn with_submission_node(self, submission_node: Option<usize>) -> Result<Self> {
@@ -141,7 +146,8 @@ impl Endpoints {
     /// from another region without the delay between them.
     pub fn create_copy(&self, genesis: &Genesis, addresses: &[String]) -> Result<Self> {
         let create_client = || Client::new(genesis, addresses, ClientConfig::default());
-        Self::from_orders(create_client, addresses.len(), self.orders.clone())?.with_submission_node(self.submission_node)
+        Self::from_orders(create_client, addresses.len(), self.orders.clone())?
+            .with_submission_node(self.submission_node)
     }
 
     /// `region` is an index of [`list_regions`]. A region with no endpoint uses the nearest one's.
@@ -157,7 +163,8 @@ impl Endpoints {
     /// Returns the index in `nodes` of the first endpoint that `request` is sent to.
     pub fn get_node_index(&self, request: &Request) -> usize {
         let orders = &self.orders[request.key.region as usize];
-        let submission_node = self.submission_node.filter(|_| matches!(request.content, RequestContent::Transaction(_)));
+        let submission_node =
+            self.submission_node.filter(|_| matches!(request.content, RequestContent::Transaction(_)));
         submission_node.unwrap_or_else(|| orders[request.endpoint as usize % orders.len()][0])
     }
 

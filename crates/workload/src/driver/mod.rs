@@ -64,11 +64,7 @@ impl RunClock {
     fn new(start_at: Option<Timestamp>, earliest_start: Timestamp) -> Result<Self> {
         let (instant, now) = (Instant::now(), Timestamp::read_system_clock());
         let started_at = start_at.unwrap_or(earliest_start.max(now + START_DELAY));
-        ensure!(
-            started_at >= now,
-            "--start-at was {:.1?} ago when the driver was ready",
-            now - started_at
-        );
+        ensure!(started_at >= now, "--start-at was {:.1?} ago when the driver was ready", now - started_at);
         Ok(Self { start: instant + (started_at - now), started_at })
     }
 
@@ -137,11 +133,17 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let history =
         options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
     let mut warnings = Vec::new();
-    let endpoints = Arc::new(Endpoints::discover_nodes(genesis, addresses, &mut warnings).await?.with_submission_node(options.submit_to)?);
+    let endpoints = Arc::new(
+        Endpoints::discover_nodes(genesis, addresses, &mut warnings)
+            .await?
+            .with_submission_node(options.submit_to)?,
+    );
     check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
 
-    let mut signer = Signer::new(network_seed, account_count, chain_id, Timestamp(0), options.validity_window);
-    let signatures = if options.presign { Some(presign_run(options, genesis, &mut signer).await?) } else { None };
+    let mut signer =
+        Signer::new(network_seed, account_count, chain_id, Timestamp(0), options.validity_window);
+    let signatures =
+        if options.presign { Some(presign_run(options, genesis, &mut signer).await?) } else { None };
     let clock = RunClock::new(options.start_at, signer.started_at)?;
     if !options.presign {
         signer.started_at = clock.started_at;
@@ -152,10 +154,16 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let batches = schedule.start_signing(&signer, signatures, clock)?;
     let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock);
     let create_dispatcher = || Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses)?));
-    let start_senders = || DirectSenders::start_senders(create_dispatcher()?, signer.clone(), addresses, options);
+    let start_senders =
+        || DirectSenders::start_senders(create_dispatcher()?, signer.clone(), addresses, options);
     let direct_senders = options.presign.then(start_senders).transpose()?;
     let dispatchers = (0..(2 * count_cores()).min(MAX_CLIENT_THREADS)).map(|_| create_dispatcher());
-    dispatch.start_threads(endpoints.clone(), dispatchers.collect::<Result<_>>()?, direct_senders, batches)?;
+    dispatch.start_threads(
+        endpoints.clone(),
+        dispatchers.collect::<Result<_>>()?,
+        direct_senders,
+        batches,
+    )?;
     let mut recorder = Recorder::new(list_regions(genesis), history);
     let run = record_events(&mut recorder, &events, clock, options).await?;
     drop((events, stop_signal));

@@ -44,7 +44,8 @@ fn advance_seed(seed: u64, batch_count: usize) -> u64 {
 impl StoredSignatures {
     /// Returns the seed and the signatures of `records`, which is the next batch of the schedule.
     pub fn take_batch(&mut self, records: &[ScheduledRecord]) -> Result<(u64, Box<[Signature]>)> {
-        let signatures = self.batches.next().filter(|batch| batch.len() as u64 == count_transactions(records));
+        let signatures =
+            self.batches.next().filter(|batch| batch.len() as u64 == count_transactions(records));
         let seed = self.next_seed;
         self.next_seed = advance_seed(seed, 1);
         Ok((seed, signatures.context("the trace has changed since --presign read it")?))
@@ -53,11 +54,17 @@ impl StoredSignatures {
 
 fn sign_chunk(signer: &Signer, chunk: &[RecordBatch], first_seed: u64) -> Vec<Box<[Signature]>> {
     let extract_signature = |request: &Request| match &request.content {
-        RequestContent::Transaction(transaction) => transaction.as_bytes().last_chunk().copied().map(Signature),
+        RequestContent::Transaction(transaction) => {
+            transaction.as_bytes().last_chunk().copied().map(Signature)
+        }
         RequestContent::Read(_) => None,
     };
     let sign_batch = |(index, records): (usize, &RecordBatch)| {
-        signer.prepare_requests(records, advance_seed(first_seed, index)).iter().filter_map(extract_signature).collect()
+        signer
+            .prepare_requests(records, advance_seed(first_seed, index))
+            .iter()
+            .filter_map(extract_signature)
+            .collect()
     };
     chunk.par_iter().enumerate().map(sign_batch).collect()
 }
@@ -99,12 +106,16 @@ async fn survey_run(options: &LoadOptions, genesis: &Genesis, signer: &Signer) -
     let derive_addresses = |chunk: &[RecordBatch]| {
         chunk.par_iter().flatten_iter().for_each(|scheduled| signer.derive_addresses(&scheduled.record));
     };
-    let transaction_count = process_schedule(Schedule::new(options, genesis)?, progress, derive_addresses).await?;
+    let transaction_count =
+        process_schedule(Schedule::new(options, genesis)?, progress, derive_addresses).await?;
     let mut schedule = Schedule::new(options, genesis)?;
     let (sample, started_at) = (read_chunk(&mut schedule)?, Instant::now());
     rayon::join(|| read_chunk(&mut schedule), || sign_chunk(signer, &sample, 0)).0?;
     let sample_count: u64 = sample.iter().map(|records| count_transactions(records)).sum();
-    Ok((transaction_count, started_at.elapsed().mul_f64(transaction_count as f64 / sample_count.max(1) as f64)))
+    Ok((
+        transaction_count,
+        started_at.elapsed().mul_f64(transaction_count as f64 / sample_count.max(1) as f64),
+    ))
 }
 
 /// Sets `signer.started_at`. The run must start at that time, or at once if it has passed. A late start uses up at
@@ -120,8 +131,10 @@ pub(super) async fn presign_run(
         let byte_count = DecimalBytes(transaction_count * size_of::<Signature>() as u64);
         eprintln!("Signing {transaction_count} transactions: {byte_count}, about {estimate:.1?}");
         let (signing_started_at, first_seed) = (Timestamp::read_system_clock(), rand::random());
-        signer.started_at = options.start_at.unwrap_or(signing_started_at + estimate.mul_f64(ESTIMATE_FACTOR));
-        let progress = build_progress_bar(transaction_count, "{bar:20} {human_pos}/{human_len} signed, {eta} left");
+        signer.started_at =
+            options.start_at.unwrap_or(signing_started_at + estimate.mul_f64(ESTIMATE_FACTOR));
+        let progress =
+            build_progress_bar(transaction_count, "{bar:20} {human_pos}/{human_len} signed, {eta} left");
         let mut batches = Vec::new();
         let store_signatures = |chunk: &[RecordBatch]| {
             batches.extend(sign_chunk(signer, chunk, advance_seed(first_seed, batches.len())));

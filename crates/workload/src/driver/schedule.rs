@@ -158,7 +158,12 @@ impl Schedule {
     }
 
     /// Returns the batches in order of time. The threads end when the receiver is dropped.
-    pub(super) fn start_signing(self, signer: &Arc<Signer>, mut signatures: Option<StoredSignatures>, clock: RunClock) -> Result<Receiver<Batch>> {
+    pub(super) fn start_signing(
+        self,
+        signer: &Arc<Signer>,
+        mut signatures: Option<StoredSignatures>,
+        clock: RunClock,
+    ) -> Result<Receiver<Batch>> {
         let (job_sender, jobs) = bounded::<SigningJob>(MAX_QUEUED_BATCHES);
         for _ in 0..count_cores().min(MAX_SIGNING_THREADS) {
             let (jobs, signer) = (jobs.clone(), signer.clone());
@@ -182,7 +187,8 @@ impl Schedule {
                         .saturating_sub(Duration::from_micros(LOOKAHEAD_US)),
                 );
                 let (reply, requests) = bounded(1);
-                let stored = signatures.as_mut().map(|signatures| signatures.take_batch(&records)).transpose()?;
+                let stored =
+                    signatures.as_mut().map(|signatures| signatures.take_batch(&records)).transpose()?;
                 let is_sent = job_sender.send(SigningJob { records, stored, reply }).is_ok()
                     && batch_sender.send(Batch::Requests(requests)).is_ok();
                 ensure!(is_sent, "the run has stopped");

@@ -12,7 +12,8 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_client::build_default_window;
 use jonquil_exchange::MarketId;
 use jonquil_types::{
-    Address, ChainId, PublicKey, SessionPosition, TransactionError, ValidityWindow, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
+    Address, ChainId, PublicKey, SessionPosition, Signature, SignatureDomain, Timestamp, Transaction,
+    TransactionError, ValidityWindow, build_signed_bytes,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -75,8 +76,11 @@ impl Commitments {
     fn take_commitment(&mut self) -> Commitment {
         if self.batch.is_empty() {
             let add_base_point = |point: &EdwardsPoint| Some(point + ED25519_BASEPOINT_POINT);
-            let points = std::iter::successors(Some(EdwardsPoint::mul_base(&self.next_nonce)), add_base_point);
-            for point in EdwardsPoint::compress_batch_alloc(&Vec::from_iter(points.take(COMMITMENT_BATCH_LENGTH))) {
+            let points =
+                std::iter::successors(Some(EdwardsPoint::mul_base(&self.next_nonce)), add_base_point);
+            for point in
+                EdwardsPoint::compress_batch_alloc(&Vec::from_iter(points.take(COMMITMENT_BATCH_LENGTH)))
+            {
                 self.batch.push(Commitment { nonce: self.next_nonce, point: point.0 });
                 self.next_nonce += Scalar::ONE;
             }
@@ -120,9 +124,12 @@ impl Signer {
         let commitment = commitments.take_commitment();
         let signed_bytes = build_signed_bytes(SignatureDomain::Transaction, self.chain_id, message);
         let hasher = Sha512::new_with_prefix(commitment.point).chain_update(self.get_address(account).0);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
+        let challenge =
+            Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
         let response = commitment.nonce + challenge * derive_scalar(self.network_seed, account);
-        Signature(std::array::from_fn(|index| [&commitment.point, response.as_bytes()][index / 32][index % 32]))
+        Signature(std::array::from_fn(|index| {
+            [&commitment.point, response.as_bytes()][index / 32][index % 32]
+        }))
     }
 
     pub(super) fn sign_in_session(
@@ -134,11 +141,18 @@ impl Signer {
         commitments: &mut Commitments,
     ) -> Result<Transaction, TransactionError> {
         let sign_message = |message: &[u8]| self.sign_message(account, message, commitments);
-        Transaction::sign_externally_in_session(self.get_address(account), position, window, payload, sign_message)
+        Transaction::sign_externally_in_session(
+            self.get_address(account),
+            position,
+            window,
+            payload,
+            sign_message,
+        )
     }
 
     fn build_window(&self, signing_time_us: u64) -> ValidityWindow {
-        let valid_from = build_default_window(self.started_at + Duration::from_micros(signing_time_us)).valid_from;
+        let valid_from =
+            build_default_window(self.started_at + Duration::from_micros(signing_time_us)).valid_from;
         ValidityWindow { valid_from, expires_at: valid_from + self.window_length }
     }
 
@@ -153,7 +167,8 @@ impl Signer {
         let result = match self.first_session_id {
             Some(first_session_id) => {
                 let position = SessionPosition {
-                    session_id: first_session_id ^ (u64::from(record.region) << 32 | u64::from(record.endpoint)),
+                    session_id: first_session_id
+                        ^ (u64::from(record.region) << 32 | u64::from(record.endpoint)),
                     after: after_us.map(|time_us| self.build_window(time_us).valid_from),
                 };
                 Transaction::sign_externally_in_session(address, position, window, payload, sign_message)
@@ -167,7 +182,9 @@ impl Signer {
     /// random, so that repeated runs give distinct transactions.
     pub fn prepare_requests(&self, records: &[ScheduledRecord], seed: u64) -> Vec<Request> {
         let mut commitments = Commitments::new(ChaCha8Rng::seed_from_u64(!seed).random());
-        self.build_requests(records, seed, |account, message| self.sign_message(account, message, &mut commitments))
+        self.build_requests(records, seed, |account, message| {
+            self.sign_message(account, message, &mut commitments)
+        })
     }
 
     /// Returns what [`Self::prepare_requests`] returned for `records` and `seed`, given the signatures of that result.
@@ -178,7 +195,9 @@ impl Signer {
         signatures: &[Signature],
     ) -> Vec<Request> {
         let mut signatures = signatures.iter();
-        self.build_requests(records, seed, |_, _| *signatures.next().expect("each transaction has a signature"))
+        self.build_requests(records, seed, |_, _| {
+            *signatures.next().expect("each transaction has a signature")
+        })
     }
 
     fn build_requests(
@@ -194,7 +213,8 @@ impl Signer {
                 (Some(mut payload), _) => {
                     random.fill(payload.memo.as_mut_slice());
                     let sign_message = |message: &[u8]| sign_message(account, message);
-                    let transaction = self.build_transaction(scheduled, nonce, &payload.to_bytes(), sign_message);
+                    let transaction =
+                        self.build_transaction(scheduled, nonce, &payload.to_bytes(), sign_message);
                     nonce = nonce.wrapping_add(1);
                     RequestContent::Transaction(transaction)
                 }
@@ -221,7 +241,15 @@ mod tests {
         let operation = TraceOperation::Transfer { to: 1, asset: 0, amount: 1 };
         let build_record = |account| ScheduledRecord {
             key: RequestKey { account, ..RequestKey::default() },
-            record: TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), batch: None, operation },
+            record: TraceRecord {
+                at_us: 0,
+                region: 0,
+                endpoint: 0,
+                account,
+                size: Some(250),
+                batch: None,
+                operation,
+            },
             after_us: None,
         };
         for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record), u64::MAX) {

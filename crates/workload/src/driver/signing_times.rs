@@ -72,7 +72,15 @@ mod tests {
             (SessionTails::new(Duration::from_secs(30)), TraceOperation::Cancel { market: 0, order_id: 0 });
         let records = [(0, 0, 1), (1, 0, 2), (0, 1, 3), (0, 0, 4), (0, 1, 25_000_002), (0, 0, 25_000_004)];
         let predecessors = records.map(|(account, endpoint, at_us)| {
-            tails.append_record(&TraceRecord { at_us, region: 0, endpoint, account, size: None, batch: None, operation })
+            tails.append_record(&TraceRecord {
+                at_us,
+                region: 0,
+                endpoint,
+                account,
+                size: None,
+                batch: None,
+                operation,
+            })
         });
         assert_eq!(predecessors, [None, None, None, Some(1), Some(3), None]);
     }

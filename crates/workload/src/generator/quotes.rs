@@ -65,8 +65,7 @@ impl Quotes {
         let phase = (step + quote % (QUOTE_CYCLE_LENGTH - 1)) % QUOTE_CYCLE_LENGTH;
         let order_id = self.compute_order_id(quote);
         let (batch, time_in_force) = (self.get_batch_shape(quote, side), TimeInForce::PostOnly);
-        let place =
-            TraceOperation::Place { market, order_id, side, price, quantity, time_in_force };
+        let place = TraceOperation::Place { market, order_id, side, price, quantity, time_in_force };
         let operation = if step == 0 || phase == 0 {
             place
         } else if phase == QUOTE_CYCLE_LENGTH - 1 {

@@ -51,6 +51,9 @@ impl fmt::Display for WorstWindow {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let Self { region, start_s, end_s, .. } = self;
         let (p99_ms, region) = (self.get_p99_ms(), region.escape_debug());
-        writeln!(formatter, "Worst window: confirm p99 {p99_ms:.1} ms in {region}, from {start_s} s to {end_s} s")
+        writeln!(
+            formatter,
+            "Worst window: confirm p99 {p99_ms:.1} ms in {region}, from {start_s} s to {end_s} s"
+        )
     }
 }

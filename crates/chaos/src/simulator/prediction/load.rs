@@ -60,7 +60,7 @@ impl Load {
             && let Some(records) = self.schedule.read_batch()?
         {
             let first_nonce = next_nonce as u64;
-            next_nonce += records.iter().filter(|(_, record)| !record.operation.is_read()).count();
+            next_nonce += records.iter().filter(|item| !item.record.operation.is_read()).count();
             batches.push((records, first_nonce));
         }
         let (signer, chain_id) = (&self.signer, environment.chain_id);

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream};
 use hashbrown::HashMap;
 use jonquil_api::{
-    Base64, ConfirmationBatch, ErrorKind, ReceiptsCommitment, SendTransactionsParameters, SubmissionResult, methods,
+    Base64, ConfirmationBatch, ErrorKind, ReceiptsCommitment, SendTransactionsParameters, SubmissionResult,
+    methods,
 };
 use jonquil_client::{Client, ClientError, Outcome, VerificationError};
 use jonquil_types::{Height, Transaction, TransactionId};
@@ -62,7 +63,8 @@ pub(super) struct Connection {
 
 impl Connection {
     pub fn new(target: Target, dispatcher: Arc<Dispatcher>, signer: Arc<Signer>) -> Self {
-        let (commitments, gaps, state) = (Commitments::new(rand::random()), Default::default(), Default::default());
+        let (commitments, gaps, state) =
+            (Commitments::new(rand::random()), Default::default(), Default::default());
         Self { target, dispatcher, signer, commitments, gaps, state, received_at_us: 0 }
     }
 
@@ -156,25 +158,34 @@ impl Connection {
 
     fn refuse_submissions(&mut self, submissions: Vec<Submission>, error: &ClientError) {
         self.register_submissions(&submissions);
-        submissions.iter().for_each(|submission| self.refuse_transaction(&submission.transaction, error.clone()));
+        submissions
+            .iter()
+            .for_each(|submission| self.refuse_transaction(&submission.transaction, error.clone()));
     }
 
     fn send_call(&mut self, submissions: Vec<Submission>, calls: &mpsc::UnboundedSender<Message>) {
         if self.state.pending.len() >= MAX_PENDING_TRANSACTIONS {
-            return self.refuse_submissions(submissions, &ClientError::QueueFull { endpoint: self.target.authority.clone() });
+            return self.refuse_submissions(
+                submissions,
+                &ClientError::QueueFull { endpoint: self.target.authority.clone() },
+            );
         }
         self.register_submissions(&submissions);
         let mut transactions = Vec::with_capacity(submissions.len());
         for Submission { key, transaction, .. } in submissions {
             if let Some((position, window)) = self.gaps.close_gap(&transaction) {
-                let skip = self.signer.sign_in_session(key.account, position, window, &[], &mut self.commitments);
+                let skip =
+                    self.signer.sign_in_session(key.account, position, window, &[], &mut self.commitments);
                 transactions.push(skip.expect("after precedes valid_from by less than MAX_VALIDITY_WINDOW"));
             }
             transactions.push(transaction);
         }
         let sequence = self.state.next_sequence;
         let parameters = SendTransactionsParameters {
-            transactions: transactions.iter().map(|transaction| Base64::from_bytes(transaction.as_bytes())).collect(),
+            transactions: transactions
+                .iter()
+                .map(|transaction| Base64::from_bytes(transaction.as_bytes()))
+                .collect(),
             sequence: Some(sequence),
             predecessors: Vec::new(),
         };
@@ -185,18 +196,22 @@ impl Connection {
 
     async fn handle_message(&mut self, text: &str) -> Result<(), ClientError> {
         self.received_at_us = self.dispatcher.shared.clock.read_elapsed_us();
-        let message: IncomingMessage = serde_json::from_str(text).map_err(|error| self.build_transport_error(error))?;
+        let message: IncomingMessage =
+            serde_json::from_str(text).map_err(|error| self.build_transport_error(error))?;
         if let Some(notification) = message.params {
             return self.handle_confirmations(notification.result, text.len()).await;
         }
         let transactions = message.id.and_then(|id| self.state.calls.remove(&id));
-        let transactions = transactions.ok_or_else(|| self.build_transport_error("a response has an unknown id"))?;
+        let transactions =
+            transactions.ok_or_else(|| self.build_transport_error("a response has an unknown id"))?;
         let results = match message.error {
             Some(error) => vec![SubmissionResult::Error(error); transactions.len()],
             None => message.result.unwrap_or_default(),
         };
         if results.len() != transactions.len() {
-            return Err(self.build_verification_error(VerificationError::WrongSubject("another number of results")));
+            return Err(
+                self.build_verification_error(VerificationError::WrongSubject("another number of results"))
+            );
         }
         for (transaction, result) in transactions.iter().zip(results) {
             match result {
@@ -217,10 +232,16 @@ impl Connection {
         Ok(())
     }
 
-    async fn handle_confirmations(&mut self, batch: ConfirmationBatch, byte_count: usize) -> Result<(), ClientError> {
+    async fn handle_confirmations(
+        &mut self,
+        batch: ConfirmationBatch,
+        byte_count: usize,
+    ) -> Result<(), ClientError> {
         let mut result = self.verify_certificate(&batch);
         // The validator set may have changed.
-        if matches!(result, Err(VerificationError::Certificate(_))) && self.get_client().fetch_validator_changes().await.is_ok() {
+        if matches!(result, Err(VerificationError::Certificate(_)))
+            && self.get_client().fetch_validator_changes().await.is_ok()
+        {
             result = self.verify_certificate(&batch);
         }
         let result = result.and_then(|()| self.add_receipts(batch, byte_count));
@@ -246,7 +267,8 @@ impl Connection {
         }
         let Some(header) = self.get_client().get_verifier().get_cached_header(height) else { return Ok(()) };
         let is_decided = |other: &Height, _: &mut _| *other == height || *other < height - MAX_UNPROVEN_DEPTH;
-        let decided: Vec<_> = self.state.unproven.extract_if(.., is_decided).flat_map(|(_, batches)| batches).collect();
+        let decided: Vec<_> =
+            self.state.unproven.extract_if(.., is_decided).flat_map(|(_, batches)| batches).collect();
         for (batch, byte_count) in decided {
             self.state.unproven_bytes -= byte_count;
             // An honest node also executes blocks that lose their round.
@@ -275,7 +297,8 @@ impl Connection {
 
     /// Ignores a skip, and a transaction that already has its outcome.
     fn resolve_transaction(&mut self, id: TransactionId, outcome: Outcome) {
-        let Some(PendingTransaction { key, endpoint, submitted_at_us, accepted_at_us }) = self.state.pending.remove(&id)
+        let Some(PendingTransaction { key, endpoint, submitted_at_us, accepted_at_us }) =
+            self.state.pending.remove(&id)
         else {
             return;
         };

@@ -50,7 +50,10 @@ impl SessionGaps {
         // The floor is at most `MAX_VALIDITY_WINDOW` before the block time.
         gap.after.take_if(|after| gap.skipped_until - *after >= MAX_VALIDITY_WINDOW);
         let expires_at = window.expires_at.min(gap.skipped_until + MAX_VALIDITY_WINDOW);
-        Some((SessionPosition { after: gap.after, ..position }, ValidityWindow { valid_from: gap.skipped_until, expires_at }))
+        Some((
+            SessionPosition { after: gap.after, ..position },
+            ValidityWindow { valid_from: gap.skipped_until, expires_at },
+        ))
     }
 }
 

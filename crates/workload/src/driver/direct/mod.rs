@@ -84,7 +84,8 @@ impl DirectSenders {
         for (node_index, address) in addresses.iter().enumerate() {
             for target in std::iter::repeat_n(Target::new(node_index, address, None)?, connection_count) {
                 let (commands, queue) = mpsc::channel(MAX_QUEUED_CALLS);
-                connections.push(Connection::new(target, dispatcher.clone(), signer.clone()).serve_commands(queue));
+                connections
+                    .push(Connection::new(target, dispatcher.clone(), signer.clone()).serve_commands(queue));
                 buffers.push(CallBuffer { submissions: Vec::new(), byte_count: 0, commands });
             }
         }
@@ -95,7 +96,9 @@ impl DirectSenders {
             .build()?;
         connections.into_iter().for_each(|connection| drop(runtime.spawn(connection)));
         let mut stop_signal = dispatcher.shared.stop_signal.clone();
-        thread::Builder::new().name("load-sender".into()).spawn(move || runtime.block_on(stop_signal.changed()))?;
+        thread::Builder::new()
+            .name("load-sender".into())
+            .spawn(move || runtime.block_on(stop_signal.changed()))?;
         Ok(Self { buffers, connection_count, interval_index: 0 })
     }
 
@@ -119,12 +122,14 @@ impl DirectSenders {
         endpoint: u32,
         transaction: Transaction,
     ) -> Result<()> {
-        let buffer =
-            &mut self.buffers[node_index * self.connection_count + select_connection(key.account, self.connection_count)];
+        let buffer = &mut self.buffers
+            [node_index * self.connection_count + select_connection(key.account, self.connection_count)];
         buffer.byte_count += transaction.get_size();
         buffer.submissions.push(Submission { key, endpoint, transaction });
         // The other half of each limit is for skips.
-        if buffer.submissions.len() >= MAX_SUBMISSION_COUNT / 2 || buffer.byte_count >= MAX_SUBMISSION_BYTES / 2 {
+        if buffer.submissions.len() >= MAX_SUBMISSION_COUNT / 2
+            || buffer.byte_count >= MAX_SUBMISSION_BYTES / 2
+        {
             buffer.flush_call()?;
         }
         Ok(())
@@ -139,6 +144,8 @@ impl DirectSenders {
             buffer.send_command(Command::Synchronize(reply))?;
             completions.push(completion);
         }
-        completions.into_iter().try_for_each(|completion| completion.blocking_recv().context("a connection task stopped"))
+        completions
+            .into_iter()
+            .try_for_each(|completion| completion.blocking_recv().context("a connection task stopped"))
     }
 }

@@ -52,7 +52,9 @@ pub(super) fn encode_call(id: u64, method: &str, params: impl Serialize) -> Mess
         method: &'a str,
         params: P,
     }
-    Message::text(serde_json::to_string(&Call { jsonrpc: "2.0", id, method, params }).expect("params has no map"))
+    Message::text(
+        serde_json::to_string(&Call { jsonrpc: "2.0", id, method, params }).expect("params has no map"),
+    )
 }
 
 impl Target {
@@ -67,10 +69,13 @@ impl Target {
 
     async fn open_stream(&self) -> Result<TcpStream> {
         let Some(source) = self.source else { return Ok(TcpStream::connect(&self.authority).await?) };
-        let address = lookup_host(&self.authority).await?.find(|address| address.is_ipv4() == source.is_ipv4());
+        let address =
+            lookup_host(&self.authority).await?.find(|address| address.is_ipv4() == source.is_ipv4());
         let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.bind(SocketAddr::new(source, 0))?;
-        Ok(socket.connect(address.with_context(|| format!("it has no address in the family of {source}"))?).await?)
+        Ok(socket
+            .connect(address.with_context(|| format!("it has no address in the family of {source}"))?)
+            .await?)
     }
 
     /// Returns a socket that is subscribed to confirmations.
@@ -78,7 +83,8 @@ impl Target {
         let handshake = async {
             let stream = self.open_stream().await?;
             stream.set_nodelay(true)?;
-            let query = ConnectionOptions::LIBRARY_QUERY.map(|(name, value)| format!("{name}={value}")).join("&");
+            let query =
+                ConnectionOptions::LIBRARY_QUERY.map(|(name, value)| format!("{name}={value}")).join("&");
             let max_size = Some(MAX_RESPONSE_BYTES as usize);
             let config = WebSocketConfig::default().max_message_size(max_size).max_frame_size(max_size);
             let url = format!("ws://{}/{}?{query}", self.authority, self.path);
