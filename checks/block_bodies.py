@@ -29,7 +29,7 @@ def read_transactions(contents: str) -> list[bytes]:
     if reader.read_integer("B"):
         read_change(reader)
         reader.read(struct.calcsize("<H64s") * reader.read_integer())
-    return [reader.read(reader.read_integer()) for _ in range(reader.read_integer())]
+    return [reader.read(reader.read_integer("<H")) for _ in range(reader.read_integer())]
 
 
 def list_session_entries(contents: str, transaction_ids: list[str]) -> list[SessionEntry]:
