@@ -18,6 +18,7 @@ use crate::expiry::ExpiryQueue;
 use crate::id_lists::IdListCache;
 use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
+use crate::session::registry::record_client;
 use crate::unsent::get_signing_count;
 use crate::{ClientConfig, ClientError, Verifier};
 
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub unproven: Mutex<UnprovenStore>,
     /// Transactions with a lower signing number predate this client.
     pub first_signing_number: u64,
+    pub process_id: u32,
     highest_height: AtomicU64,
 }
 
@@ -145,6 +147,7 @@ impl Client {
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
             first_signing_number: get_signing_count(),
+            process_id: record_client(),
             highest_height: 0.into(),
         });
         let max_read_attempt_count = context.config.max_read_attempt_count;

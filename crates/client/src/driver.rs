@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_types::{MonotonicTime, Now, PredecessorId, Timestamp, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction, TransactionId};
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -16,11 +16,11 @@ use crate::client::Context;
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, RouteId, Router};
+use crate::session::registry::find_session;
 use crate::{Delivery, SubmissionTrace};
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
-/// The last member has the predecessors.
-type QueuedCall = (CallId, Vec<Transaction>, Vec<Option<PredecessorId>>);
+type QueuedCall = (CallId, Vec<Transaction>);
 
 pub(crate) struct Driver {
     /// The origin of `MonotonicTime`.
@@ -100,18 +100,20 @@ impl Context {
         route: RouteId,
         transaction: Transaction,
     ) -> oneshot::Receiver<Completion> {
+        let id = transaction.get_id();
+        let event = match find_session(&transaction, self.process_id) {
+            Some(session) => Event::SubmittedInSession { route, transaction, session },
+            None => Event::Submitted { route, transaction },
+        };
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
-        state.waiters.entry(transaction.get_id()).or_default().push(sender);
-        self.apply_event(&mut state, Event::Submitted { route, transaction }, None);
+        state.waiters.entry(id).or_default().push(sender);
+        self.apply_event(&mut state, event, None);
         receiver
     }
 
     fn apply_event(self: &Arc<Self>, state: &mut State, event: Event, delivery: Option<Delivery>) {
         if matches!(event, Event::Certified { .. } | Event::Replied { .. }) {
             state.router.set_block_interval(&self.config, self.get_block_interval());
-            if let Some(latest) = self.chain.verifier.get_highest_header() {
-                state.router.record_block_time(latest.header.time);
-            }
         }
         state.router.handle_event(
             event,
@@ -152,13 +154,13 @@ impl Context {
                     .zip(completions)
                     .for_each(|(waiter, completion)| _ = waiter.send(completion));
             }
-            Action::Send { endpoint, call, transactions, predecessors } => {
+            Action::Send { endpoint, call, transactions } => {
                 if state.call_queues.get(&endpoint).is_none_or(|queue| queue.is_closed()) {
                     let (sender, receiver) = mpsc::unbounded_channel();
                     tokio::spawn(start_calls(Arc::downgrade(self), endpoint, receiver));
                     state.call_queues.insert(endpoint, sender);
                 }
-                _ = state.call_queues[&endpoint].send((call, transactions, predecessors));
+                _ = state.call_queues[&endpoint].send((call, transactions));
             }
             Action::Activate { route, endpoint } => _ = state.active_endpoints[&route].send_replace(endpoint),
             Action::Probe(index) => _ = tokio::spawn(probe_endpoint(self.get_endpoint(index))),
@@ -216,16 +218,14 @@ async fn start_calls(
     {
         let connection = context.get_endpoint(index).get_connection(Purpose::Interactive).await;
         // The calls that have waited for the connection share its failure.
-        for (call, transactions, predecessors) in
-            std::iter::successors(Some(first), |_| queue.try_recv().ok())
-        {
+        for (call, transactions) in std::iter::successors(Some(first), |_| queue.try_recv().ok()) {
             let numbered =
                 connection.clone().map(|it| (it.next_sequence.fetch_add(1, Ordering::Relaxed), it));
             let endpoint = context.get_endpoint(index);
             tokio::spawn(async move {
                 let result = match numbered {
                     Ok((sequence, connection)) => {
-                        endpoint.send_transactions(&connection, sequence, &transactions, predecessors).await
+                        endpoint.send_transactions(&connection, sequence, &transactions).await
                     }
                     Err(error) => Err(error),
                 };

@@ -9,7 +9,7 @@ use jonquil_api::{
     Base64, BlockDetail, GetBlockParameters, GetTransactionParameters, NodeStatus,
     SendTransactionsParameters, SubmissionResult, TransactionResult, TransactionStatus, methods,
 };
-use jonquil_types::{Height, PredecessorId, Timestamp, Transaction};
+use jonquil_types::{Height, Timestamp, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
@@ -186,14 +186,13 @@ impl Endpoint {
         connection: &Arc<Connection>,
         sequence: u64,
         transactions: &[Transaction],
-        mut predecessors: Vec<Option<PredecessorId>>,
     ) -> Result<Vec<Reply>, ClientError> {
-        if predecessors.iter().all(Option::is_none) {
-            predecessors.clear();
-        }
         let encoded = transactions.iter().map(|item| Base64::from_bytes(item.as_bytes())).collect();
-        let parameters =
-            SendTransactionsParameters { transactions: encoded, sequence: Some(sequence), predecessors };
+        let parameters = SendTransactionsParameters {
+            transactions: encoded,
+            sequence: Some(sequence),
+            predecessors: Vec::new(),
+        };
         let (sent_at, byte_count) = (Instant::now(), connection.get_received_bytes());
         let handle_error = |error: &_| self.handle_call_error(error, connection, sent_at, byte_count);
         let mut answer = pin!(connection.call_without_timeout(methods::SEND_TRANSACTIONS, parameters));

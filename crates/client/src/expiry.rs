@@ -1,14 +1,16 @@
-//! Decides whether transactions whose windows have ended were included. One task per route scans the blocks for
-//! all of them together, so the reads do not grow with their number.
+//! Decides whether transactions were included that no further block can include: their windows have ended, or their
+//! sessions have passed them. One task per route scans the blocks for all of them together, so the reads do not grow
+//! with their number.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jonquil_api::BlockDetail;
 use jonquil_api::locks::Mutex;
-use jonquil_types::{Epoch, Height, Timestamp, Transaction, ValidityWindow};
+use jonquil_types::{Epoch, Height, Timestamp, Transaction, TransactionId, ValidityWindow};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -34,6 +36,10 @@ pub(crate) struct ExpiryQueue(Mutex<Option<mpsc::UnboundedSender<Request>>>);
 
 struct Request {
     transaction: Transaction,
+    /// The block times at which it may have been included.
+    window: ValidityWindow,
+    /// A later transaction of its session, until the verified block of that one has shortened `window`.
+    successor_id: Option<TransactionId>,
     deadline: Instant,
     /// No block up to this height includes the transaction.
     absent_height: Height,
@@ -53,20 +59,31 @@ impl Request {
 impl Client {
     /// Waits for the end of the validity window of `transaction`, and then verifies whether it was
     /// included. Sends it nowhere. The outcome is `Confirmed`, `Expired` or `Unknown`.
-    ///
-    /// Every `Expired` of the library comes from here.
     pub async fn resolve_transaction(&self, transaction: &Transaction) -> Outcome {
+        self.verify_outcome(transaction, None).await
+    }
+
+    /// Every `Expired` of the library comes from here. `successor_id` is a confirmed transaction of the same session with
+    /// at least the same `valid_from`. It ends the window early, but `transaction` may have executed before it.
+    pub(crate) async fn verify_outcome(
+        &self,
+        transaction: &Transaction,
+        successor_id: Option<TransactionId>,
+    ) -> Outcome {
         if !self.is_authentic(transaction) {
             return Outcome::Unknown(ClientError::InvalidSignature);
         }
         let remaining_time = transaction.get_window().expires_at - Timestamp::read_system_clock();
-        if !remaining_time.is_zero() {
+        let deadline = Instant::now() + remaining_time + self.context.config.expiry_timeout;
+        if !remaining_time.is_zero() && successor_id.is_none() {
             sleep(remaining_time).await;
         }
         let ((reply, receiver), outcome) = (oneshot::channel(), Outcome::Unknown(ClientError::ExpiryTimeout));
         self.queue_request(Request {
             transaction: transaction.clone(),
-            deadline: Instant::now() + self.context.config.expiry_timeout,
+            window: transaction.get_window(),
+            successor_id,
+            deadline,
             absent_height: Height(0),
             pruned_count: 0,
             outcome: outcome.clone(),
@@ -128,7 +145,32 @@ impl Client {
         self.get_verifier().ancestry.read().as_ref().map_or(0, Ancestry::get_link_count)
     }
 
+    /// Ends each window after the block of the request's successor.
+    async fn shorten_windows(&self, requests: &mut [Request]) {
+        let (now, mut groups) = (Timestamp::read_system_clock(), BTreeMap::<_, Vec<_>>::new());
+        for request in requests {
+            request.successor_id.take_if(|_| request.window.expires_at <= now);
+            if let Some(id) = request.successor_id {
+                groups.entry(id).or_default().push(request);
+            }
+        }
+        let lookups = groups.into_iter().map(|(id, group)| self.look_up_successor(id, group));
+        join_all(Vec::from_iter(lookups.take(CONCURRENT_LOOKUP_COUNT))).await;
+    }
+
+    async fn look_up_successor(&self, id: TransactionId, group: Vec<&mut Request>) {
+        if let Ok((TransactionLookup::Confirmed(successor), _)) = self.look_up_transaction(id, false).await {
+            let time = successor.header.header.time;
+            // A retired set can certify only times before its end, which would leave no block to scan.
+            for request in group.into_iter().filter(|request| request.window.valid_from <= time) {
+                request.window.expires_at = request.window.expires_at.min(time + Duration::from_micros(1));
+                request.successor_id = None;
+            }
+        }
+    }
+
     async fn scan_windows(&self, requests: &mut [Request]) {
+        self.shorten_windows(requests).await;
         // A node that is cut off must not hide the blocks that another has shown.
         let shown_height =
             self.context.driver.query_router(|router| router.get_highest_height(self.route.id));
@@ -139,8 +181,10 @@ impl Client {
             }
         };
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for request in requests.iter_mut().filter(|request| request.absent_height < latest.get_height()) {
-            let valid_from = request.transaction.get_window().valid_from;
+        let needs_scan =
+            |it: &&mut Request| it.successor_id.is_none() && it.absent_height < latest.get_height();
+        for request in requests.iter_mut().filter(needs_scan) {
+            let valid_from = request.window.valid_from;
             // The search below gaps takes many calls, so a request gets only one, after the scans of the others.
             let key = (request.pruned_count == 1, u128::from(valid_from.0) / GROUP_DURATION.as_micros());
             groups.entry(key).or_default().push(request);
@@ -170,11 +214,10 @@ impl Client {
     ) {
         let (verifier, prefixes) =
             (self.get_verifier(), group.iter().map(|it| get_prefix(&it.transaction.get_id())).collect());
-        let window =
-            group.iter().map(|it| it.transaction.get_window()).reduce(|left, right| ValidityWindow {
-                valid_from: left.valid_from.min(right.valid_from),
-                expires_at: left.expires_at.max(right.expires_at),
-            });
+        let window = group.iter().map(|it| it.window).reduce(|left, right| ValidityWindow {
+            valid_from: left.valid_from.min(right.valid_from),
+            expires_at: left.expires_at.max(right.expires_at),
+        });
         let mut lookups = Vec::new();
         match self
             .find_listings(&prefixes, window.expect("no group is empty"), latest.get_height(), searches_gaps)
@@ -186,7 +229,7 @@ impl Client {
                 for request in group {
                     match listings.get(&get_prefix(&request.transaction.get_id())) {
                         Some(height) => lookups.push(self.look_up_receipt(request, Some(*height))),
-                        None if latest.header.time >= request.transaction.get_window().expires_at => {
+                        None if latest.header.time >= request.window.expires_at => {
                             request.outcome = Outcome::Expired;
                         }
                         None => request.absent_height = latest.get_height(),

@@ -1,7 +1,7 @@
 //! The verifying client. It trusts the genesis file and no node.
 //!
-//! [`verification`] checks certificates and proofs, and [`routing`] decides on failover and resends, both without
-//! I/O. [`Client`] adds the connections.
+//! [`verification`] checks certificates and proofs, [`session`] orders a signer's transactions, and [`routing`] decides
+//! on failover and resends, all without I/O. [`Client`] adds the connections.
 
 mod ancestry;
 mod book;
@@ -26,6 +26,7 @@ mod notification_queue;
 mod reads;
 mod recency;
 pub mod routing;
+pub mod session;
 mod signing;
 mod stream;
 mod submission;
@@ -41,7 +42,11 @@ pub use config::ClientConfig;
 pub use error::ClientError;
 pub use history::{AccountEntry, HistoryPage};
 pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
-pub use signing::{SigningError, TransactionSigner, build_default_window, build_next_window, reserve_window};
+pub use session::SignedOrder;
+pub use session::registry::adopt_transaction;
+pub use signing::{
+    SessionSigner, SigningError, TransactionSigner, build_default_window, build_next_window, reserve_window,
+};
 pub use stream::Stream;
 pub use submission::{Delivery, Outcome, SubmissionTrace};
 pub use topics::AccountFill;

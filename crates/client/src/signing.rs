@@ -4,12 +4,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, PayloadError, check_payload};
-use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 use crate::record_signing;
+use crate::session::{Session, SignedOrder, registry};
 
-const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
+pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
+const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
 
 /// Shared by all signers of the process, so that two signers of one key agree on the order.
 static LAST_VALID_FROM: AtomicU64 = AtomicU64::new(0);
@@ -17,8 +18,17 @@ static LAST_VALID_FROM: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone, Debug)]
 pub struct TransactionSigner {
     key: SigningKey,
-    chain_id: ChainId,
+    pub(crate) chain_id: ChainId,
+    pub(crate) delegation: Option<Delegation>,
+}
+
+/// Signs in one explicit client session, which its clones share. Its transactions execute in the order of signing, and
+/// wait for none of another session.
+#[derive(Clone, Debug)]
+pub struct SessionSigner {
+    session: Session,
     delegation: Option<Delegation>,
+    process_id: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +37,15 @@ pub enum SigningError {
     Payload(#[from] PayloadError),
     #[error(transparent)]
     Transaction(#[from] TransactionError),
+    #[error(
+        "valid_from {} must exceed {}, that of the session's previous transaction; use another session for an \
+         earlier window",
+        valid_from.0,
+        previous_valid_from.0
+    )]
+    WindowOutOfOrder { valid_from: Timestamp, previous_valid_from: Timestamp },
+    #[error("the session was opened before a fork; open another one in this process")]
+    InheritedSession,
 }
 
 /// Returns a window of 30 s that starts 5 s before `now`.
@@ -38,25 +57,38 @@ pub fn build_default_window(now: Timestamp) -> ValidityWindow {
 /// Returns the default window, moved so that it starts after `last_valid_from`. The chain orders a signer's cancels
 /// and orders by `valid_from`, so it must increase although the clock may stand still or step back.
 ///
-/// A `last_valid_from` that is over [`MAX_VALIDITY_WINDOW`] ahead of `now` is ignored. One of the two clock readings
-/// was then too wrong for its transactions to be accepted, and following a wrong one would block the signer for long.
+/// A `last_valid_from` after `now` is ignored: the clock was corrected by more than 5 s, and a window that followed the
+/// wrong reading would delay the transaction until the clock reached it.
 pub fn build_next_window(last_valid_from: Timestamp, now: Timestamp) -> ValidityWindow {
     let earliest_time = last_valid_from + CLOCK_SKEW_ALLOWANCE + Duration::from_micros(1);
-    build_default_window(if last_valid_from - now > MAX_VALIDITY_WINDOW {
-        now
-    } else {
-        now.max(earliest_time)
-    })
+    build_default_window(if last_valid_from > now { now } else { now.max(earliest_time) })
 }
 
 /// Returns [`build_next_window`] for the system clock and the previous call in this process.
 pub fn reserve_window() -> ValidityWindow {
-    let now = Timestamp::read_system_clock();
-    let build_window = |last_valid_from| build_next_window(Timestamp(last_valid_from), now);
-    let advance = |last_valid_from| Some(build_window(last_valid_from).valid_from.0);
-    let (Ok(last_valid_from) | Err(last_valid_from)) =
-        LAST_VALID_FROM.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance);
-    build_window(last_valid_from)
+    let mut window = build_default_window(Timestamp(0));
+    // The clock is read after `LAST_VALID_FROM`, or a pause of this thread would look like a step back.
+    _ = LAST_VALID_FROM.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |last_valid_from| {
+        window = build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock());
+        Some(window.valid_from.0)
+    });
+    window
+}
+
+fn reserve_lifetime(lifetime: Duration) -> ValidityWindow {
+    let valid_from = reserve_window().valid_from;
+    ValidityWindow { valid_from, expires_at: valid_from + CLOCK_SKEW_ALLOWANCE + lifetime }
+}
+
+/// Asks the operating system, because a generator in user space repeats its output in each forked process.
+pub(crate) fn draw_random_number() -> u64 {
+    getrandom::u64().expect("the operating system provides random bytes")
+}
+
+pub(crate) fn encode_payload(payload: &Payload) -> Result<Vec<u8>, PayloadError> {
+    let bytes = payload.to_bytes();
+    check_payload(&bytes)?;
+    Ok(bytes)
 }
 
 impl TransactionSigner {
@@ -79,36 +111,128 @@ impl TransactionSigner {
         self.key.get_public_key()
     }
 
-    /// Signs `operation` with a random nonce and the window of [`reserve_window`]. Two
-    /// calls make two transactions, which both execute: to retry, submit the same one again.
+    /// Signs `operation` with the window of [`reserve_window`], in the default session of this key and delegation. A
+    /// process that has created no [`Client`](crate::Client) signs version 1, with a random nonce.
+    ///
+    /// Two calls make two transactions, which both execute: to retry, submit the same one again.
     pub fn sign_operation(&self, operation: Operation, memo: &[u8]) -> Result<Transaction, SigningError> {
-        self.sign_in_window(operation, memo, reserve_window())
+        self.sign_with_lifetime(operation, memo, DEFAULT_LIFETIME)
     }
 
-    /// [`Self::sign_operation`] with the window of the caller.
+    /// [`Self::sign_operation`] for a transaction that expires `lifetime` from now, which is at most 115 s.
+    pub fn sign_with_lifetime(
+        &self,
+        operation: Operation,
+        memo: &[u8],
+        lifetime: Duration,
+    ) -> Result<Transaction, SigningError> {
+        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
+        match registry::reserve_default_position(self, &payload.operation, reserve_window) {
+            Some(reservation) => reservation?.sign_payload(&bytes),
+            None => self.sign_bytes(&bytes, draw_random_number(), reserve_window()),
+        }
+        .inspect(record_signing)
+    }
+
+    /// Signs version 1, which is independent of all other transactions, with a random nonce.
     pub fn sign_in_window(
         &self,
         operation: Operation,
         memo: &[u8],
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        self.sign_payload(
-            &Payload { delegation: self.delegation, operation, memo: memo.to_vec() },
-            rand::random(),
-            window,
-        )
-        .inspect(record_signing)
+        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        self.sign_payload(&payload, draw_random_number(), window).inspect(record_signing)
     }
 
+    /// Signs version 1.
     pub fn sign_payload(
         &self,
         payload: &Payload,
         nonce: u64,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        let bytes = payload.to_bytes();
-        check_payload(&bytes)?;
-        Ok(Transaction::sign_payload(&self.key, self.chain_id, nonce, window, &bytes)?)
+        self.sign_bytes(&encode_payload(payload)?, nonce, window)
+    }
+
+    fn sign_bytes(
+        &self,
+        bytes: &[u8],
+        nonce: u64,
+        window: ValidityWindow,
+    ) -> Result<Transaction, SigningError> {
+        Ok(Transaction::sign_payload(&self.key, self.chain_id, nonce, window, bytes)?)
+    }
+
+    /// Opens a session beside the default one, for example for a post-dated schedule.
+    pub fn open_session(&self) -> SessionSigner {
+        let process_id = std::process::id();
+        SessionSigner {
+            session: registry::open_session(self, process_id),
+            delegation: self.delegation,
+            process_id,
+        }
+    }
+
+    pub(crate) fn create_session(&self) -> Session {
+        let (key, chain_id) = (self.key.clone(), self.chain_id);
+        Session::new(draw_random_number(), move |position, window, payload: &[u8]| {
+            Transaction::sign_in_session(&key, chain_id, position, window, payload)
+        })
+    }
+
+    /// Returns the uncancelled orders that [`Self::sign_operation`] signed before a step back of the clock, and that a
+    /// cancel with the current time does not void. A client follows such a cancel with a later one.
+    pub fn list_post_dated_orders(&self) -> Vec<SignedOrder> {
+        let list_orders = |session: Session| session.list_orders(reserve_window().valid_from);
+        registry::find_default_session(self).map(list_orders).unwrap_or_default()
+    }
+}
+
+impl SessionSigner {
+    pub fn get_session_id(&self) -> u64 {
+        self.session.get_session_id()
+    }
+
+    /// [`TransactionSigner::sign_operation`] in this session.
+    pub fn sign_operation(&self, operation: Operation, memo: &[u8]) -> Result<Transaction, SigningError> {
+        self.sign_with_lifetime(operation, memo, DEFAULT_LIFETIME)
+    }
+
+    /// [`TransactionSigner::sign_with_lifetime`] in this session.
+    pub fn sign_with_lifetime(
+        &self,
+        operation: Operation,
+        memo: &[u8],
+        lifetime: Duration,
+    ) -> Result<Transaction, SigningError> {
+        self.sign_next(operation, memo, || reserve_lifetime(lifetime))
+    }
+
+    /// `window.valid_from` must exceed that of the previous transaction.
+    pub fn sign_in_window(
+        &self,
+        operation: Operation,
+        memo: &[u8],
+        window: ValidityWindow,
+    ) -> Result<Transaction, SigningError> {
+        self.sign_next(operation, memo, || window)
+    }
+
+    fn sign_next(
+        &self,
+        operation: Operation,
+        memo: &[u8],
+        select_window: impl FnOnce() -> ValidityWindow,
+    ) -> Result<Transaction, SigningError> {
+        if self.process_id != std::process::id() {
+            return Err(SigningError::InheritedSession);
+        }
+        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        let bytes = encode_payload(&payload)?;
+        let reservation = self.session.reserve_position(&payload.operation, |_| select_window())?;
+        reservation.sign_payload(&bytes).inspect(record_signing)
     }
 }
 
@@ -117,14 +241,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn valid_from_increases_unless_a_clock_reading_was_unusable() {
+    fn valid_from_increases_unless_that_would_delay_the_transaction() {
         let now = Timestamp(1 << 50);
         let first = build_default_window(now);
-        for step_seconds in [0, 1, 120] {
+        for step_seconds in [0, 1, 5] {
             let window = build_next_window(first.valid_from, now - Duration::from_secs(step_seconds));
             assert_eq!(window, build_default_window(now + Duration::from_micros(1)));
         }
-        assert_eq!(build_next_window(now + Duration::from_secs(3600), now), first);
+        for lead_seconds in [1, 35, 3600] {
+            assert_eq!(build_next_window(now + Duration::from_secs(lead_seconds), now), first);
+        }
     }
 
     #[test]

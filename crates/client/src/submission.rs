@@ -16,8 +16,8 @@ pub enum Outcome {
     /// Every node that got the transaction refused it. This is no proof of non-inclusion, because a
     /// faulty node can refuse it and still gossip it: [`Client::resolve_transaction`] gives one.
     Refused(ClientError),
-    /// Verified: the signature is valid on this chain, and no block of the validity window includes the transaction,
-    /// so it can never execute.
+    /// Verified: the signature is valid on this chain, and no block includes the transaction before the end of its
+    /// window or a later transaction of its session, so it can never execute.
     Expired,
     /// The transaction may or may not have executed, or may still.
     Unknown(ClientError),
@@ -54,7 +54,7 @@ impl Outcome {
 }
 
 impl Client {
-    /// Queues `transaction` at once, behind the earlier submissions of its signer, and returns its outcome.
+    /// Queues `transaction` at once, and returns its outcome.
     /// Dropping the future recalls nothing, and does not stop a resend.
     pub fn submit_transaction(
         &self,
@@ -109,6 +109,9 @@ impl Client {
                     Box::pin(client.review_refusal(&transaction, error, may_be_repeated)).await
                 }
                 Resolution::WindowEnded => Box::pin(client.resolve_transaction(&transaction)).await,
+                Resolution::Superseded(successor_id) => {
+                    Box::pin(client.verify_outcome(&transaction, Some(successor_id))).await
+                }
             };
             (outcome, trace)
         }

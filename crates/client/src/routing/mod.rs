@@ -17,12 +17,13 @@ mod streams;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Height, MonotonicTime, Now, PredecessorId, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, Now, Transaction, TransactionId};
 
 pub use self::health::Fault;
 use self::overdue::OverdueChecks;
 use self::routes::Routes;
-use self::streams::{Attempt, Streams};
+use self::streams::{Attempt, CallItem, Streams};
+use crate::session::Session;
 use crate::{ClientConfig, ClientError, Confirmation};
 
 /// The resolution of every timeout but the coalescing interval.
@@ -55,10 +56,17 @@ pub enum Reply<C = Confirmation> {
 /// `C` is a verified confirmation, which the router only passes on.
 #[derive(Debug)]
 pub enum Event<C = Confirmation> {
-    /// An unresolved transaction stays in its stream. Another route sends it once.
+    /// A version 1 transaction, or one whose session is in another process. An unresolved transaction stays in its
+    /// stream, and another route sends it once.
     Submitted {
         route: RouteId,
         transaction: Transaction,
+    },
+    /// The same for a transaction that `session` has signed.
+    SubmittedInSession {
+        route: RouteId,
+        transaction: Transaction,
+        session: Session,
     },
     /// `replies` has one element for each transaction of the call.
     Replied {
@@ -102,9 +110,8 @@ pub enum Action<C = Confirmation> {
     Send {
         endpoint: EndpointIndex,
         call: CallId,
+        /// With skips, each directly before its successor.
         transactions: Vec<Transaction>,
-        /// For each transaction, the one of its signer that the node must have accepted or committed first.
-        predecessors: Vec<Option<PredecessorId>>,
     },
     /// Fetch and verify the latest header, and keep the connection open.
     Probe(EndpointIndex),
@@ -116,7 +123,7 @@ pub enum Action<C = Confirmation> {
         route: RouteId,
         endpoint: EndpointIndex,
     },
-    /// The router has forgotten the transaction.
+    /// The router has forgotten the transaction, which may be a cancel that it added after a step back of the clock.
     Resolve {
         id: TransactionId,
         resolution: Resolution<C>,
@@ -131,11 +138,18 @@ pub enum Resolution<C = Confirmation> {
     Refused(ClientError),
     /// Only the blocks of the validity window can show whether the transaction was included.
     WindowEnded,
+    /// The transaction with this ID is confirmed, and follows in the same session. Only the blocks up to its own can
+    /// show whether this one was included.
+    Superseded(TransactionId),
 }
 
 struct Call {
     endpoint: EndpointIndex,
-    attempts: Vec<Attempt>,
+    /// One for each transaction.
+    items: Vec<CallItem>,
+    /// Empty once the call has started.
+    transactions: Vec<Transaction>,
+    byte_count: usize,
     /// For the copies of overdue transactions, the endpoint that had accepted them.
     checked_endpoint: Option<EndpointIndex>,
 }
@@ -149,6 +163,23 @@ pub struct Router<C = Confirmation> {
     actions: VecDeque<Action<C>>,
     /// `None` while the client is idle.
     next_tick_at: Option<MonotonicTime>,
+}
+
+impl Call {
+    fn new(endpoint: EndpointIndex) -> Self {
+        Self { endpoint, items: Vec::new(), transactions: Vec::new(), byte_count: 0, checked_endpoint: None }
+    }
+
+    /// Pairs the attempts of the call with their `replies`.
+    fn iter_attempts<'a, C>(
+        &'a self,
+        replies: &'a [Reply<C>],
+    ) -> impl Iterator<Item = (Attempt, &'a Reply<C>)> {
+        self.items.iter().zip(replies).filter_map(|(item, reply)| match item {
+            CallItem::Attempt(attempt) => Some((*attempt, reply)),
+            CallItem::Skip | CallItem::Predecessor(..) => None,
+        })
+    }
 }
 
 impl<C> Router<C> {
@@ -173,11 +204,6 @@ impl<C> Router<C> {
         let resend_timeout = config.scale_resend_timeout(block_interval);
         self.streams.set_resend_timeout(resend_timeout);
         self.checks.set_timing(resend_timeout, block_interval);
-    }
-
-    /// Takes the time of a verified block. A transaction whose window it has passed holds back no later one.
-    pub fn record_block_time(&mut self, time: Timestamp) {
-        self.streams.record_block_time(time);
     }
 
     /// Returns the route with `order` as its preference. `order` must not be empty.
@@ -213,16 +239,13 @@ impl<C> Router<C> {
         let time = now.monotonic;
         self.next_tick_at.get_or_insert(time + TICK_INTERVAL);
         match event {
-            Event::Submitted { route, transaction } => {
-                self.routes.record_submission(route);
-                if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id(), time) {
-                    let endpoint = self.routes.get_active(route);
-                    self.start_call(
-                        Call { endpoint, attempts: vec![attempt], checked_endpoint: None },
-                        vec![transaction],
-                    );
-                } else {
-                    self.streams.add_transaction(route, transaction, &mut self.routes, now);
+            Event::Submitted { route, transaction } => self.handle_submission(route, transaction, None, now),
+            Event::SubmittedInSession { route, transaction, session } => {
+                let trailing_cancels = session.sign_trailing_cancels(&transaction);
+                self.handle_submission(route, transaction, Some(session), now);
+                for cancel in trailing_cancels {
+                    tracing::warn!(id = %cancel.1.get_id(), "the clock stepped back; cancelling post-dated orders");
+                    self.streams.add_trailing_cancel(route, cancel, &mut self.routes, now);
                 }
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
@@ -231,12 +254,7 @@ impl<C> Router<C> {
             Event::Confirmed { endpoint, confirmations } => {
                 self.checks.record_confirmations(endpoint, confirmations.len());
                 for (id, confirmation) in confirmations {
-                    self.streams.resolve_entry(
-                        id,
-                        Resolution::Confirmed(confirmation),
-                        &mut self.routes,
-                        time,
-                    );
+                    self.streams.confirm_entry(id, confirmation, &mut self.routes, time);
                 }
             }
             Event::Probed { endpoint, result } => self.routes.record_probe(endpoint, result, time),
@@ -253,25 +271,36 @@ impl<C> Router<C> {
             self.streams.handle_tick(&mut self.routes, now);
             let is_in_use = self.routes.handle_tick(now, &mut self.actions);
             self.apply_changes(now);
-            for (call, transactions) in self.checks.start_checks(&mut self.streams, &self.routes, now) {
-                self.start_call(call, transactions);
+            for call in self.checks.start_checks(&mut self.streams, &self.routes, now) {
+                self.start_call(call);
             }
             self.next_tick_at = is_in_use.then_some(now + TICK_INTERVAL);
         }
-        while let Some((call, transactions)) = self.streams.build_call(self.next_call, &mut self.routes, now)
-        {
-            self.start_call(call, transactions);
+        while let Some(call) = self.streams.build_call(self.next_call, &mut self.routes, now) {
+            self.start_call(call);
         }
     }
 
-    fn start_call(&mut self, call: Call, transactions: Vec<Transaction>) {
-        let predecessors = call.attempts.iter().map(Attempt::get_predecessor_id).collect();
-        self.actions.push_back(Action::Send {
-            endpoint: call.endpoint,
-            call: self.next_call,
-            transactions,
-            predecessors,
-        });
+    fn handle_submission(
+        &mut self,
+        route: RouteId,
+        transaction: Transaction,
+        session: Option<Session>,
+        now: Now,
+    ) {
+        self.routes.record_submission(route);
+        if let Some(attempt) = self.streams.create_parallel_attempt(route, transaction.get_id()) {
+            let mut call = Call::new(self.routes.get_active(route));
+            self.streams.add_to_call(attempt, &mut call, now.monotonic);
+            self.start_call(call);
+        } else {
+            self.streams.add_transaction(route, transaction, session, &mut self.routes, now);
+        }
+    }
+
+    fn start_call(&mut self, mut call: Call) {
+        let transactions = std::mem::take(&mut call.transactions);
+        self.actions.push_back(Action::Send { endpoint: call.endpoint, call: self.next_call, transactions });
         self.calls.insert(self.next_call, call);
         self.next_call.0 += 1;
     }
@@ -292,11 +321,11 @@ impl<C> Router<C> {
     /// Lets the submissions, reads and streams follow what has happened to the endpoints.
     fn apply_changes(&mut self, now: MonotonicTime) {
         while let Some((endpoint, fault)) = self.routes.poll_fault() {
-            self.streams.evacuate_endpoint(endpoint, fault, &self.routes, now);
+            self.streams.fail_over_streams(endpoint, fault, &self.routes, now);
         }
         while let Some((route, endpoint)) = self.routes.poll_activation() {
             self.actions.push_back(Action::Activate { route, endpoint });
         }
-        self.streams.settle_streams(&mut self.routes, now);
+        self.streams.advance_streams(&mut self.routes, now);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jonquil_api::limits::MAX_SUBMISSION_BYTES;
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
-use jonquil_types::{MonotonicTime, Transaction, scale_block_count};
+use jonquil_types::{MonotonicTime, scale_block_count};
 
 use super::routes::Routes;
 use super::streams::{Attempt, Streams};
@@ -68,7 +68,7 @@ impl OverdueChecks {
         streams: &mut Streams<C>,
         routes: &Routes,
         now: MonotonicTime,
-    ) -> Vec<(Call, Vec<Transaction>)> {
+    ) -> Vec<Call> {
         (0..self.records.len()).filter_map(|index| self.start_check(index, streams, routes, now)).collect()
     }
 
@@ -78,23 +78,23 @@ impl OverdueChecks {
         streams: &mut Streams<C>,
         routes: &Routes,
         now: MonotonicTime,
-    ) -> Option<(Call, Vec<Transaction>)> {
+    ) -> Option<Call> {
         let record = &mut self.records[endpoint];
         let is_due = !record.is_checking && now >= record.next_check_at;
-        let copy_count = if is_due { (record.loss_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
-        let (mut attempts, mut transactions, mut call_route) = (Vec::new(), Vec::new(), None);
+        let mut remaining_count = if is_due { (record.loss_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
+        let (mut call, mut call_route) = (Call::new(endpoint), None);
         let mut postponed = Vec::new();
         while let Some(&(_, attempt)) = record.accepted.front().filter(|(due_at, _)| *due_at <= now) {
             if let Some((route, check_at)) = streams.get_check_time(attempt) {
-                if attempts.len() == copy_count {
+                if remaining_count == 0 || !call.has_space() {
                     break;
                 }
                 if check_at <= now {
                     if *call_route.get_or_insert(route) != route {
                         break;
                     }
-                    attempts.push(streams.name_predecessor(attempt, true, now));
-                    transactions.push(streams.copy_transaction(attempt, now));
+                    streams.add_copy(attempt, &mut call, now);
+                    remaining_count -= 1;
                 }
                 postponed.push((now + self.resend_timeout, attempt));
             }
@@ -107,7 +107,7 @@ impl OverdueChecks {
         }
         record.is_checking = true;
         let target = routes.select_alternative(route, endpoint, record.negative_count).unwrap_or(endpoint);
-        Some((Call { endpoint: target, attempts, checked_endpoint: Some(endpoint) }, transactions))
+        Some(Call { endpoint: target, checked_endpoint: Some(endpoint), ..call })
     }
 
     pub fn handle_replies<C>(
@@ -118,14 +118,13 @@ impl OverdueChecks {
         now: MonotonicTime,
     ) {
         let Some(endpoint) = call.checked_endpoint else {
-            let accepted =
-                call.attempts.iter().zip(replies).filter(|it| matches!(it.1, Reply::Pending { .. }));
+            let accepted = call.iter_attempts(replies).filter(|it| matches!(it.1, Reply::Pending { .. }));
             let due_at = now + self.resend_timeout;
             return self.records[call.endpoint]
                 .accepted
-                .extend(accepted.map(|(attempt, _)| (due_at, *attempt)));
+                .extend(accepted.map(|(attempt, _)| (due_at, attempt)));
         };
-        let is_lost = |reply: &&Reply<C>| match reply {
+        let is_lost = |(_, reply): &(Attempt, &Reply<C>)| match reply {
             Reply::Pending { was_pending } => !was_pending,
             // The confirmation of a recent height that the endpoint has not passed may be on its way.
             Reply::Confirmed(height, _) => {
@@ -136,7 +135,8 @@ impl OverdueChecks {
             Reply::Failed(_) => false,
         };
         let record = &mut self.records[endpoint];
-        (record.is_checking, record.loss_count) = (false, replies.iter().filter(is_lost).count());
+        (record.is_checking, record.loss_count) =
+            (false, call.iter_attempts(replies).filter(is_lost).count());
         record.next_check_at = now;
         if record.loss_count == 0 {
             record.next_check_at = now + self.resend_timeout / CHECKS_PER_TIMEOUT;

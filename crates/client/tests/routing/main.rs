@@ -1,9 +1,10 @@
 //! Failover, resends and overload on virtual time. Times are in milliseconds.
 
+mod chain;
 mod network;
 mod random_faults;
 mod random_order;
-mod resend_order;
+mod sessions;
 mod transport;
 
 use jonquil_client::routing::Resolution;
@@ -41,7 +42,9 @@ fn finish_run(network: &mut Network, start_time: u64) -> Summary {
     let sends_per_transaction = network.send_count as f64 / network.records.len() as f64;
     let summary = Summary { refused_count, max_latency, sends_per_transaction };
     println!("{summary:?}, {} probes, {} activations", network.probe_count, network.activations.len());
+    println!("{} skips", network.skip_count);
     assert_eq!(network.reordered_count, 0);
+    assert!(network.skip_count <= refused_count.min(network.records.len() / 8));
     summary
 }
 
@@ -180,6 +183,19 @@ fn faulty_endpoints_are_left_in_order() {
         network.run_load(10_000, 1);
         let summary = finish_run(&mut network, 0);
         assert!(summary.refused_count == 0 && summary.max_latency <= max_latency, "{behavior:?}");
+    }
+}
+
+#[test]
+fn version_1_transactions_fail_over_without_a_refusal() {
+    for behavior in [Behavior::Frozen, Behavior::Stalled, Behavior::Dropping, Behavior::Refusing] {
+        let mut network = Network::new();
+        network.uses_sessions = false;
+        network.run_load(3000, 1);
+        network.behaviors[0] = behavior;
+        network.run_load(5000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 2000, "{behavior:?}");
     }
 }
 

@@ -1,14 +1,17 @@
 //! A model of a chain and its nodes on virtual time, which drives one router.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use jonquil_client::routing::{Action, Event, Reply, Resolution, RouteId, Router};
+use jonquil_client::session::Session;
 use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
-use jonquil_exchange::{Operation, Payload};
+use jonquil_exchange::Payload;
 use jonquil_types::{
     Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
 };
+
+use crate::chain::{CANCEL, Chain, PAYMENT, Pool, admit_call, create_session};
 
 pub const REGION_SIZE: usize = 5;
 /// Round trips from the client to each region. Like all times here, they are in milliseconds.
@@ -76,12 +79,18 @@ pub struct Network {
     node_heights: Vec<Height>,
     /// The time until which each node sends every certificate.
     watch_ends: Vec<u64>,
-    pool: Vec<TransactionId>,
-    gossiped_nonces: HashSet<u64>,
+    /// Without it, the transactions are of version 1 and have no order.
+    pub uses_sessions: bool,
+    sessions: HashMap<PublicKey, Session>,
+    chain: Chain,
+    /// Gossip takes no time, so all nodes share it.
+    pool: Pool,
     messages: BTreeMap<u64, Vec<Message>>,
     last_sequences: HashMap<PublicKey, u64>,
     pub records: HashMap<TransactionId, Record>,
+    /// Without skips.
     pub send_count: usize,
+    pub skip_count: usize,
     /// The endpoint of each call with transactions.
     pub send_endpoints: Vec<usize>,
     pub probe_count: usize,
@@ -110,12 +119,15 @@ impl Network {
             height: Height(0),
             node_heights: vec![Height(0); order.len()],
             watch_ends: vec![0; order.len()],
-            pool: Vec::new(),
-            gossiped_nonces: HashSet::new(),
+            uses_sessions: true,
+            sessions: HashMap::new(),
+            chain: Chain::default(),
+            pool: Pool::default(),
             messages: BTreeMap::new(),
             last_sequences: HashMap::new(),
             records: HashMap::new(),
             send_count: 0,
+            skip_count: 0,
             send_endpoints: Vec::new(),
             probe_count: 0,
             reordered_count: 0,
@@ -159,11 +171,20 @@ impl Network {
         let (sequence, now, mut signer) = (self.records.len() as u64, self.get_now(), PublicKey([7; 32]));
         signer.0[..8]
             .copy_from_slice(&(if sequence % 2 == 0 { sequence % 3 } else { sequence }).to_le_bytes());
-        let window = build_default_window(now.wall);
-        let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 });
-        let payload = if (self.is_cancel)(sequence) { cancel.to_bytes() } else { Vec::new() };
-        let transaction =
-            Transaction::sign_externally(signer, sequence, window, &payload, |_| Signature([0; 64])).unwrap();
+        let window = build_default_window(now.wall + Duration::from_micros(sequence));
+        let (route, payload) =
+            (self.route, Payload::from(if (self.is_cancel)(sequence) { CANCEL } else { PAYMENT }));
+        let (id, event) = if self.uses_sessions {
+            let session = self.sessions.entry(signer).or_insert_with(|| create_session(signer, 0)).clone();
+            let transaction = session.sign_payload(&payload, window).unwrap();
+            (transaction.get_id(), Event::SubmittedInSession { route, transaction, session })
+        } else {
+            let sign_message = |_: &[u8]| Signature([0; 64]);
+            let transaction =
+                Transaction::sign_externally(signer, sequence, window, &payload.to_bytes(), sign_message)
+                    .unwrap();
+            (transaction.get_id(), Event::Submitted { route, transaction })
+        };
         let record = Record {
             signer,
             sequence,
@@ -173,21 +194,31 @@ impl Network {
             height: None,
             resolution: None,
         };
-        self.records.insert(transaction.get_id(), record);
-        self.router.handle_event(Event::Submitted { route: self.route, transaction }, now);
+        self.records.insert(id, record);
+        self.router.handle_event(event, now);
     }
 
     fn commit_block(&mut self) {
         (self.height, self.next_block_at) = (self.height + 1, self.time + BLOCK_INTERVAL);
-        let is_ready = |id: &_| self.records[id].gossiped_at.unwrap() + self.commit_delay <= self.time;
-        let (count, mut batches) =
-            (self.pool.partition_point(is_ready), vec![Vec::new(); self.behaviors.len()]);
-        for id in self.pool.drain(..count) {
-            let record = self.records.get_mut(&id).unwrap();
+        self.chain.time = self.get_now().wall;
+        let mut batches = vec![Vec::new(); self.behaviors.len()];
+        for transaction in self.pool.take_transactions() {
+            let id = transaction.get_id();
+            let record = self.records.get_mut(&id);
+            let is_ready =
+                record.as_ref().is_none_or(|it| it.gossiped_at.unwrap() + self.commit_delay <= self.time);
+            if self.chain.is_stale(&transaction) {
+                continue;
+            } else if !is_ready || !self.chain.is_valid(&transaction) {
+                self.pool.insert_transaction(transaction);
+                continue;
+            }
+            self.chain.include_transaction(&transaction, self.height);
+            let Some(record) = record else { continue };
             record.height = Some(self.height);
             record.subscribers.iter().for_each(|&endpoint| batches[endpoint].push((id, ())));
             let previous = self.last_sequences.insert(record.signer, record.sequence);
-            self.reordered_count += usize::from(previous > Some(record.sequence));
+            self.reordered_count += usize::from(self.uses_sessions && previous > Some(record.sequence));
         }
         for (endpoint, confirmations) in batches.into_iter().enumerate() {
             match self.behaviors[endpoint] {
@@ -254,13 +285,14 @@ impl Network {
 
     fn answer_request(&mut self, action: Action<()>) {
         match action {
-            Action::Send { endpoint, call, transactions, predecessors } => {
-                self.send_count += transactions.len();
+            Action::Send { endpoint, call, transactions } => {
+                let skip_count = transactions.iter().filter(|item| item.is_skip()).count();
+                self.send_count += transactions.len() - skip_count;
+                self.skip_count += skip_count;
                 self.send_endpoints.push(endpoint);
-                let items = transactions.iter().zip(predecessors.into_iter().map(|id| id.map(|it| it.nonce)));
-                let results =
-                    items.map(|(item, nonce)| self.admit_transaction(endpoint, item.get_id(), nonce));
-                let replies = results.map(|result| result.unwrap_or_else(Reply::Failed)).collect();
+                let replies = admit_call(transactions, |skip, item| {
+                    self.admit_transaction(endpoint, skip, item).unwrap_or_else(Reply::Failed)
+                });
                 self.send_response(endpoint, Event::Replied { call, replies });
             }
             Action::Probe(endpoint) => {
@@ -286,13 +318,13 @@ impl Network {
     fn admit_transaction(
         &mut self,
         endpoint: usize,
-        id: TransactionId,
-        predecessor: Option<u64>,
+        skip: Option<Transaction>,
+        transaction: Transaction,
     ) -> Result<Reply<()>, ClientError> {
         self.check_responsive(endpoint)?;
         let build_refusal =
             |kind: ErrorKind| Err(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") });
-        let record = self.records.get_mut(&id).unwrap();
+        let record = self.records.get_mut(&transaction.get_id()).unwrap();
         let cost = usize::from(!(self.is_cancel)(record.sequence));
         let was_pending = record.gossiped_at.is_some();
         match (self.behaviors[endpoint], record.height) {
@@ -303,16 +335,15 @@ impl Network {
                 return Ok(Reply::Pending { was_pending: false });
             }
             (_, Some(height)) => return Ok(Reply::Confirmed(height, ())),
-            _ if was_pending => {}
-            _ if self.admission_credit < cost => return build_refusal(ErrorKind::RateLimited),
-            _ if predecessor.is_some_and(|nonce| !self.gossiped_nonces.contains(&nonce)) => {
-                return build_refusal(ErrorKind::PredecessorMissing);
+            _ if !was_pending && self.admission_credit < cost => {
+                return build_refusal(ErrorKind::RateLimited);
             }
-            _ => {
-                self.gossiped_nonces.insert(record.sequence);
-                (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - cost);
-                self.pool.push(id);
-            }
+            _ => {}
+        }
+        if let Err(kind) = self.pool.admit_transaction(&self.chain, skip, transaction) {
+            return build_refusal(kind);
+        } else if !was_pending {
+            (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - cost);
         }
         record.subscribers.push(endpoint);
         Ok(Reply::Pending { was_pending })

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use jonquil_client::routing::{Action, Event, Fault, Reply, Resolution, RouteId, Router};
+use jonquil_client::session::Session;
 use jonquil_client::{ClientConfig, ErrorKind, build_default_window};
-use jonquil_exchange::{Operation, Payload};
-use jonquil_types::{Height, PredecessorId, PublicKey, Signature, Transaction, TransactionId};
+use jonquil_types::{Height, PublicKey, Transaction, TransactionId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::chain::{CANCEL, Chain, PAYMENT, Pool, admit_call, create_session, is_cancel};
 use crate::transport::{Transport, build_now, build_refusal, build_response};
 
 const SIGNER_COUNT: u8 = 3;
@@ -35,33 +36,28 @@ struct Node {
     mode: Mode,
     /// Each has its arrival time.
     requests: VecDeque<(u64, Action<()>)>,
-    accepted_nonces: BTreeSet<u64>,
-    chain_sums: BTreeSet<(u64, u64)>,
-    /// In the order of acceptance.
-    ungossiped: Vec<Transaction>,
-    subscriptions: BTreeMap<u64, TransactionId>,
+    pool: Pool,
+    subscriptions: BTreeSet<TransactionId>,
     height: Height,
 }
 
-/// The nonces count the submissions of all signers.
+/// The sequences count the submissions of all signers.
 struct Model {
     rng: StdRng,
     router: Router<()>,
     time: u64,
     nodes: Vec<Node>,
     transport: Transport,
-    heights: BTreeMap<u64, Height>,
-    last_nonces: BTreeMap<PublicKey, u64>,
-    /// Those that a node has refused as invalid, and those of them that a cancel was then sent past.
-    invalid_nonces: BTreeSet<(PublicKey, u64)>,
-    passed_nonces: BTreeSet<u64>,
+    sessions: Vec<Session>,
+    chain: Chain,
+    last_sequences: BTreeMap<PublicKey, u64>,
     /// Those that are post-dated or short-lived, and may therefore end with their windows.
-    expiring_nonces: BTreeSet<u64>,
+    expiring_ids: BTreeSet<TransactionId>,
     executed: Vec<Transaction>,
-    resubmitted_nonces: BTreeSet<u64>,
+    resubmitted_ids: BTreeSet<TransactionId>,
     inversion_count: usize,
-    nonces: BTreeMap<TransactionId, u64>,
-    resolutions: BTreeMap<u64, Resolution<()>>,
+    sequences: BTreeMap<TransactionId, u64>,
+    resolutions: BTreeMap<TransactionId, Resolution<()>>,
 }
 
 impl Model {
@@ -71,14 +67,17 @@ impl Model {
     }
 
     fn submit_transaction(&mut self, route: RouteId) {
-        let (nonce, now) = (self.nonces.len() as u64, build_now(self.time));
-        let (mut window, mut payload) = (build_default_window(now.wall), Vec::new());
+        let (sequence, now) = (self.sequences.len() as u64, build_now(self.time));
+        let (mut window, mut operation) = (build_default_window(now.wall), PAYMENT);
         match self.rng.random_range(0..50) {
             0 if !self.executed.is_empty() => {
                 let transaction = self.executed[self.rng.random_range(0..self.executed.len())].clone();
-                self.resolutions.remove(&transaction.get_nonce());
-                self.resubmitted_nonces.insert(transaction.get_nonce());
-                return self.router.handle_event(Event::Submitted { route, transaction }, now);
+                self.resolutions.remove(&transaction.get_id());
+                self.resubmitted_ids.insert(transaction.get_id());
+                let session = self.sessions[usize::from(transaction.get_signer().0[0] - 7)].clone();
+                return self
+                    .router
+                    .handle_event(Event::SubmittedInSession { route, transaction, session }, now);
             }
             1 => window.expires_at = now.wall + Duration::from_millis(self.rng.random_range(1..1000)),
             // It never executes, because its window lies between two blocks.
@@ -87,17 +86,17 @@ impl Model {
                 window.valid_from = now.wall + Duration::from_millis(delay);
                 window.expires_at = window.valid_from + Duration::from_millis(1);
             }
-            3..10 => {
-                payload = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes()
-            }
+            3..10 => operation = CANCEL,
             _ => {}
         }
-        self.expiring_nonces.extend((window != build_default_window(now.wall)).then_some(nonce));
-        let signer = PublicKey([7 + self.rng.random_range(0..SIGNER_COUNT); 32]);
-        let transaction =
-            Transaction::sign_externally(signer, nonce, window, &payload, |_| Signature([0; 64])).unwrap();
-        self.nonces.insert(transaction.get_id(), nonce);
-        self.router.handle_event(Event::Submitted { route, transaction }, now);
+        let mut session = self.sessions[usize::from(self.rng.random_range(0..SIGNER_COUNT))].clone();
+        if window.valid_from > now.wall {
+            session = session.open_successor(1 + sequence);
+        }
+        let transaction = session.sign_payload(&operation.into(), window).unwrap();
+        self.expiring_ids.extend((window != build_default_window(now.wall)).then_some(transaction.get_id()));
+        self.sequences.insert(transaction.get_id(), sequence);
+        self.router.handle_event(Event::SubmittedInSession { route, transaction, session }, now);
     }
 
     fn change_mode(&mut self, endpoint: usize, refusal_kinds: &[ErrorKind]) {
@@ -119,48 +118,36 @@ impl Model {
     fn admit_transaction(
         &mut self,
         endpoint: usize,
+        skip: Option<Transaction>,
         item: Transaction,
-        predecessor: Option<PredecessorId>,
     ) -> Reply<()> {
-        let wall = build_now(self.time).wall;
-        let (node, nonce) = (&mut self.nodes[endpoint], item.get_nonce());
-        let was_pending = node.accepted_nonces.contains(&nonce);
-        let has_predecessor = predecessor.is_none_or(|it| {
-            (node.accepted_nonces.contains(&it.nonce) || self.heights.contains_key(&it.nonce))
-                && it.chain_sum.is_none_or(|sum| node.chain_sums.contains(&(it.nonce, sum)))
-        });
-        node.chain_sums
-            .extend(predecessor.filter(|_| has_predecessor).map(|it| (nonce, it.compute_chain_sum())));
-        if let Some(height) = self.heights.get(&nonce) {
+        let (node, id) = (&mut self.nodes[endpoint], item.get_id());
+        if let Some(height) = self.chain.heights.get(&id) {
             return Reply::Confirmed(*height, ());
-        } else if item.get_window().expires_at <= wall {
+        } else if self.chain.is_stale(&item) {
             return build_refusal(ErrorKind::InvalidTransaction);
         } else if let Mode::Refusing(kind, probability) = node.mode
-            && !was_pending
+            && !node.pool.contains_transaction(&item)
             && match kind {
                 // A lack of funds concerns all of a call but its cancels.
-                ErrorKind::InvalidTransaction => item.get_payload().is_empty(),
+                ErrorKind::InvalidTransaction => !is_cancel(&item),
                 _ => self.rng.random_bool(probability),
             }
         {
-            self.invalid_nonces
-                .extend((kind == ErrorKind::InvalidTransaction).then_some((item.get_signer(), nonce)));
             return build_refusal(kind);
-        } else if !was_pending && !has_predecessor {
-            return build_refusal(ErrorKind::PredecessorMissing);
         }
-        node.accepted_nonces.insert(nonce);
-        node.subscriptions.insert(nonce, item.get_id());
-        node.ungossiped.push(item);
-        Reply::Pending { was_pending }
+        node.pool.admit_transaction(&self.chain, skip, item).map_or_else(build_refusal, |was_pending| {
+            node.subscriptions.insert(id);
+            Reply::Pending { was_pending }
+        })
     }
 
     fn answer_request(&mut self, endpoint: usize, request: Action<()>) {
         let is_up = self.nodes[endpoint].mode != Mode::Down;
         let response = match request {
-            Action::Send { call, transactions, predecessors, .. } if is_up => {
-                let items = transactions.into_iter().zip(predecessors);
-                let replies = items.map(|(item, it)| self.admit_transaction(endpoint, item, it)).collect();
+            Action::Send { call, transactions, .. } if is_up => {
+                let replies =
+                    admit_call(transactions, |skip, item| self.admit_transaction(endpoint, skip, item));
                 if self.time < FAULT_DURATION && self.rng.random_bool(0.01) {
                     return;
                 }
@@ -171,23 +158,24 @@ impl Model {
         response.into_iter().for_each(|event| self.send_response(event));
     }
 
-    /// The transactions of a node execute in its order, and those of different nodes in any.
+    /// The pools of different nodes execute in any order.
     fn commit_transactions(&mut self, endpoint: usize) {
-        let (height, wall) = (Height(self.time / BLOCK_INTERVAL), build_now(self.time).wall);
+        let height = Height(self.time / BLOCK_INTERVAL);
         let (node, is_late) = (&mut self.nodes[endpoint], self.rng.random_bool(0.5));
-        for item in node.ungossiped.extract_if(.., |_| !is_late) {
-            if !self.heights.contains_key(&item.get_nonce()) && item.get_window().contains_time(wall) {
-                self.heights.insert(item.get_nonce(), height);
-                let (nonce, last_nonce) =
-                    (item.get_nonce(), self.last_nonces.entry(item.get_signer()).or_default());
+        for item in if is_late { Vec::new() } else { node.pool.take_transactions() } {
+            if !self.chain.is_valid(&item) {
+                continue;
+            }
+            self.chain.include_transaction(&item, height);
+            if let Some(&sequence) = self.sequences.get(&item.get_id()) {
                 self.inversion_count +=
-                    usize::from(*last_nonce > nonce && !self.passed_nonces.contains(&nonce));
-                *last_nonce = nonce.max(*last_nonce);
+                    usize::from(self.last_sequences.insert(item.get_signer(), sequence) > Some(sequence));
+                assert_eq!(self.resolutions.get(&item.get_id()), None, "it executes after its resolution");
                 self.executed.push(item);
             }
         }
-        let committed = node.subscriptions.extract_if(.., |nonce, _| self.heights.contains_key(nonce));
-        let confirmations = committed.map(|(_, id)| (id, ())).collect();
+        let committed = node.subscriptions.extract_if(.., |id| self.chain.heights.contains_key(id));
+        let confirmations = committed.map(|id| (id, ())).collect();
         node.height = height;
         self.send_response(Event::Confirmed { endpoint, confirmations });
         self.send_response(Event::Certified { endpoint, height });
@@ -209,22 +197,13 @@ impl Model {
         self.transport.deliver_events(&mut self.router, self.time);
         while let Some(action) = self.router.poll_action() {
             let endpoint = match &action {
-                Action::Send { endpoint, call, transactions, predecessors } => {
-                    for (item, predecessor) in transactions.iter().zip(predecessors) {
-                        let (signer, first_nonce) =
-                            (item.get_signer(), predecessor.map_or(0, |it| it.nonce + 1));
-                        if !item.get_payload().is_empty() && first_nonce < item.get_nonce() {
-                            let passed =
-                                self.invalid_nonces.range((signer, first_nonce)..(signer, item.get_nonce()));
-                            self.passed_nonces.extend(passed.map(|(_, nonce)| nonce));
-                        }
-                    }
+                Action::Send { endpoint, call, transactions } => {
                     self.transport.open_call(*call, transactions.len(), self.time);
                     *endpoint
                 }
                 Action::Probe(endpoint) | Action::FetchRegion(endpoint) => *endpoint,
                 Action::Resolve { id, resolution, .. } => {
-                    assert_eq!(self.resolutions.insert(self.nonces[id], resolution.clone()), None);
+                    assert_eq!(self.resolutions.insert(*id, resolution.clone()), None);
                     continue;
                 }
                 Action::Watch(_) | Action::Activate { .. } => continue,
@@ -246,20 +225,20 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
         time: 0,
         nodes: order.iter().map(|_| Node::default()).collect(),
         transport: Transport::default(),
-        heights: BTreeMap::new(),
-        last_nonces: BTreeMap::new(),
-        invalid_nonces: BTreeSet::new(),
-        passed_nonces: BTreeSet::new(),
-        expiring_nonces: BTreeSet::new(),
+        sessions: (0..SIGNER_COUNT).map(|index| create_session(PublicKey([7 + index; 32]), 0)).collect(),
+        chain: Chain::default(),
+        last_sequences: BTreeMap::new(),
+        expiring_ids: BTreeSet::new(),
         executed: Vec::new(),
-        resubmitted_nonces: BTreeSet::new(),
+        resubmitted_ids: BTreeSet::new(),
         inversion_count: 0,
-        nonces: BTreeMap::new(),
+        sequences: BTreeMap::new(),
         resolutions: BTreeMap::new(),
     };
     let route = model.router.add_route(&order);
     while model.time < RUN_DURATION {
         model.time += STEP;
+        model.chain.time = build_now(model.time).wall;
         if model.time < FAULT_DURATION && model.rng.random_bool(0.3) {
             model.submit_transaction(route);
         }
@@ -273,16 +252,16 @@ fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> u
         }
         model.run_router();
     }
-    assert_eq!((model.inversion_count, model.resolutions.len()), (0, model.nonces.len()), "seed {seed}");
-    for (nonce, resolution) in &model.resolutions {
-        let is_false = matches!(resolution, Resolution::Refused(_)) && model.heights.contains_key(nonce);
+    assert_eq!((model.inversion_count, model.resolutions.len()), (0, model.sequences.len()), "seed {seed}");
+    for (id, resolution) in &model.resolutions {
+        let is_false = matches!(resolution, Resolution::Refused(_)) && model.chain.heights.contains_key(id);
         // The client reports the refusal of a resubmission as unknown.
         assert!(
-            !is_false || model.resubmitted_nonces.contains(nonce),
-            "seed {seed}: nonce {nonce} is refused and has executed"
+            !is_false || model.resubmitted_ids.contains(id),
+            "seed {seed}: {id} is refused and has executed"
         );
     }
-    model.resolutions.retain(|nonce, _| !model.expiring_nonces.contains(nonce));
+    model.resolutions.retain(|id, _| !model.expiring_ids.contains(id));
     model.resolutions.values().filter(|it| **it == Resolution::WindowEnded).count()
 }
 

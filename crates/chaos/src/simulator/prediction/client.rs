@@ -245,14 +245,11 @@ impl Client {
 
     fn perform_action(&mut self, action: Action<()>, tallies: &mut OutcomeTallies) {
         match action {
-            Action::Send { endpoint, call, transactions, predecessors } => {
+            Action::Send { endpoint, call, transactions } => {
                 let id =
                     self.start_call(endpoint, Purpose::Send { call, transaction_count: transactions.len() });
-                let indexes = transactions
-                    .iter()
-                    .map(|transaction| transaction.get_nonce() as usize)
-                    .zip(predecessors)
-                    .collect();
+                let indexes =
+                    transactions.iter().map(|transaction| (transaction.get_nonce() as usize, None)).collect();
                 self.connections[endpoint]
                     .unsent_calls
                     .get_or_insert_default()
@@ -286,7 +283,7 @@ impl Client {
                         tallies.record_refusal(key, time_us);
                         tallies.count_error("refused", &error);
                     }
-                    Resolution::WindowEnded => {
+                    Resolution::WindowEnded | Resolution::Superseded(_) => {
                         tallies.count_cause("unknown outcome: the validity window ended".into())
                     }
                 }

@@ -1,33 +1,65 @@
-//! What a stream does with a node's replies.
-//!
-//! A refused transaction goes to another node only together with its stream. One that no node may hold is reported
-//! instead if a later transaction of the signer has been accepted, since it would then execute out of order.
+//! Applies a node's replies to the entries.
 
-use foldhash::HashMap;
+use std::time::Duration;
+
 use jonquil_api::{ErrorKind, RetryHint};
-use jonquil_exchange::{Operation, Payload};
-use jonquil_types::{MonotonicTime, TransactionId};
+use jonquil_types::{MonotonicTime, Transaction, TransactionId};
 
-use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
+use super::entry::{Cause, Entry, Refusal, State};
+use super::{Attempt, CallItem, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution, RouteId};
+use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, RouteId};
+use crate::session::Session;
 
-impl Entry {
-    pub(super) fn is_priority_cancel(&self) -> bool {
-        self.has_priority && self.is_cancel()
-    }
+/// For this long after its submission, a transaction is resent while nodes lack its predecessor. Another process may be
+/// submitting that one.
+pub(super) const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
-    fn is_cancel(&self) -> bool {
-        let is_cancel =
-            |item: &Operation| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. });
-        Payload::from_bytes(self.transaction.get_payload())
-            .is_ok_and(|payload| payload.operation.get_items().iter().all(is_cancel))
+fn get_kind(error: &ClientError) -> Option<ErrorKind> {
+    error.get_rpc_error().map(|error| error.kind)
+}
+
+fn is_capacity_refusal(error: &ClientError) -> bool {
+    matches!(get_kind(error), Some(ErrorKind::RateLimited | ErrorKind::MempoolFull))
+}
+
+/// Whether an honest node has neither kept nor forwarded the transaction. One that fails internally, as a follower does
+/// that loses its upstream, may have.
+fn is_refusal(error: &ClientError) -> bool {
+    matches!(error, ClientError::Unreachable { .. })
+        || get_kind(error).is_some_and(|kind| kind != ErrorKind::InternalError)
+}
+
+/// Nodes that are down or stalled do not count, however many of them come first.
+fn is_verdict(error: &ClientError) -> bool {
+    Fault::from_error(error).is_none() && get_kind(error) != Some(ErrorKind::HistoryPruned)
+}
+
+fn get_cause(error: &ClientError) -> Cause {
+    match get_kind(error) {
+        Some(ErrorKind::PredecessorMissing) => Cause::MissingPredecessor,
+        Some(kind) if kind.get_retry_hint() == RetryHint::Never => Cause::Invalid,
+        _ => Cause::Unavailable,
     }
 }
 
-fn is_capacity_refusal(kind: Option<ErrorKind>) -> bool {
-    matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull))
+/// The router that has the submission of `transaction` may be gone, so this one keeps the session current.
+fn record_predecessor_reply<C>(session: &Session, transaction: &Transaction, reply: Reply<C>) {
+    let valid_from = transaction.get_window().valid_from;
+    match reply {
+        Reply::Confirmed(..) => session.record_confirmation(transaction),
+        Reply::Pending { .. } => session.record_acceptance(transaction),
+        Reply::Failed(error) => match get_cause(&error) {
+            Cause::Invalid if !session.has_retained_predecessor(valid_from) => {
+                session.abandon_transaction(valid_from);
+            }
+            Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
+                session.record_refusal(valid_from, false)
+            }
+            _ => {}
+        },
+    }
 }
 
 impl<C> Streams<C> {
@@ -42,58 +74,80 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
-        let mut invalid_ids = HashMap::<StreamKey, Vec<TransactionId>>::default();
-        for (attempt @ Attempt { id, number, .. }, reply) in call.attempts.into_iter().zip(replies) {
-            if let Some((key, position)) = self.early_confirmations.remove(&id)
-                && matches!(reply, Reply::Pending { was_pending: false })
-                && let Some(stream) = self.streams.get_mut(&key)
-            {
-                stream.last_confirmed = stream.last_confirmed.max(position);
-            }
+        for (item, reply) in call.items.into_iter().zip(replies) {
+            let attempt @ Attempt { id, number, .. } = match item {
+                CallItem::Attempt(attempt) => attempt,
+                CallItem::Skip => continue,
+                CallItem::Predecessor(session, transaction) => {
+                    record_predecessor_reply(&session, &transaction, reply);
+                    continue;
+                }
+            };
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
                 continue;
             };
-            entry.open_call_count -= 1;
-            let (key, is_current) = (entry.get_stream_key(), entry.attempt_number == attempt.number);
+            entry.history.open_call_count -= 1;
+            let expected_state = if is_copy { State::Pending } else { State::Sent };
+            let (key, is_current) =
+                (entry.get_stream_key(), entry.attempt_number == number && entry.state == expected_state);
             match reply {
-                Reply::Confirmed(_, confirmation) => {
-                    self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
-                }
+                Reply::Confirmed(_, confirmation) => self.confirm_entry(id, confirmation, routes, now),
                 Reply::Pending { was_pending } => {
-                    entry.was_ever_new |= !was_pending;
-                    entry.may_be_pending = true;
-                    entry.accepted_at.get_or_insert(now);
-                    if is_current && !is_copy {
-                        entry.was_new = !was_pending;
-                        self.end_attempt(id, State::Accepted);
-                    } else if is_current && !was_pending {
+                    let was_lost = is_current && !was_pending && entry.history.accepted_at.is_some();
+                    self.handle_acceptance(id, is_current, now);
+                    if was_lost && is_copy {
                         self.move_stream(key, call.endpoint, now);
+                    } else if was_lost {
+                        self.resend_successors(id, now);
                     }
                 }
                 Reply::Failed(error) => {
-                    let kind = error.get_rpc_error().map(|it| it.kind);
-                    let is_invalid = kind == Some(ErrorKind::InvalidTransaction);
-                    if is_current && is_invalid && entry.state == State::Accepted {
-                        // Its endpoint may have lost it, together with a cancel that would name it in every copy.
-                        (entry.state, entry.is_invalid, entry.has_valid_successor) =
-                            (State::Abandoned, true, false);
-                    } else if is_current && is_invalid && !is_copy {
-                        invalid_ids.entry(key).or_default().push(id);
-                    } else if kind == Some(ErrorKind::PredecessorMissing)
-                        && invalid_ids.contains_key(&key)
-                        && !entry.is_removal()
-                    {
-                        for id in invalid_ids.remove(&key).unwrap_or_default() {
-                            self.entries.entry(id).and_modify(|earlier| earlier.has_valid_successor = true);
-                        }
-                    }
-                    if is_capacity_refusal(kind) && refused_route.replace(key.0) != Some(key.0) {
+                    if is_capacity_refusal(&error) && refused_route.replace(key.0) != Some(key.0) {
                         self.record_saturation(call.endpoint, key.0, routes, now);
                     }
-                    self.handle_failure(attempt, is_current && !is_copy, error, routes, now);
+                    let is_decisive = is_current && (!is_copy || self.is_copy_refusal_decisive(id, &error));
+                    self.handle_failure(attempt, is_decisive, error, routes, now);
                 }
             }
+        }
+    }
+
+    fn handle_acceptance(&mut self, id: TransactionId, is_current: bool, now: MonotonicTime) {
+        let history = &mut self.get_entry(id).history;
+        history.may_be_pending = true;
+        history.accepted_at.get_or_insert(now);
+        let entry = &self.entries[&id];
+        if let Some(session) = self.get_session(entry)
+            && entry.state != State::Abandoned
+            && entry.get_window_end() > now
+        {
+            session.record_acceptance(&entry.transaction);
+        }
+        if is_current {
+            self.set_state(id, State::Pending);
+        }
+    }
+
+    /// A node that has dropped `id` behind a gap has also dropped the successors that it had accepted.
+    fn resend_successors(&mut self, id: TransactionId, now: MonotonicTime) {
+        let entry = &self.entries[&id];
+        let later_ids = self.streams[&entry.get_stream_key()].ids.range(entry.get_position()..).skip(1);
+        let is_dropped = |id: &TransactionId| {
+            self.entries[id].state == State::Pending && self.entries[id].attempt_number < entry.attempt_number
+        };
+        for id in Vec::from_iter(later_ids.map(|(_, id)| *id).take_while(is_dropped)) {
+            self.queue_entry(id, now);
+        }
+    }
+
+    /// Whether the refusal of a copy suggests that the overdue transaction `id` will not execute as it is.
+    fn is_copy_refusal_decisive(&self, id: TransactionId, error: &ClientError) -> bool {
+        match get_cause(error) {
+            Cause::Invalid => true,
+            // Otherwise the copy of the predecessor gets the answer.
+            Cause::MissingPredecessor => self.iter_predecessors(&self.entries[&id]).next().is_none(),
+            Cause::Unavailable => false,
         }
     }
 
@@ -116,199 +170,87 @@ impl<C> Streams<C> {
         }
     }
 
+    /// Without `is_decisive`, the failure changes only the history of the entry.
     fn handle_failure(
         &mut self,
         attempt: Attempt,
-        is_current: bool,
+        is_decisive: bool,
         error: ClientError,
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
-        let (id, kind, is_node_fault) =
-            (attempt.id, error.get_rpc_error().map(|it| it.kind), Fault::from_error(&error).is_some());
-        let lacks_predecessor = kind == Some(ErrorKind::PredecessorMissing);
-        let is_blocked = lacks_predecessor && self.is_predecessor_unsettled(attempt, now);
-        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
-        // A node that fails internally, as a follower does that loses its upstream, may have forwarded it.
-        let is_refusal = matches!(error, ClientError::Unreachable { .. })
-            || kind.is_some_and(|kind| kind != ErrorKind::InternalError);
-        entry.may_be_pending |= !is_refusal;
-        entry.send_count -= usize::from(is_refusal);
-        // Nodes that are down or stalled do not count, however many of them come first.
-        let is_verdict = !is_node_fault && !is_blocked && kind != Some(ErrorKind::HistoryPruned);
-        entry.refusal_count += usize::from(is_current && is_verdict);
-        let earlier =
-            entry.refusal.take().map(|it| *it).filter(|it| is_node_fault || Fault::from_error(it).is_none());
-        entry.refusal = Some(Box::new(error.select_informative(earlier)));
-        if is_current {
-            entry.is_invalid = kind.is_some_and(|kind| kind.get_retry_hint() == RetryHint::Never);
-            entry.has_valid_successor = false;
-            let state = if is_blocked {
+        let (id, cause) = (attempt.id, get_cause(&error));
+        let history = &mut self.get_entry(id).history;
+        history.may_be_pending |= !is_refusal(&error);
+        history.send_count -= usize::from(is_refusal(&error));
+        if is_decisive {
+            let state = if cause == Cause::MissingPredecessor && attempt.is_pipelined {
                 State::Blocked
-            } else if lacks_predecessor && entry.refusal_count < self.config.max_refusal_count {
-                State::Orphaned
             } else {
-                State::Refused { can_fail_over: self.decide_failover(id, kind, routes, now) }
+                State::Refused(self.record_refusal(attempt, &error, routes, now))
             };
-            self.end_attempt(id, state);
+            self.set_state(id, state);
+            if self.entries[&id].get_removal_deadline().is_some_and(|deadline| deadline <= now) {
+                self.set_timer(id, now);
+            }
         }
-        if is_current && lacks_predecessor && !is_blocked {
-            self.grant_earlier_sends(id);
-        }
-        let entry = &self.entries[&id];
-        if matches!(entry.state, State::Refused { can_fail_over: false } | State::Abandoned)
-            && entry.is_unaccepted()
-        {
-            self.report_refusal(id, routes, now);
-        }
-    }
-
-    /// Without one more send, an entry before `id` would block its signer until its window ends.
-    fn grant_earlier_sends(&mut self, id: TransactionId) {
-        let entry = &self.entries[&id];
-        for (_, id) in self.streams[&entry.get_stream_key()].ids.range(..entry.sequence) {
-            let earlier = self.entries.get_mut(id).expect("the transaction is unresolved");
-            earlier.max_send_count = earlier.max_send_count.max(earlier.send_count + 1);
+        let entry = self.get_entry(id);
+        entry.history.record_error(error);
+        let is_final = matches!(
+            entry.state,
+            State::Abandoned | State::Refused(Refusal { can_fail_over: false, is_provisional: false, .. })
+        );
+        let must_report = is_final && entry.history.is_unaccepted();
+        if !(cause == Cause::Invalid && self.try_supersede_entry(id, routes, now)) && must_report {
+            self.refuse_entry(id, routes, now);
         }
     }
 
-    /// Returns whether the transaction `id`, which was just refused with `kind`, should go to another endpoint.
-    /// After a lack of capacity that helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are.
-    fn decide_failover(
-        &self,
-        id: TransactionId,
-        kind: Option<ErrorKind>,
+    fn record_refusal(
+        &mut self,
+        attempt: Attempt,
+        error: &ClientError,
         routes: &Routes,
         now: MonotonicTime,
-    ) -> bool {
-        let entry = &self.entries[&id];
-        let key = entry.get_stream_key();
-        // Nodes serve cancels first, so one with fewer of them may accept it even in an overload.
-        let is_final = is_capacity_refusal(kind)
+    ) -> Refusal {
+        let cause = get_cause(error);
+        let is_verdict = is_verdict(error);
+        self.get_entry(attempt.id).history.refusal_count += usize::from(is_verdict);
+        let entry = &self.entries[&attempt.id];
+        if let Some(session) =
+            self.get_session(entry).filter(|_| is_verdict && cause != Cause::MissingPredecessor)
+        {
+            session
+                .record_refusal(entry.get_valid_from(), cause == Cause::Invalid && !attempt.has_predecessor);
+        }
+        // A failover helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are. Nodes serve
+        // removals first, so one with fewer of them may accept it even then.
+        let is_shed = is_capacity_refusal(error)
             && routes.is_overloaded(entry.route, now)
-            && !entry.is_priority_cancel();
-        !is_final
-            && entry.refusal_count < self.config.max_refusal_count
+            && !entry.is_priority_removal();
+        let can_fail_over = !is_shed
+            && entry.history.refusal_count < self.config.max_refusal_count
             && self.can_send(entry)
-            && (self.select_successor(key, routes).is_some()
-                || self.select_last_resort(entry, routes).is_some())
-    }
-
-    /// A verdict of a working node is no reason to make the signer's later transactions wait for a suspended one.
-    fn select_last_resort(&self, entry: &Entry, routes: &Routes) -> Option<EndpointIndex> {
-        let endpoint = self.streams[&entry.get_stream_key()].endpoint;
-        let has_only_faults = entry.refusal_count == 0 && !routes.is_available(endpoint);
-        has_only_faults.then(|| routes.select_last_resort(entry.route, endpoint, entry.submitted_at))?
-    }
-
-    fn select_successor(&self, key: StreamKey, routes: &Routes) -> Option<EndpointIndex> {
-        let stream = &self.streams[&key];
-        routes.select_successor(key.0, |index| index == stream.endpoint || stream.tried.contains(&index))
-    }
-
-    fn end_attempt(&mut self, id: TransactionId, state: State) {
-        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
-        let key = entry.get_stream_key();
-        let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
-        entry.state = state;
-        stream.in_flight_count -= 1;
-        if state == State::Accepted {
-            stream.record_acceptance(entry);
+            && self.select_failover_endpoint(entry, routes).is_some();
+        Refusal {
+            cause,
+            can_fail_over,
+            is_provisional: !is_shed && self.is_provisional(entry, attempt, cause, now),
         }
-        // New transactions would name those in flight as their predecessors, and so be refused without end.
-        if matches!(state, State::Blocked | State::Orphaned)
-            || matches!(state, State::Refused { can_fail_over } if can_fail_over || !entry.is_unaccepted())
+    }
+
+    fn is_provisional(&self, entry: &Entry, attempt: Attempt, cause: Cause, now: MonotonicTime) -> bool {
+        let mut earlier = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
+        let previous_time = earlier.next_back().map(|((valid_from, _), _)| *valid_from);
+        // A removal can lack its fee until its predecessors have executed. One that has made the session abandon a
+        // transaction is also the prompt way to that one's outcome.
+        if entry.is_removal && (attempt.has_predecessor || cause != Cause::Invalid && previous_time.is_some())
         {
-            stream.mode = Mode::Draining;
+            return true;
         }
-        if stream.mode == Mode::Draining && stream.in_flight_count == 0 {
-            self.drained.push_back(key);
-        }
-    }
-
-    fn report_refusal(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
-        if let Some(error) = self.entries.get_mut(&id).and_then(|entry| entry.refusal.take()) {
-            self.resolve_entry(id, Resolution::Refused(*error), routes, now);
-        }
-    }
-
-    pub fn settle_streams(&mut self, routes: &mut Routes, now: MonotonicTime) {
-        while let Some(key) = self.drained.pop_front() {
-            if self.streams.get(&key).is_some_and(|it| it.mode == Mode::Draining && it.in_flight_count == 0) {
-                self.settle_stream(key, routes, now);
-            }
-        }
-    }
-
-    /// Decides on the refused transactions of a stream that has none in flight.
-    fn settle_stream(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
-        let (stream, successor) = (&self.streams[&key], self.select_successor(key, routes));
-        let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
-            (Vec::new(), Vec::new(), None, false);
-        let is_overloaded = routes.is_overloaded(key.0, now);
-        let last_current = stream.ids.iter().rfind(|(_, id)| self.entries[*id].valid_at <= now);
-        let current_sequence =
-            last_current.map_or(0, |(sequence, _)| *sequence).max(stream.accepted_sequence);
-        for id in stream.ids.values() {
-            let entry = &self.entries[id];
-            // A resend is the only prompt way to an outcome for a transaction that may be pending.
-            let is_overtaken = entry.sequence < stream.admitted_sequence && entry.is_unaccepted()
-                || entry.is_passed && self.find_nonce_holder(entry, now).is_none();
-            let (can_send, has_ended) = (self.can_send(entry), self.has_window_ended(entry, now));
-            let next_endpoint = match entry.state {
-                _ if is_overtaken || !can_send => None,
-                State::Refused { can_fail_over: true } => {
-                    successor.or_else(|| self.select_last_resort(entry, routes))
-                }
-                State::Orphaned => successor.or(Some(stream.endpoint)),
-                _ => None,
-            };
-            let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
-            let can_retry_now = |entry: &Entry| {
-                !must_wait && (!is_overloaded || !entry.is_unaccepted() || entry.is_priority_cancel())
-            };
-            match entry.state {
-                State::InFlight | State::Accepted | State::Abandoned => {}
-                State::Held => held_ids.push(*id),
-                _ if next_endpoint.is_some() => target = next_endpoint,
-                State::Blocked if target.is_some() => {}
-                State::Blocked if can_send && !is_overtaken && can_retry_now(entry) => held_ids.push(*id),
-                // The resend of the stream takes it along, as it does a held one.
-                State::Blocked if must_wait && can_send && !is_overtaken && entry.is_priority_cancel() => {}
-                _ if entry.is_unaccepted() => refused_ids.push(*id),
-                _ if entry.is_invalid || entry.is_passed || !can_send || has_ended => {
-                    entry.state = State::Abandoned
-                }
-                // Its resends would make the signer's current transactions wait until its window begins.
-                _ if entry.valid_at > now && entry.sequence < current_sequence => {
-                    entry.state = State::Abandoned
-                }
-                _ => must_wait = true,
-            }
-        }
-        refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));
-        let Some(stream) = self.streams.get_mut(&key) else { return };
-        if let Some(target) = target {
-            self.move_stream(key, target, now);
-        } else if must_wait {
-            let resume_at = now + stream.resume_delay.record_failure();
-            stream.mode = Mode::Waiting(resume_at);
-            self.resume_times.insert((resume_at, key));
-        } else if stream.must_return(key.0, routes, now) {
-            self.return_stream(key, routes, now);
-        } else if is_overloaded
-            && !held_ids.is_empty()
-            && held_ids
-                .iter()
-                .map(|id| &self.entries[id])
-                .all(|it| it.state == State::Held && !it.has_priority)
-        {
-            stream.mode = Mode::Pacing;
-            self.paced_keys.insert(key);
-        } else {
-            stream.mode = Mode::Open;
-            held_ids.into_iter().for_each(|id| self.queue_entry(id, now));
-            self.prioritize_stream(key, now);
-        }
+        let awaits_other_sender = previous_time != entry.transaction.get_after()
+            && now - entry.submitted_at.monotonic < PREDECESSOR_TIMEOUT;
+        cause == Cause::MissingPredecessor
+            && (awaits_other_sender || entry.history.refusal_count < self.config.max_refusal_count)
     }
 }

@@ -2,23 +2,61 @@
 
 use std::time::Duration;
 
-use jonquil_api::limits::MAX_SUBMISSION_BYTES;
+use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
 use jonquil_types::{Backoff, MonotonicTime, Transaction, TransactionId};
 
-use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
+use super::abandonment::UNSUBMITTED_TIMEOUT;
+use super::entry::{Entry, State};
+use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallId, EndpointIndex, Resolution, RouteId, TICK_INTERVAL};
+use crate::routing::{Call, CallId, EndpointIndex, RouteId, TICK_INTERVAL};
+use crate::session::{MAX_PREFIX_LENGTH, Session};
 
 /// The interval between the copies of one transaction grows to this many times `resend_timeout`.
 const MAX_COPY_INTERVAL_FACTOR: u32 = 4;
-/// A stream in `Mode::Pacing` sends this many times faster than its transactions were submitted.
+/// In an overload, a stream sends its held transactions this many times faster than they were submitted. The refusal of
+/// a burst would pause it again.
 const PACING_FACTOR: u32 = 2;
 
-impl Entry {
-    fn record_send(&mut self) -> Transaction {
-        self.send_count += 1;
-        self.open_call_count += 1;
-        self.transaction.clone()
+/// One turn of a transaction at one endpoint. A move of its stream supersedes it.
+#[derive(Clone, Copy)]
+pub(in crate::routing) struct Attempt {
+    pub(super) id: TransactionId,
+    pub(super) number: u64,
+    /// When it was sent, another send of its stream was unanswered.
+    pub(super) is_pipelined: bool,
+    /// It is a removal, and its session retained an earlier transaction when it was sent.
+    pub(super) has_predecessor: bool,
+}
+
+/// Why a transaction is in a call.
+pub(in crate::routing) enum CallItem {
+    Attempt(Attempt),
+    /// The reply to the next item covers it.
+    Skip,
+    /// Another route or client has its submission.
+    Predecessor(Session, Transaction),
+}
+
+impl Attempt {
+    fn new(id: TransactionId, number: u64) -> Self {
+        Self { id, number, is_pipelined: false, has_predecessor: false }
+    }
+}
+
+impl Call {
+    fn push_transaction(&mut self, item: CallItem, transaction: Transaction, session: Option<&Session>) {
+        if let Some(skip) = session.and_then(|session| session.sign_skip(&transaction)) {
+            self.push_transaction(CallItem::Skip, skip, None);
+        }
+        self.byte_count += transaction.get_size();
+        self.items.push(item);
+        self.transactions.push(transaction);
+    }
+
+    /// Whether one more attempt fits, with its skips and predecessors.
+    pub(in crate::routing) fn has_space(&self) -> bool {
+        self.items.len() + MAX_PREFIX_LENGTH < MAX_SUBMISSION_COUNT && self.byte_count < MAX_SUBMISSION_BYTES
     }
 }
 
@@ -28,9 +66,8 @@ impl<C> Streams<C> {
         let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
         let stream = self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
         self.last_number += 1;
-        stream.in_flight_count += usize::from(entry.state != State::InFlight);
-        (entry.state, entry.attempt_number, entry.next_copy_at) = (State::InFlight, self.last_number, now);
-        (entry.is_queued, entry.was_new) = (true, false);
+        stream.set_state(entry, State::Queued { is_prioritized: false });
+        (entry.attempt_number, entry.next_copy_at) = (self.last_number, now);
         let (endpoint, outbox) = (stream.endpoint, &mut self.outboxes[stream.endpoint]);
         let was_empty = outbox.get_send_time().is_none();
         outbox.push_attempt(Attempt::new(id, self.last_number), now);
@@ -39,48 +76,51 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Call it once per tick.
-    pub(super) fn advance_paced_streams(&mut self, now: MonotonicTime) {
-        for key in std::mem::take(&mut self.paced_keys) {
-            if self.streams.get(&key).is_some_and(|stream| stream.mode == Mode::Pacing) {
-                self.release_held_entries(key, TICK_INTERVAL * PACING_FACTOR, now);
+    /// Queues the held transactions of the stream `key`, which has no refused one, up to the first that must wait.
+    pub(super) fn release_held_entries(&mut self, key: StreamKey, routes: &Routes, now: MonotonicTime) {
+        if self.waiting_keys.contains(&key) {
+            return;
+        }
+        let stream = &self.streams[&key];
+        let mut held_entries =
+            stream.held_positions.iter().map(|position| &self.entries[&stream.ids[position]]);
+        let Some(first_time) = held_entries.clone().next().map(|entry| entry.submitted_at.monotonic) else {
+            return;
+        };
+        let is_paced = routes.is_overloaded(key.0, now) && !held_entries.any(|entry| entry.has_priority);
+        let pacing_end = first_time + TICK_INTERVAL * PACING_FACTOR;
+        let first_number = self.last_number;
+        while let stream = &self.streams[&key]
+            && let Some(id) = stream.held_positions.first().map(|position| stream.ids[position])
+        {
+            let entry = &self.entries[&id];
+            if stream.get_hold_end(entry) > now || is_paced && entry.submitted_at.monotonic >= pacing_end {
+                self.waiting_keys.insert(key);
+                break;
             }
+            self.queue_entry(id, now);
         }
-    }
-
-    /// Queues what the stream `key`, which is in `Mode::Pacing`, got within `duration` of its oldest held transaction.
-    pub(super) fn release_held_entries(&mut self, key: StreamKey, duration: Duration, now: MonotonicTime) {
-        let entries = self.streams[&key].ids.values().map(|id| (*id, &self.entries[id]));
-        let held = entries.filter(|(_, entry)| entry.state == State::Held);
-        let held = Vec::from_iter(held.map(|(id, entry)| (id, entry.submitted_at)));
-        let count = held.partition_point(|(_, time)| *time - held[0].1 < duration);
-        held[..count].iter().for_each(|(id, _)| self.queue_entry(*id, now));
-        if count == held.len() {
-            self.get_stream(key).mode = Mode::Open;
-        } else {
-            self.paced_keys.insert(key);
+        if self.last_number > first_number {
+            self.prioritize_stream(key, now);
         }
-        self.prioritize_stream(key, now);
     }
 
     /// Lets the unsent transactions of the stream `key` pass a backlog in their own order, if one of them has priority.
     pub(super) fn prioritize_stream(&mut self, key: StreamKey, now: MonotonicTime) {
-        let stream = &self.streams[&key];
+        const ORDINARY: State = State::Queued { is_prioritized: false };
+        let Some(stream) = self.streams.get(&key) else { return };
+        let mut entries = stream.ids.values().rev().map(|id| &self.entries[id]);
         let has_priority = self.outboxes[stream.endpoint].can_prioritize(now)
-            && stream
-                .ids
-                .values()
-                .rev()
-                .map(|id| &self.entries[id])
-                .any(|it| it.is_queued && it.has_priority);
+            && entries.any(|entry| entry.state == ORDINARY && entry.has_priority);
         if !has_priority {
             return;
         }
         for &id in stream.ids.values() {
             let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
-            if std::mem::take(&mut entry.is_queued) {
+            if entry.state == ORDINARY {
                 self.last_number += 1;
-                entry.attempt_number = self.last_number;
+                (entry.state, entry.attempt_number) =
+                    (State::Queued { is_prioritized: true }, self.last_number);
                 self.outboxes[stream.endpoint].push_priority_attempt(Attempt::new(id, self.last_number));
             }
         }
@@ -93,16 +133,19 @@ impl<C> Streams<C> {
         self.config.resend_timeout * 2 / 5
     }
 
+    /// Whether the unsent `entry` has waited too long in an overload, and can be refused.
+    pub(super) fn is_stale(&self, entry: &Entry, routes: &Routes, now: MonotonicTime) -> bool {
+        now - entry.submitted_at.monotonic >= self.get_send_timeout()
+            && entry.history.is_unaccepted()
+            && routes.is_overloaded(entry.route, now)
+            && !entry.has_priority
+    }
+
     /// Returns an attempt beside the current one, if the transaction `id` is unresolved on another route than `route`.
-    pub fn add_parallel_attempt(
-        &mut self,
-        route: RouteId,
-        id: TransactionId,
-        now: MonotonicTime,
-    ) -> Option<Attempt> {
-        self.entries.get_mut(&id).filter(|entry| entry.route != route)?.record_send();
+    pub fn create_parallel_attempt(&mut self, route: RouteId, id: TransactionId) -> Option<Attempt> {
+        self.entries.get(&id).filter(|entry| entry.route != route)?;
         self.last_number += 1;
-        Some(self.name_predecessor(Attempt::new(id, self.last_number), true, now))
+        Some(Attempt::new(id, self.last_number))
     }
 
     pub(super) fn schedule_flush(&mut self, endpoint: EndpointIndex, earliest: MonotonicTime) {
@@ -115,12 +158,7 @@ impl<C> Streams<C> {
     }
 
     /// Returns the next call that is due, which the caller must start under `id`.
-    pub fn build_call(
-        &mut self,
-        id: CallId,
-        routes: &mut Routes,
-        now: MonotonicTime,
-    ) -> Option<(Call, Vec<Transaction>)> {
+    pub fn build_call(&mut self, id: CallId, routes: &mut Routes, now: MonotonicTime) -> Option<Call> {
         while let Some((_, endpoint)) = self.flush_times.get_first().filter(|(time, _)| *time <= now) {
             let limit = self.outboxes[endpoint].get_call_limit(now);
             if limit == 0 {
@@ -131,13 +169,18 @@ impl<C> Streams<C> {
                 self.schedule_flush(endpoint, now + TICK_INTERVAL);
                 continue;
             }
-            let (attempts, transactions) = self.collect_batch(endpoint, limit, routes, now);
-            if !attempts.is_empty() {
-                self.outboxes[endpoint].start_call(id, attempts.len(), self.config.coalescing_interval, now);
+            let call = self.collect_batch(endpoint, limit, routes, now);
+            if !call.items.is_empty() {
+                self.outboxes[endpoint].start_call(
+                    id,
+                    call.items.len(),
+                    self.config.coalescing_interval,
+                    now,
+                );
             }
             self.schedule_flush(endpoint, now);
-            if !attempts.is_empty() {
-                return Some((Call { endpoint, attempts, checked_endpoint: None }, transactions));
+            if !call.items.is_empty() {
+                return Some(call);
             }
         }
         None
@@ -149,87 +192,91 @@ impl<C> Streams<C> {
         limit: usize,
         routes: &mut Routes,
         now: MonotonicTime,
-    ) -> (Vec<Attempt>, Vec<Transaction>) {
-        let (mut attempts, mut transactions, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let send_timeout = self.get_send_timeout();
-        while attempts.len() < limit
-            && byte_count < MAX_SUBMISSION_BYTES
+    ) -> Call {
+        let mut call = Call::new(endpoint);
+        while call.items.len() < limit
+            && call.has_space()
             && let Some(attempt) = self.outboxes[endpoint].pop_attempt()
         {
-            let Some(entry) =
-                self.entries.get_mut(&attempt.id).filter(|it| it.attempt_number == attempt.number)
+            let Some(entry @ &Entry { state: State::Queued { is_prioritized }, .. }) =
+                self.find_entry(attempt)
             else {
                 continue;
             };
-            let is_stale = std::mem::take(&mut entry.is_queued) && now - entry.submitted_at > send_timeout;
-            if is_stale
-                && entry.is_unaccepted()
-                && routes.is_overloaded(entry.route, now)
-                && !entry.has_priority
-            {
-                let error = self.outboxes[endpoint]
-                    .build_overflow_error()
-                    .select_informative(entry.refusal.take().map(|it| *it));
-                self.resolve_entry(attempt.id, Resolution::Refused(error), routes, now);
+            if !is_prioritized && self.is_stale(entry, routes, now) {
+                self.refuse_entry(attempt.id, routes, now);
             } else {
-                byte_count += entry.transaction.get_size();
-                transactions.push(entry.record_send());
-                attempts.push(self.name_predecessor(attempt, false, now));
+                self.add_to_call(attempt, &mut call, now);
+                self.set_state(attempt.id, State::Sent);
             }
         }
-        (attempts, transactions)
+        call
     }
 
-    /// Refuses what has waited too long, except cancels and what another node may have.
+    /// Appends the transaction of `attempt` to `call`, behind what a node needs to admit it. Every send comes from here.
+    pub fn add_to_call(&mut self, mut attempt: Attempt, call: &mut Call, now: MonotonicTime) {
+        let entry = &self.entries[&attempt.id];
+        let (stream, valid_from) = (&self.streams[&entry.get_stream_key()], entry.get_valid_from());
+        let session = stream.session.as_ref();
+        if let Some(session) = session.filter(|_| stream.sends_predecessors) {
+            let age = now - entry.submitted_at.monotonic;
+            let start =
+                self.iter_predecessors(entry).next_back().map(Entry::get_valid_from).unwrap_or_default();
+            let gap = valid_from.min(start + Duration::from_micros(1))..valid_from;
+            // Until a node lacks an unsubmitted predecessor, it may be pending through another channel.
+            session.abandon_missing(gap.clone(), age >= UNSUBMITTED_TIMEOUT, entry.submitted_at.wall + age);
+            for copy in session.copy_transactions(gap) {
+                call.push_transaction(
+                    CallItem::Predecessor(session.clone(), copy.clone()),
+                    copy,
+                    Some(session),
+                );
+            }
+        }
+        attempt.is_pipelined = stream.sent_count + stream.refused_count > 0;
+        attempt.has_predecessor =
+            entry.is_removal && session.is_some_and(|session| session.has_retained_predecessor(valid_from));
+        call.push_transaction(CallItem::Attempt(attempt), entry.transaction.clone(), session);
+        let history = &mut self.get_entry(attempt.id).history;
+        history.send_count += 1;
+        history.open_call_count += 1;
+    }
+
+    /// Refuses what has waited too long, except removals with priority and what another node may have.
     fn shed_queue(&mut self, endpoint: EndpointIndex, routes: &mut Routes, now: MonotonicTime) {
         let timeout = self.get_send_timeout();
         let (outbox, entries) = (&mut self.outboxes[endpoint], &self.entries);
         let must_retain = |attempt: Attempt| {
-            entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted() || it.is_priority_cancel())
+            entries.get(&attempt.id).is_some_and(|it| !it.history.is_unaccepted() || it.is_priority_removal())
         };
-        let error = outbox.build_overflow_error();
         for attempt in outbox.shed_attempts(timeout, must_retain, now) {
             if self.find_entry(attempt).is_some() {
-                self.resolve_entry(attempt.id, Resolution::Refused(error.clone()), routes, now);
+                self.refuse_entry(attempt.id, routes, now);
             }
         }
     }
 
-    /// Refuses what a paused stream has held too long, if its route is overloaded.
-    pub(super) fn shed_held_entries(&mut self, routes: &mut Routes, now: MonotonicTime) {
-        let stale_time = now - self.get_send_timeout();
-        while let Some(&(time, id)) = self.held_ids.front().filter(|(time, _)| *time < stale_time) {
-            self.held_ids.pop_front();
-            let is_held = |entry: &&Entry| entry.state == State::Held && entry.submitted_at == time;
-            let Some(entry) = self.entries.get(&id).filter(is_held) else { continue };
-            let stream = &self.streams[&entry.get_stream_key()];
-            let outbox = &self.outboxes[stream.endpoint];
-            if routes.is_overloaded(entry.route, now) && entry.is_unaccepted() && !entry.has_priority {
-                self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
-            }
-        }
+    /// Returns the entry of `attempt`, unless it is resolved or the attempt is superseded.
+    fn find_entry(&self, attempt: Attempt) -> Option<&Entry> {
+        self.entries.get(&attempt.id).filter(|entry| entry.attempt_number == attempt.number)
     }
 
     /// Returns the route of `attempt` and the time from which it may be copied, or `None` if it never may.
     pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
-        let entry = self.find_entry(attempt).filter(|entry| self.can_send(entry))?;
+        let entry = self.find_entry(attempt).filter(|it| it.state == State::Pending && self.can_send(it))?;
         // Another node refuses a copy until it has the oldest transaction of the stream.
-        let entries = self.streams[&entry.get_stream_key()].ids.values().map(|id| &self.entries[id]);
-        let oldest = entries
-            .take_while(|it| it.sequence < entry.sequence)
-            .find(|it| it.state != State::Abandoned)
-            .unwrap_or(entry);
-        let overdue_at = entry.valid_at + self.config.resend_timeout;
+        let oldest = self.iter_predecessors(entry).next().unwrap_or(entry);
+        let overdue_at = entry.convert_time(entry.get_valid_from()) + self.config.resend_timeout;
         Some((entry.route, overdue_at.max(entry.next_copy_at).max(oldest.next_copy_at)))
     }
 
-    /// Returns the transaction for a check, which [`Self::get_check_time`] has allowed.
-    pub fn copy_transaction(&mut self, attempt: Attempt, now: MonotonicTime) -> Transaction {
-        let entry = self.entries.get_mut(&attempt.id).expect("the transaction is unresolved");
+    /// Appends a copy for a check, which [`Self::get_check_time`] has allowed.
+    pub fn add_copy(&mut self, attempt: Attempt, call: &mut Call, now: MonotonicTime) {
         let timeout = self.config.resend_timeout;
-        entry.copy_count += 1;
-        entry.next_copy_at =
-            now + Backoff::new(timeout, timeout * MAX_COPY_INTERVAL_FACTOR).compute_delay(entry.copy_count);
-        entry.record_send()
+        let entry = self.get_entry(attempt.id);
+        entry.history.copy_count += 1;
+        let intervals = Backoff::new(timeout, timeout * MAX_COPY_INTERVAL_FACTOR);
+        entry.next_copy_at = now + intervals.compute_delay(entry.history.copy_count);
+        self.add_to_call(attempt, call, now);
     }
 }

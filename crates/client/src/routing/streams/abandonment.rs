@@ -1,0 +1,149 @@
+//! When a session stops waiting for one of its transactions, and how that transaction gets its resolution.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use jonquil_types::{MonotonicTime, TransactionId};
+
+use super::entry::{Entry, Position, State};
+use super::{Stream, StreamKey, Streams};
+use crate::routing::routes::Routes;
+use crate::routing::{Resolution, TICK_INTERVAL};
+use crate::session::Session;
+
+/// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK_INTERVAL);
+/// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
+pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
+/// How often an abandoned transaction is compared with the floor of its session, which other clients raise too.
+const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Stream {
+    /// Returns the time until which `entry` waits for the submission of its predecessor.
+    pub(super) fn get_hold_end(&self, entry: &Entry) -> MonotonicTime {
+        let must_wait = self
+            .session
+            .as_ref()
+            .is_some_and(|session| session.is_predecessor_unsubmitted(&entry.transaction));
+        entry.submitted_at.monotonic + if must_wait { UNSUBMITTED_TIMEOUT } else { Duration::ZERO }
+    }
+}
+
+impl Entry {
+    pub(super) fn get_removal_deadline(&self) -> Option<MonotonicTime> {
+        self.is_removal.then(|| self.submitted_at.monotonic + REMOVAL_TIMEOUT)
+    }
+}
+
+impl<C> Streams<C> {
+    pub(super) fn enter_session(&mut self, entry: &Entry, session: &Session) {
+        session.record_submission(&entry.transaction, entry.is_removal);
+        let early_window_end =
+            Some(entry.get_window_end()).filter(|time| *time < self.get_expiry_time(entry));
+        for time in [entry.get_removal_deadline(), early_window_end].into_iter().flatten() {
+            self.set_timer(entry.transaction.get_id(), time);
+        }
+    }
+
+    /// Abandons `id` in its session. A successor that a node has accepted already is resent, for its skip.
+    pub(super) fn leave_session(&mut self, id: TransactionId, now: MonotonicTime) {
+        let entry = &self.entries[&id];
+        let stream = &self.streams[&entry.get_stream_key()];
+        let Some(session) = stream.session.as_ref().filter(|_| entry.state != State::Abandoned) else {
+            return;
+        };
+        session.abandon_transaction(entry.get_valid_from());
+        let mut later_ids = stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| *id);
+        if let Some(successor_id) = later_ids.find(|id| self.entries[id].state != State::Abandoned)
+            && let successor = &self.entries[&successor_id]
+            && successor.state == State::Pending
+            && successor.get_window_end() > now
+            && successor.get_valid_from() < entry.transaction.get_window().expires_at
+        {
+            self.queue_entry(successor_id, now);
+        }
+    }
+
+    /// Stops sending `id`, and reports it as refused unless a node may have it.
+    pub(super) fn abandon_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+        self.leave_session(id, now);
+        self.set_state(id, State::Abandoned);
+        self.set_timer(id, now);
+        if self.entries[&id].history.is_unaccepted() {
+            self.refuse_entry(id, routes, now);
+        }
+    }
+
+    /// Reports `id` if a confirmed transaction has passed it, and returns whether one has.
+    pub(super) fn try_supersede_entry(
+        &mut self,
+        id: TransactionId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> bool {
+        let entry = &self.entries[&id];
+        let successor_id =
+            self.get_session(entry).and_then(|it| it.find_confirmed_successor(&entry.transaction));
+        if let Some(successor_id) = successor_id {
+            self.resolve_entry(id, Resolution::Superseded(successor_id), routes, now);
+        }
+        successor_id.is_some()
+    }
+
+    /// Applies every timeout to the entries with a due timer, so a superfluous timer is harmless.
+    pub(super) fn handle_timers(&mut self, routes: &mut Routes, now: MonotonicTime) {
+        let mut overdue_removals = BTreeMap::<StreamKey, Position>::new();
+        while let Some(&Reverse((_, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            let Some(entry) = self.entries.get(&id) else { continue };
+            if entry.state == State::Abandoned {
+                if self.get_session(entry).is_some() && !self.try_supersede_entry(id, routes, now) {
+                    self.set_timer(id, now + FLOOR_CHECK_INTERVAL);
+                }
+            } else if entry.state == State::Held && self.is_stale(entry, routes, now) {
+                self.refuse_entry(id, routes, now);
+            } else if entry.get_window_end() <= now {
+                self.leave_session(id, now);
+            } else if entry.state != State::Pending
+                && entry.get_removal_deadline().is_some_and(|it| it <= now)
+            {
+                let position = overdue_removals.entry(entry.get_stream_key()).or_default();
+                *position = entry.get_position().max(*position);
+            }
+        }
+        for (key, position) in overdue_removals {
+            self.release_removal(key, position, routes, now);
+        }
+    }
+
+    /// Abandons the unaccepted transactions before the overdue removal at `position`, and sends it without waiting for
+    /// any answer.
+    fn release_removal(
+        &mut self,
+        key: StreamKey,
+        position: Position,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let Some(Stream { session: Some(session), ids, held_positions, .. }) = self.streams.get(&key) else {
+            return;
+        };
+        let abandoned_times = session.abandon_unaccepted(position.0);
+        if abandoned_times.is_empty() && !held_positions.contains(&position) {
+            return;
+        }
+        for id in Vec::from_iter(ids.range(..=position).map(|(_, id)| *id)) {
+            let (state, valid_from) = (self.entries[&id].state, self.entries[&id].get_valid_from());
+            let follows_gap = abandoned_times.first().is_some_and(|first| *first < valid_from);
+            if abandoned_times.binary_search(&valid_from).is_ok() {
+                self.abandon_entry(id, routes, now);
+            } else if state == State::Held || state.is_refused() || state == State::Sent && follows_gap {
+                self.queue_entry(id, now);
+            }
+        }
+        self.prioritize_stream(key, now);
+        self.changed_keys.push_back(key);
+    }
+}

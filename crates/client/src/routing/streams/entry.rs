@@ -1,0 +1,151 @@
+//! One unresolved transaction.
+
+use jonquil_exchange::{Payload, classify_payload};
+use jonquil_types::{MonotonicTime, Now, Priority, Timestamp, Transaction};
+
+use super::StreamKey;
+use crate::ClientError;
+use crate::routing::{Fault, RouteId};
+
+/// The `valid_from` and the sequence of an entry, which order its stream.
+pub(super) type Position = (Timestamp, u64);
+
+pub(super) struct Entry {
+    pub transaction: Transaction,
+    pub route: RouteId,
+    /// The index in the order of submission.
+    pub sequence: u64,
+    pub submitted_at: Now,
+    pub is_removal: bool,
+    /// Nodes serve it first, and its signer was within the fair rate.
+    pub has_priority: bool,
+    pub state: State,
+    pub attempt_number: u64,
+    /// The earliest time of the next copy for an overdue check.
+    pub next_copy_at: MonotonicTime,
+    pub history: SendHistory,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    /// It waits for its stream to decide on a refusal, or for its predecessor to be submitted.
+    Held,
+    /// It is in an outbox.
+    Queued {
+        is_prioritized: bool,
+    },
+    Sent,
+    /// A node has accepted it, or may have and it is out of sends.
+    Pending,
+    /// The node lacked a predecessor that was under way too, which is no verdict on this transaction.
+    Blocked,
+    Refused(Refusal),
+    /// It is not sent again, and no successor waits for it. A node may still have it.
+    Abandoned,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Refusal {
+    pub cause: Cause,
+    pub can_fail_over: bool,
+    /// The cause may be a predecessor, so the transaction is resent instead of reported.
+    pub is_provisional: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    Invalid,
+    MissingPredecessor,
+    /// The node has no capacity, or has failed.
+    Unavailable,
+}
+
+/// What all sends of a transaction have had as answers.
+#[derive(Default)]
+pub(super) struct SendHistory {
+    /// Sends that were not refused.
+    pub send_count: usize,
+    /// Sends for overdue checks.
+    pub copy_count: u32,
+    /// Unanswered calls that carry the transaction, those of superseded attempts included.
+    pub open_call_count: u32,
+    /// A node has accepted the transaction, or an answer was lost. No refusal is reported from then on.
+    pub may_be_pending: bool,
+    pub accepted_at: Option<MonotonicTime>,
+    /// Refusals by working nodes.
+    pub refusal_count: usize,
+    /// The most informative error so far.
+    pub error: Option<Box<ClientError>>,
+}
+
+impl State {
+    pub fn is_refused(self) -> bool {
+        matches!(self, Self::Blocked | Self::Refused(_))
+    }
+
+    pub fn lacks_predecessor(self) -> bool {
+        matches!(self, Self::Refused(Refusal { cause: Cause::MissingPredecessor, .. }))
+    }
+}
+
+impl SendHistory {
+    /// Whether every node that got the transaction has answered with a refusal.
+    pub fn is_unaccepted(&self) -> bool {
+        !self.may_be_pending && self.open_call_count == 0
+    }
+
+    /// The answer of a working node replaces that of a faulty one.
+    pub fn record_error(&mut self, error: ClientError) {
+        let is_comparable = |earlier: &ClientError| {
+            Fault::from_error(&error).is_some() || Fault::from_error(earlier).is_none()
+        };
+        let earlier = self.error.take().map(|earlier| *earlier).filter(is_comparable);
+        self.error = Some(Box::new(error.select_informative(earlier)));
+    }
+}
+
+impl Entry {
+    pub fn new(transaction: Transaction, route: RouteId, sequence: u64, now: Now) -> Self {
+        let payload = transaction.get_payload();
+        let has_priority = classify_payload(payload) == Priority::High;
+        Self {
+            is_removal: has_priority
+                && Payload::from_bytes(payload).is_ok_and(|it| it.operation.is_removal()),
+            transaction,
+            route,
+            sequence,
+            submitted_at: now,
+            has_priority,
+            state: State::Held,
+            attempt_number: 0,
+            next_copy_at: now.monotonic,
+            history: SendHistory::default(),
+        }
+    }
+
+    pub fn get_stream_key(&self) -> StreamKey {
+        (self.route, self.transaction.get_nonce_key())
+    }
+
+    pub fn get_valid_from(&self) -> Timestamp {
+        self.transaction.get_window().valid_from
+    }
+
+    pub fn get_position(&self) -> Position {
+        (self.get_valid_from(), self.sequence)
+    }
+
+    /// Returns when the wall clock reaches `time`, or the time of the submission if it had by then.
+    pub fn convert_time(&self, time: Timestamp) -> MonotonicTime {
+        self.submitted_at.monotonic + (time - self.submitted_at.wall)
+    }
+
+    pub fn get_window_end(&self) -> MonotonicTime {
+        self.convert_time(self.transaction.get_window().expires_at)
+    }
+
+    /// The client refuses no such transaction to limit its backlog.
+    pub fn is_priority_removal(&self) -> bool {
+        self.has_priority && self.is_removal
+    }
+}

@@ -1,0 +1,137 @@
+//! Decides whether a refused transaction is resent, reported or abandoned.
+
+use jonquil_types::{MonotonicTime, TransactionId};
+
+use super::entry::{Cause, Entry, Refusal, State};
+use super::replies::PREDECESSOR_TIMEOUT;
+use super::{StreamKey, Streams};
+use crate::routing::routes::Routes;
+use crate::routing::{EndpointIndex, Resolution};
+
+enum Decision {
+    /// Resend the whole stream to this endpoint.
+    Move(EndpointIndex),
+    /// Resend the whole stream after its `resume_delay`.
+    Wait,
+    Refuse,
+    Abandon,
+    SetState(State),
+}
+
+impl<C> Streams<C> {
+    /// Decides on the refused transactions of a stream that has none in flight.
+    pub(super) fn review_refusals(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
+        let stream = &self.streams[&key];
+        let ids = stream.ids.values().rev().filter(|id| self.entries[*id].state.is_refused());
+        let (mut target, mut must_wait) = (None, false);
+        for id in Vec::from_iter(ids.take(stream.refused_count).copied()).into_iter().rev() {
+            let entry = &self.entries[&id];
+            let decision = match entry.state {
+                State::Refused(refusal) => self.decide_on_refused(entry, refusal, routes, now),
+                _ if target.is_some() => continue,
+                _ => self.decide_on_blocked(entry, must_wait, routes, now),
+            };
+            self.get_stream(key).sends_predecessors |= entry.state.lacks_predecessor();
+            match decision {
+                Decision::Move(endpoint) => target = target.or(Some(endpoint)),
+                Decision::Wait => must_wait = true,
+                Decision::Refuse => self.refuse_entry(id, routes, now),
+                Decision::Abandon => self.abandon_entry(id, routes, now),
+                Decision::SetState(state) => self.set_state(id, state),
+            }
+        }
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        if let Some(target) = target {
+            self.move_stream(key, target, now);
+        } else if must_wait {
+            let resume_at = now + stream.resume_delay.record_failure();
+            self.schedule_resume(key, resume_at);
+        } else if stream.must_return(key.0, routes, now) {
+            self.return_stream(key, routes, now);
+        }
+    }
+
+    fn decide_on_refused(
+        &self,
+        entry: &Entry,
+        refusal: Refusal,
+        routes: &Routes,
+        now: MonotonicTime,
+    ) -> Decision {
+        let (stream, has_ended) = (&self.streams[&entry.get_stream_key()], entry.get_window_end() <= now);
+        if refusal.cause == Cause::MissingPredecessor && !stream.sends_predecessors {
+            Decision::Move(stream.endpoint)
+        } else if refusal.can_fail_over
+            && let Some(endpoint) = self.select_failover_endpoint(entry, routes)
+        {
+            Decision::Move(endpoint)
+        } else if refusal.is_provisional && !has_ended {
+            Decision::Wait
+        } else if entry.history.is_unaccepted() {
+            Decision::Refuse
+        } else if refusal.cause == Cause::Invalid || has_ended {
+            Decision::Abandon
+        } else if self.can_send(entry) {
+            // A resend is the only prompt way to an outcome for a transaction that may be pending.
+            Decision::Wait
+        } else {
+            Decision::SetState(State::Pending)
+        }
+    }
+
+    /// With `must_wait`, a predecessor of `entry` is resent only after a delay.
+    fn decide_on_blocked(
+        &self,
+        entry: &Entry,
+        must_wait: bool,
+        routes: &Routes,
+        now: MonotonicTime,
+    ) -> Decision {
+        let is_shed = routes.is_overloaded(entry.route, now) && !entry.is_priority_removal();
+        let has_timed_out =
+            must_wait && !entry.is_removal && now - entry.submitted_at.monotonic >= PREDECESSOR_TIMEOUT;
+        if (is_shed || has_timed_out) && entry.history.is_unaccepted() {
+            Decision::Refuse
+        } else if must_wait {
+            Decision::Wait
+        } else {
+            Decision::SetState(State::Held)
+        }
+    }
+
+    /// A verdict of a working node is no reason to make the stream wait for a suspended one.
+    pub(super) fn select_failover_endpoint(&self, entry: &Entry, routes: &Routes) -> Option<EndpointIndex> {
+        let stream = &self.streams[&entry.get_stream_key()];
+        let is_tried = |index| index == stream.endpoint || stream.tried.contains(&index);
+        routes.select_successor(entry.route, is_tried).or_else(|| {
+            let has_only_faults = entry.history.refusal_count == 0 && !routes.is_available(stream.endpoint);
+            let submitted_at = entry.submitted_at.monotonic;
+            has_only_faults.then(|| routes.select_last_resort(entry.route, stream.endpoint, submitted_at))?
+        })
+    }
+
+    /// Reports `id`, which every node that got it from this router has refused. All refusals come from here. Without an
+    /// answer, the error is `QueueFull`.
+    pub(super) fn refuse_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
+        let stream = &self.streams[&entry.get_stream_key()];
+        assert!(entry.history.is_unaccepted(), "a transaction that may be pending is never refused");
+        if stream
+            .session
+            .as_ref()
+            .is_none_or(|session| session.try_refuse_transaction(entry.get_valid_from()))
+        {
+            let error = match entry.history.error.take() {
+                Some(error) => *error,
+                None => self.outboxes[stream.endpoint].build_overflow_error(),
+            };
+            return self.resolve_entry(id, Resolution::Refused(error), routes, now);
+        }
+        entry.history.may_be_pending = true;
+        if entry.state != State::Abandoned {
+            let refusal = Refusal { cause: Cause::Unavailable, can_fail_over: false, is_provisional: false };
+            let state = if entry.state.is_refused() { entry.state } else { State::Refused(refusal) };
+            self.set_state(id, state);
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Client sessions, without a clock, randomness or I/O.
+//!
+//! The chain includes a transaction of a session only if `after <= floor < valid_from`, where `floor` is the
+//! `valid_from` of the session's last included transaction. So no resend, failover or proposer can reorder a session.
+//!
+//! A transaction is *retained* from its signing until the floor passes it or the router *abandons* it. A new transaction
+//! names the latest retained one as `after`. One that already names an abandoned transaction is sent behind a *skip*,
+//! which has the position of the abandoned one and no payload. A caller's transaction is never signed again.
+
+mod order_log;
+pub(crate) mod registry;
+mod submissions;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use jonquil_api::locks::Mutex;
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{
+    SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
+};
+
+pub use self::order_log::{OrderLog, SignedOrder};
+pub(crate) use self::submissions::MAX_PREFIX_LENGTH;
+use crate::signing::{DEFAULT_WINDOW_LENGTH, SigningError, encode_payload};
+
+/// A default session ends when one of its transactions is unsubmitted for this long. If another process submits them,
+/// which cannot sign skips, a lost one would otherwise block all later ones.
+const MAX_UNSUBMITTED_AGE: Duration = Duration::from_secs(1);
+
+/// [`Transaction::sign_in_session`] with the key and the chain of one signer.
+pub trait SignFunction:
+    Fn(SessionPosition, ValidityWindow, &[u8]) -> Result<Transaction, TransactionError> + Send + Sync + 'static
+{
+}
+
+impl<F> SignFunction for F where
+    F: Fn(SessionPosition, ValidityWindow, &[u8]) -> Result<Transaction, TransactionError>
+        + Send
+        + Sync
+        + 'static
+{
+}
+
+/// The state of one client session. Its signers and every router that submits its transactions share it by cloning.
+#[derive(Clone)]
+pub struct Session(Arc<SharedSession>);
+
+struct SharedSession {
+    session_id: u64,
+    sign_transaction: Arc<dyn SignFunction>,
+    /// The recent sessions that this one has replaced, each with its last `valid_from`, in ascending order of that.
+    replaced_sessions: Vec<(Timestamp, Weak<SharedSession>)>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The key is `valid_from`.
+    retained: BTreeMap<Timestamp, Slot>,
+    last_valid_from: Timestamp,
+    last_expires_at: Timestamp,
+    /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
+    floor: Option<(Timestamp, TransactionId)>,
+    /// The highest `valid_from` that was abandoned.
+    last_abandoned: Timestamp,
+    /// The highest `valid_from` that a router has sent although another one had the submission.
+    last_copied: Timestamp,
+    orders: OrderLog,
+}
+
+struct Slot {
+    expires_at: Timestamp,
+    /// `None` until it is submitted.
+    transaction: Option<Transaction>,
+    /// A node has accepted the transaction, and none has refused it since.
+    is_accepted: bool,
+    /// It is a removal, and no node has found it invalid while it was the first retained transaction.
+    is_valid_removal: bool,
+}
+
+/// A position whose transaction is not signed yet. Signing takes too long to hold a lock that routers need.
+pub(crate) struct Reservation {
+    session: Session,
+    after: Option<Timestamp>,
+    window: ValidityWindow,
+    previous_valid_from: Timestamp,
+}
+
+impl Slot {
+    fn new(expires_at: Timestamp) -> Self {
+        Self { expires_at, transaction: None, is_accepted: false, is_valid_removal: false }
+    }
+}
+
+impl State {
+    fn get_floor(&self) -> Timestamp {
+        self.floor.map_or(Timestamp(0), |(valid_from, _)| valid_from)
+    }
+
+    /// Returns the `after` for `valid_from`. A window that has ended by then precedes it without being named.
+    fn find_predecessor(&self, valid_from: Timestamp) -> Option<Timestamp> {
+        let mut earlier = self.retained.range(valid_from - MAX_VALIDITY_WINDOW..valid_from);
+        earlier.rfind(|(_, slot)| slot.expires_at > valid_from).map(|(time, _)| *time)
+    }
+
+    fn append_slot(&mut self, window: ValidityWindow) {
+        while let Some((&oldest, _)) = self.retained.first_key_value()
+            && window.valid_from - oldest > 2 * MAX_VALIDITY_WINDOW
+        {
+            self.abandon_slot(oldest);
+        }
+        self.retained.insert(window.valid_from, Slot::new(window.expires_at));
+        self.last_valid_from = self.last_valid_from.max(window.valid_from);
+        self.last_expires_at = self.last_expires_at.max(window.expires_at);
+    }
+
+    fn abandon_slot(&mut self, valid_from: Timestamp) {
+        if self.retained.remove(&valid_from).is_some() {
+            self.last_abandoned = self.last_abandoned.max(valid_from);
+        }
+    }
+}
+
+impl Reservation {
+    pub fn sign_payload(self, payload: &[u8]) -> Result<Transaction, SigningError> {
+        self.session.sign_at_position(self.after, self.window, payload).map_err(|error| {
+            let mut state = self.session.0.state.lock();
+            state.abandon_slot(self.window.valid_from);
+            if state.last_valid_from == self.window.valid_from {
+                state.last_valid_from = self.previous_valid_from;
+            }
+            error.into()
+        })
+    }
+}
+
+impl Session {
+    /// `session_id` must be random: a transaction invalidates the pending ones of every other user of its ID and key.
+    pub fn new(session_id: u64, sign_transaction: impl SignFunction) -> Self {
+        Self(Arc::new(SharedSession {
+            session_id,
+            sign_transaction: Arc::new(sign_transaction),
+            replaced_sessions: Vec::new(),
+            state: Mutex::default(),
+        }))
+    }
+
+    pub fn get_session_id(&self) -> u64 {
+        self.0.session_id
+    }
+
+    /// Whether a default session may sign at `valid_from`, which follows the clock. If not, use [`Self::open_successor`].
+    pub fn can_continue(&self, valid_from: Timestamp) -> bool {
+        let state = self.0.state.lock();
+        // The previous signing has checked the older slots.
+        let unchecked = state.last_valid_from - MAX_UNSUBMITTED_AGE..=valid_from - MAX_UNSUBMITTED_AGE;
+        valid_from > state.last_valid_from
+            && state.retained.range(unchecked).all(|(_, slot)| slot.transaction.is_some())
+    }
+
+    /// Returns a new session of the same signer, whose cancels also reach the post-dated orders of this one.
+    pub fn open_successor(&self, session_id: u64) -> Self {
+        let last_valid_from = self.0.state.lock().last_valid_from;
+        let mut replaced_sessions = self.0.replaced_sessions.clone();
+        replaced_sessions.retain(|(time, _)| last_valid_from - *time <= order_log::RETENTION);
+        replaced_sessions.push((last_valid_from, Arc::downgrade(&self.0)));
+        replaced_sessions.sort_by_key(|(time, _)| *time);
+        let sign_transaction = self.0.sign_transaction.clone();
+        Self(Arc::new(SharedSession {
+            session_id,
+            sign_transaction,
+            replaced_sessions,
+            state: Mutex::default(),
+        }))
+    }
+
+    /// Signs `payload` as the next transaction. `window.valid_from` must exceed that of the previous one.
+    pub fn sign_payload(
+        &self,
+        payload: &Payload,
+        window: ValidityWindow,
+    ) -> Result<Transaction, SigningError> {
+        let bytes = encode_payload(payload)?;
+        self.reserve_position(&payload.operation, |_| window)?.sign_payload(&bytes)
+    }
+
+    /// `select_window` gets the last `valid_from`. It runs under the lock, so that concurrent calls get their windows and
+    /// their positions in the same order.
+    pub(crate) fn reserve_position(
+        &self,
+        operation: &Operation,
+        select_window: impl FnOnce(Timestamp) -> ValidityWindow,
+    ) -> Result<Reservation, SigningError> {
+        let mut state = self.0.state.lock();
+        let previous_valid_from = state.last_valid_from;
+        let window @ ValidityWindow { valid_from, .. } = select_window(previous_valid_from);
+        if valid_from <= previous_valid_from {
+            return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
+        }
+        let after = state.find_predecessor(valid_from);
+        state.append_slot(window);
+        state.orders.record_operation(valid_from, operation);
+        Ok(Reservation { session: self.clone(), after, window, previous_valid_from })
+    }
+
+    fn sign_at_position(
+        &self,
+        after: Option<Timestamp>,
+        window: ValidityWindow,
+        payload: &[u8],
+    ) -> Result<Transaction, TransactionError> {
+        (self.0.sign_transaction)(SessionPosition { session_id: self.0.session_id, after }, window, payload)
+    }
+
+    /// Returns the replaced sessions that have signed at or after `valid_from`, which takes a step back of the clock.
+    fn iter_post_dated_sessions(&self, valid_from: Timestamp) -> impl Iterator<Item = Self> {
+        let sessions = self.0.replaced_sessions.iter().rev().take_while(move |(time, _)| *time >= valid_from);
+        sessions.filter_map(|(_, session)| session.upgrade().map(Self))
+    }
+
+    /// Returns the unconfirmed orders from `valid_from` on, of this session and those that it has replaced.
+    pub fn list_orders(&self, valid_from: Timestamp) -> Vec<SignedOrder> {
+        let sessions = self.iter_post_dated_sessions(valid_from).chain([self.clone()]);
+        sessions.flat_map(|session| session.0.state.lock().orders.list_orders(valid_from)).collect()
+    }
+
+    /// A cancel voids only orders with a lower `valid_from`. For those that `transaction` cancels and that were signed
+    /// before a step back of the clock, returns cancels that follow them in their own sessions.
+    pub(crate) fn sign_trailing_cancels(&self, transaction: &Transaction) -> Vec<(Self, Transaction)> {
+        let (valid_from, mut cancels) = (transaction.get_window().valid_from, Vec::new());
+        for session in self.iter_post_dated_sessions(valid_from) {
+            let Ok(payload) = Payload::from_bytes(transaction.get_payload()) else { break };
+            let operations = session.0.state.lock().orders.take_cancels(valid_from, &payload.operation);
+            for operation in operations {
+                let cancel =
+                    session.sign_next(&Payload { delegation: payload.delegation, ..operation.into() });
+                cancels.extend(cancel.map(|cancel| (session.clone(), cancel)));
+            }
+        }
+        cancels
+    }
+
+    /// Signs `payload` with the earliest window that the session allows.
+    fn sign_next(&self, payload: &Payload) -> Result<Transaction, SigningError> {
+        let select_window = |last_valid_from| {
+            let valid_from = last_valid_from + Duration::from_micros(1);
+            ValidityWindow { valid_from, expires_at: valid_from + DEFAULT_WINDOW_LENGTH }
+        };
+        self.reserve_position(&payload.operation, select_window)?.sign_payload(&payload.to_bytes())
+    }
+
+    /// Whether a new session would behave as this one does: no transaction of it can still execute or need a skip.
+    fn is_finished(&self, now: Timestamp) -> bool {
+        let state = self.0.state.lock();
+        let is_confirmed =
+            state.get_floor() >= state.last_valid_from && state.last_abandoned + MAX_VALIDITY_WINDOW <= now;
+        // The clock may be ahead of the chain, and a correction then needs the orders.
+        let margin = if state.orders.is_empty() { CLOCK_SKEW_ALLOWANCE } else { order_log::RETENTION };
+        is_confirmed || state.last_expires_at + margin <= now
+    }
+}
+
+impl fmt::Debug for Session {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Session({})", self.0.session_id)
+    }
+}

@@ -1,0 +1,150 @@
+//! What routers tell a session about its transactions, and the skips that follow from it.
+
+use std::ops::Range;
+
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
+
+use super::{Session, Slot, State};
+
+/// Predecessors that one send carries for other routes and clients.
+const MAX_COPY_COUNT: usize = 7;
+/// The copies with their skips, and the skip of the transaction itself.
+pub(crate) const MAX_PREFIX_LENGTH: usize = 2 * MAX_COPY_COUNT + 1;
+
+impl State {
+    /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
+    fn retain_transaction(&mut self, transaction: &Transaction) -> Option<&mut Slot> {
+        let ValidityWindow { valid_from, expires_at } = transaction.get_window();
+        (self.get_floor() < valid_from && valid_from <= self.last_valid_from).then(|| {
+            let slot = self.retained.entry(valid_from).or_insert_with(|| Slot::new(expires_at));
+            slot.transaction.get_or_insert_with(|| transaction.clone());
+            slot
+        })
+    }
+
+    /// Abandons the slots in `times` that `is_selected`, and returns their times in ascending order.
+    fn abandon_slots(
+        &mut self,
+        times: Range<Timestamp>,
+        is_selected: impl Fn(&Slot) -> bool,
+    ) -> Vec<Timestamp> {
+        let slots = self.retained.extract_if(times, |_, slot| is_selected(slot));
+        let times = Vec::from_iter(slots.map(|(time, _)| time));
+        self.last_abandoned = self.last_abandoned.max(times.last().copied().unwrap_or_default());
+        times
+    }
+}
+
+impl Session {
+    pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool) {
+        if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
+            slot.is_valid_removal = is_removal;
+        }
+    }
+
+    pub(crate) fn record_acceptance(&self, transaction: &Transaction) {
+        if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
+            slot.is_accepted = true;
+        }
+    }
+
+    /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with `is_invalid`.
+    pub(crate) fn record_refusal(&self, valid_from: Timestamp, is_invalid: bool) {
+        if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from) {
+            slot.is_accepted = false;
+            slot.is_valid_removal &= !is_invalid;
+        }
+    }
+
+    /// The confirmation must be verified.
+    pub(crate) fn record_confirmation(&self, transaction: &Transaction) {
+        let (valid_from, mut state) = (transaction.get_window().valid_from, self.0.state.lock());
+        state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
+        state.retained.extract_if(..=valid_from, |_, _| true).for_each(drop);
+        if state.retained.is_empty() {
+            // Frees the last node of the map.
+            state.retained.clear();
+        }
+        state.orders.remove_orders(valid_from);
+    }
+
+    pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {
+        self.0.state.lock().abandon_slot(valid_from);
+    }
+
+    /// Abandons a transaction that is about to be reported as refused. Returns false instead if another router may have
+    /// sent a copy, which a node may have accepted.
+    pub(crate) fn try_refuse_transaction(&self, valid_from: Timestamp) -> bool {
+        let mut state = self.0.state.lock();
+        let can_refuse = valid_from > state.last_copied;
+        if can_refuse {
+            state.abandon_slot(valid_from);
+        }
+        can_refuse
+    }
+
+    /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order.
+    pub(crate) fn abandon_unaccepted(&self, valid_from: Timestamp) -> Vec<Timestamp> {
+        self.0
+            .state
+            .lock()
+            .abandon_slots(Timestamp(0)..valid_from, |slot| !slot.is_accepted && !slot.is_valid_removal)
+    }
+
+    /// Abandons the transactions in `times` that have expired at `now`, and with `includes_unsubmitted` those too.
+    pub(crate) fn abandon_missing(
+        &self,
+        times: Range<Timestamp>,
+        includes_unsubmitted: bool,
+        now: Timestamp,
+    ) {
+        let is_missing =
+            |slot: &Slot| slot.expires_at <= now || includes_unsubmitted && slot.transaction.is_none();
+        self.0.state.lock().abandon_slots(times, is_missing);
+    }
+
+    pub(crate) fn has_retained_predecessor(&self, valid_from: Timestamp) -> bool {
+        self.0.state.lock().find_predecessor(valid_from).is_some()
+    }
+
+    pub(crate) fn is_predecessor_unsubmitted(&self, transaction: &Transaction) -> bool {
+        transaction.get_after().is_some_and(|after| {
+            self.0.state.lock().retained.get(&after).is_some_and(|slot| slot.transaction.is_none())
+        })
+    }
+
+    /// Returns another confirmed transaction of the session, after whose block `transaction` cannot execute.
+    pub(crate) fn find_confirmed_successor(&self, transaction: &Transaction) -> Option<TransactionId> {
+        let (floor, id) = self.0.state.lock().floor?;
+        (floor >= transaction.get_window().valid_from && id != transaction.get_id()).then_some(id)
+    }
+
+    /// Returns the skip that must directly precede each send of `transaction`, if it names an abandoned one. The skip
+    /// itself names the previous retained transaction, which a proposer could otherwise invalidate with it.
+    pub(crate) fn sign_skip(&self, transaction: &Transaction) -> Option<Transaction> {
+        let valid_from = transaction.get_after()?;
+        let after = {
+            let state = self.0.state.lock();
+            let is_abandoned = state.get_floor() < valid_from
+                && valid_from <= state.last_abandoned
+                && !state.retained.contains_key(&valid_from);
+            is_abandoned.then(|| state.find_predecessor(valid_from))?
+        };
+        let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
+        self.sign_at_position(after, ValidityWindow { valid_from, expires_at }, &[]).ok()
+    }
+
+    /// Returns the oldest submitted transactions in `times`, for a router that does not have
+    /// their submissions. From then on they cannot be reported as refused.
+    pub(crate) fn copy_transactions(&self, times: Range<Timestamp>) -> Vec<Transaction> {
+        let mut state = self.0.state.lock();
+        let slots = state.retained.range(times);
+        let copies =
+            Vec::from_iter(slots.filter_map(|(_, slot)| slot.transaction.clone()).take(MAX_COPY_COUNT));
+        if let Some(last) = copies.last() {
+            state.last_copied = state.last_copied.max(last.get_window().valid_from);
+        }
+        copies
+    }
+}
