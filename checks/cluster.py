@@ -216,9 +216,13 @@ class Cluster(Network):
 
     def rebuild_vote_logs(self, lost_nodes: list[int]) -> None:
         """Uses the exports of all other nodes. No node may run."""
+        requests = {node: self.directory / f"{node}.request" for node in lost_nodes}
+        for node, path in requests.items():
+            path.write_bytes(self.run_command("recover", "request-votes", f"--home={self.get_home(node)}"))
         exports = {node: self.directory / f"{node}.votes" for node in self.nodes if node not in lost_nodes}
         for node, path in exports.items():
-            path.write_bytes(self.run_command("recover", "export-votes", f"--home={self.get_home(node)}"))
+            options = [f"--home={self.get_home(node)}", "--requests", *map(str, requests.values())]
+            path.write_bytes(self.run_command("recover", "export-votes", *options))
         for node in lost_nodes:
             home_option = f"--home={self.get_home(node)}"
             self.run_command("recover", "vote-log", home_option, "--from", *map(str, exports.values()))

@@ -30,7 +30,7 @@ quorum, so:
 The signer refuses every position before its newest vote, and the round machine resumes from that vote, so the engine needed no change.
 `f + 1` votes in `r + 1` make the others skip to it.
 
-This tolerates crashes only: a validator that exports an old log ([as opposed to an old file](bug-stale-export-counts-toward-coverage.md)), or keeps a lost vote and uses it, is outside the argument. That is why
+This tolerates crashes only: a validator that exports an old log ([as opposed to an old file](vote-export-nonce.md)), or keeps a lost vote and uses it, is outside the argument. That is why
 operators run it, and the node does not.
 
 ## Evidence

@@ -11,6 +11,7 @@ mod checkpoint;
 mod disk;
 mod error;
 mod evidence;
+mod export_nonce;
 mod frame;
 mod header_archive;
 mod recovery;
@@ -29,6 +30,7 @@ pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, Checkpoint
 pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage, skip_file_fault};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
+pub use export_nonce::{ensure_export_nonce, read_export_nonce};
 pub use header_archive::HeaderArchive;
 pub use recovery::rewrite_small_files;
 #[cfg(feature = "simulation")]

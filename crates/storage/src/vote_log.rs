@@ -12,6 +12,7 @@ use jonquil_types::{Height, Lock, PublicKey, SigningState, ValidatorHistory};
 use self::migration::{FrameV1, FrameV2};
 use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageError, StorageResult};
+use crate::export_nonce::revoke_export_nonce;
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES};
 use crate::vote_marker::VoteMarker;
 
@@ -214,6 +215,7 @@ impl VoteLog {
         let is_new_file = writer.is_none();
         if is_new_file {
             let markers = VoteMarker::list_markers(&*self.disk)?;
+            revoke_export_nonce(&*self.disk)?;
             self.sequence = markers.iter().map(|marker| marker.sequence).fold(self.sequence, u64::max);
             // A crash has left a marker of sequence 0 with the name that a new one needs, so that is kept.
             self.marker.take_if(|marker| marker.sequence > 0 || marker.is_retired);

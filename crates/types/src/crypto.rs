@@ -49,6 +49,7 @@ pub enum SignatureDomain {
     ValidatorChange,
     GossipBatch,
     ReadClaim,
+    VoteExport,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +77,7 @@ pub fn build_signed_bytes(domain: SignatureDomain, chain_id: ChainId, message: &
         SignatureDomain::ValidatorChange => b"jonquil/validator-change",
         SignatureDomain::GossipBatch => b"jonquil/gossip-batch",
         SignatureDomain::ReadClaim => b"jonquil/read-claim",
+        SignatureDomain::VoteExport => b"jonquil/vote-export",
     };
     [&[(tag.len() + chain_id.0.len()) as u8], tag, &chain_id.0, message].concat()
 }

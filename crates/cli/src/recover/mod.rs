@@ -2,6 +2,8 @@
 
 mod blocks;
 mod prune;
+mod rebuild;
+mod vote_export;
 mod vote_log;
 
 use std::path::{Path, PathBuf};
@@ -60,14 +62,28 @@ pub enum RecoverCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Print the intact vote log of a stopped validator as JSON, for `recover vote-log`. It has no secret
-    #[command(after_help = "Example:\n  jonquil recover export-votes --home /var/lib/jonquil > alpha.votes")]
+    /// Print a request for `recover export-votes`, when so many vote logs are lost that the chain has stalled
+    #[command(
+        after_help = "Example:\n  jonquil recover request-votes --home /var/lib/jonquil > gamma.request"
+    )]
+    RequestVotes {
+        /// Home directory of the validator whose log is lost
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+    },
+    /// Print an intact vote log, for `recover vote-log`. It has no secret. Stop every validator first
+    #[command(
+        after_help = "Example:\n  jonquil recover export-votes --home /var/lib/jonquil --requests *.request > alpha.votes"
+    )]
     ExportVotes {
         /// Home directory of the validator
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
+        /// The output of `recover request-votes`, from each validator whose log is lost
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        requests: Vec<PathBuf>,
     },
-    /// Rebuild a lost vote log, when so many are lost that the chain has stalled. Stop every validator first
+    /// Rebuild a lost vote log from the exports that answer its `recover request-votes`
     #[command(
         after_help = "Example:\n  jonquil recover vote-log --home /var/lib/jonquil --from alpha.votes beta.votes"
     )]
@@ -106,7 +122,8 @@ pub fn run_recover(command: RecoverCommand) -> Result<()> {
         RecoverCommand::Prune { home, keep_blocks, json } => prune::prune_blocks(&home, keep_blocks, json),
         RecoverCommand::Blocks { home, from, json } => blocks::run_import(&home, &from, json),
         RecoverCommand::AdoptVoteLog { home, json } => vote_log::adopt_vote_log(&home, json),
-        RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
-        RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),
+        RecoverCommand::RequestVotes { home } => vote_export::request_votes(&home),
+        RecoverCommand::ExportVotes { home, requests } => vote_export::export_votes(&home, &requests),
+        RecoverCommand::VoteLog { home, from, json } => rebuild::rebuild_vote_log(&home, &from, json),
     }
 }

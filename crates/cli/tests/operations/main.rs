@@ -8,3 +8,4 @@ mod setup;
 #[path = "../support/mod.rs"]
 mod support;
 mod validator_changes;
+mod vote_exports;

@@ -12,7 +12,8 @@ use jonquil_storage::{
 use jonquil_types::testing::*;
 use jonquil_types::*;
 
-use crate::support::{Workspace, parse_output};
+use crate::support::Workspace;
+use crate::vote_exports::exchange_votes;
 
 fn build_test_genesis() -> Genesis {
     build_genesis(0, 4, Duration::from_millis(200), Hash::default())
@@ -31,11 +32,6 @@ fn create_home(workspace: &Workspace, index: u16, records: &[BlockRecord]) -> Ar
     records.iter().for_each(|record| log.append_record(record).unwrap());
     log.sync_records().unwrap();
     disk
-}
-
-fn export_votes(workspace: &Workspace, index: u16) {
-    let export = parse_output(workspace.run_command(&format!("recover export-votes --home v{index}")));
-    fs::write(workspace.get_path(&format!("v{index}.votes")), export.to_string()).unwrap();
 }
 
 /// Validators 2 and 3 precommitted a block that replaces validator 3, and heard nothing more. Validators 0, 1
@@ -60,9 +56,9 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         }
         let disk = create_home(&workspace, index, &[BlockRecord::Body(block.clone())]);
         VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();
-        export_votes(&workspace, index);
     }
     create_home(&workspace, 0, &[]);
+    exchange_votes(&workspace, &[0], &[2, 3, 4]);
     let command = "recover vote-log --home v0 --from v2.votes v3.votes";
     workspace.assert_failure(command, "exports of 2 validators of epoch 1, found 1");
     assert_eq!(
@@ -109,8 +105,8 @@ fn create_locked_home(
 
 /// Returns the vote log and the epoch with which validator 0 starts after a rebuild from the exports of `indexes`.
 fn rebuild_vote_log(workspace: &Workspace, indexes: &[u16]) -> (SigningState, Epoch) {
-    let paths: String = indexes.iter().map(|index| format!(" v{index}.votes")).collect();
-    workspace.run_json(&format!("recover vote-log --home v0 --from{paths}"));
+    let paths = exchange_votes(workspace, &[0], indexes);
+    workspace.run_json(&format!("recover vote-log --home v0 --from {paths}"));
     let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0").join(DATA_DIRECTORY_NAME)));
     let history = ChangeProofStore::open_store(disk.clone(), &build_test_genesis()).unwrap().get_history();
     let state = VoteLog::open_log(disk).unwrap().1.into_signing_state().unwrap();
@@ -147,7 +143,6 @@ fn rebuilt_vote_log_has_no_lock_of_an_ended_epoch_in_any_order_of_the_exports() 
         create_locked_home(&workspace, 1, &old_history, 1..=height.0 + 1, Round(7));
         let [current_state, _] = [2, 3]
             .map(|index| create_locked_home(&workspace, index, &history, height.0..=height.0, Round(2)));
-        (1..=3).for_each(|index| export_votes(&workspace, index));
 
         let mut results = Vec::new();
         for order in [[1, 2, 3], [1, 3, 2], [2, 1, 3], [2, 3, 1], [3, 1, 2], [3, 2, 1]] {
@@ -180,10 +175,9 @@ fn vote_log_with_the_votes_of_another_key_is_neither_exported_nor_adopted() {
     let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
     for index in 0..4 {
         create_locked_home(&workspace, index, &history, 1..=1, Round(0));
-        export_votes(&workspace, index);
     }
     fs::copy(workspace.get_path("v1/validator.key"), workspace.get_path("v0/validator.key")).unwrap();
-    workspace.assert_failure("recover export-votes --home v0", "belongs to the key");
+    workspace.assert_failure("recover export-votes --home v0 --requests v3.request", "belongs to the key");
     workspace.assert_failure("recover adopt-vote-log --home v0", "belongs to the key");
     let expected_key = derive_validator_key(0, ValidatorIndex(1)).get_public_key();
     assert_eq!(rebuild_vote_log(&workspace, &[2, 3]).0.public_key, Some(expected_key));
@@ -194,9 +188,9 @@ fn keyless_vote_log_of_another_key_is_saved_before_its_rebuild() {
     let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
     let [old_state, ..] =
         [0, 2, 3].map(|index| create_locked_home(&workspace, index, &history, 1..=1, Round(0)));
-    [2, 3].into_iter().for_each(|index| export_votes(&workspace, index));
     write_key_file(&workspace.get_path("other.key"), &derive_validator_key(0, ValidatorIndex(1))).unwrap();
     fs::copy(workspace.get_path("other.key"), workspace.get_path("v0/validator.key")).unwrap();
+    exchange_votes(&workspace, &[0], &[2, 3]);
     workspace.run_json("recover vote-log --home v0 --from v2.votes v3.votes");
 
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
@@ -214,7 +208,9 @@ fn commands_that_only_read_a_backup_of_hard_links_leave_the_original_vote_log_in
     assert!(
         command.args(["-al", "v0", "v9"]).current_dir(workspace.get_path("")).status().unwrap().success()
     );
-    export_votes(&workspace, 9);
+    create_home(&workspace, 1, &[]);
+    exchange_votes(&workspace, &[1], &[9]);
+    workspace.assert_failure("recover request-votes --home v9", "is left unchanged");
     workspace.assert_failure("recover vote-log --home v9 --from v9.votes", "is left unchanged");
     let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
     assert_eq!(VoteLog::open_log(disk).unwrap().1.into_signing_state(), Some(state));
@@ -292,11 +288,11 @@ fn rebuilt_validator_exports_a_lock_whose_block_another_exporter_stores() {
     let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
     let state = create_locked_home(&workspace, 2, &history, 1..=1, Round(0));
     VoteLog::open_log(create_home(&workspace, 3, &[])).unwrap().0.append_state(&Default::default()).unwrap();
-    [2, 3].into_iter().for_each(|index| export_votes(&workspace, index));
     create_home(&workspace, 1, &[]);
+    exchange_votes(&workspace, &[1], &[2, 3]);
     workspace.run_json("recover vote-log --home v1 --from v2.votes v3.votes");
-    export_votes(&workspace, 1);
     create_home(&workspace, 0, &[]);
+    exchange_votes(&workspace, &[0], &[1, 3]);
     workspace.assert_failure("recover vote-log --home v0 --from v1.votes v3.votes", "no exporter stores");
     assert_eq!(rebuild_vote_log(&workspace, &[1, 2]).0.locks, state.locks);
 }

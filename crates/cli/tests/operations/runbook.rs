@@ -3,14 +3,13 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
 use jonquil_storage::{FileSystemDisk, VoteLog};
-use jonquil_types::{Timestamp, read_json_file};
 
 use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
-use crate::support::{parse_output, wait_until};
+use crate::support::wait_until;
 use crate::validator_changes::sign_change;
+use crate::vote_exports::exchange_votes;
 
 const SNAPSHOT_SETTINGS: &str =
     "[storage]\ncheckpoint_interval = 32\n[engine.sync]\nsnapshot_threshold = 32\n";
@@ -74,14 +73,13 @@ fn chain_resumes_after_one_and_after_two_lost_disks() {
     network.start_nodes([0, 1]);
     network.operators[0].wait_for_readiness("recovering");
     network.operators[2].wait_for_readiness("stalled");
-    network.workspace.assert_failure("recover export-votes --home v2", "another process");
+    network
+        .workspace
+        .assert_failure("recover export-votes --home v2 --requests v3.request", "another process");
     network.operators.iter_mut().for_each(|operator| operator.stop_node());
     let workspace = &network.workspace;
-    workspace.assert_failure("recover export-votes --home v0", "lost or rolled back");
-    for home in ["v2", "v3"] {
-        let output = workspace.run_command(&format!("recover export-votes --home {home}"));
-        fs::write(workspace.get_path(&format!("{home}.votes")), output.stdout).unwrap();
-    }
+    workspace.assert_failure("recover export-votes --home v0 --requests v3.request", "lost or rolled back");
+    exchange_votes(workspace, &[0, 1], &[2, 3]);
     workspace.assert_failure("recover vote-log --home v0 --from v2.votes", "exports of 2 validators");
     workspace.assert_failure("recover vote-log --home v2 --from v2.votes v3.votes", "is intact");
     workspace.run_json("recover vote-log --home v0 --from v2.votes v3.votes");
@@ -118,10 +116,7 @@ fn chain_resumes_after_two_lost_disks_of_a_changed_set() {
     [1, 4].into_iter().for_each(|index| replace_disk(&mut network, index));
     [0, 2, 3].into_iter().for_each(|index| network.operators[index].stop_node());
     let workspace = &network.workspace;
-    for home in ["v0", "v2", "v3"] {
-        let export = parse_output(workspace.run_command(&format!("recover export-votes --home {home}")));
-        fs::write(workspace.get_path(&format!("{home}.votes")), export.to_string()).unwrap();
-    }
+    exchange_votes(workspace, &[1, 4], &[0, 2, 3]);
     workspace.assert_failure("recover vote-log --home v1 --from v0.votes v2.votes", "of epoch 1, found 1");
     for home in ["v1", "v4"] {
         workspace.run_json(&format!("recover vote-log --home {home} --from v2.votes v3.votes"));
@@ -209,7 +204,7 @@ fn set_halt_height(network: &Network, index: usize, height: u64) {
 }
 
 /// Starts every validator, and stops them once all have committed `height`.
-fn run_until_height(network: &mut Network, height: u64) {
+pub fn run_until_height(network: &mut Network, height: u64) {
     (0..VALIDATOR_COUNT).for_each(|index| set_halt_height(network, index, height));
     network.start_nodes(0..VALIDATOR_COUNT);
     network.wait_for_readiness("halted");
@@ -224,7 +219,9 @@ fn home_that_is_adopted_after_a_first_start_votes_at_once() {
     network.start_nodes(0..VALIDATOR_COUNT);
     network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
     network.operators.iter_mut().for_each(Operator::stop_node);
-    network.workspace.assert_failure("recover export-votes --home v0", "lost or rolled back");
+    network
+        .workspace
+        .assert_failure("recover export-votes --home v0 --requests v3.request", "lost or rolled back");
     assert!(network.workspace.run_json("recover adopt-vote-log --home v0")["voteBound"].is_null());
     (0..3).for_each(|index| set_halt_height(&network, index, 8));
     network.start_nodes(0..3);
@@ -235,67 +232,16 @@ fn home_that_is_adopted_after_a_first_start_votes_at_once() {
 fn chain_resumes_after_every_vote_log_was_rebuilt_within_one_window() {
     let mut network = Network::create_homes();
     run_until_height(&mut network, 5);
-    for (lost_homes, intact_homes, halt_height) in
-        [(["v0", "v1"], ["v2", "v3"], 7), (["v2", "v3"], ["v0", "v1"], 25)]
-    {
+    for (lost_indexes, intact_indexes, halt_height) in [([0, 1], [2, 3], 7), ([2, 3], [0, 1], 25)] {
         let workspace = &network.workspace;
-        for home in intact_homes {
-            let output = workspace.run_command(&format!("recover export-votes --home {home}"));
-            fs::write(workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
+        for index in lost_indexes {
+            fs::remove_dir_all(workspace.get_path(&format!("v{index}/data"))).unwrap();
         }
-        let paths = intact_homes.map(|home| format!("{home}.votes")).join(" ");
-        for home in lost_homes {
-            fs::remove_dir_all(workspace.get_path(home).join("data")).unwrap();
-            workspace.run_json(&format!("recover vote-log --home {home} --from {paths}"));
+        let paths = exchange_votes(workspace, &lost_indexes, &intact_indexes);
+        for index in lost_indexes {
+            workspace.run_json(&format!("recover vote-log --home v{index} --from {paths}"));
         }
         run_until_height(&mut network, halt_height);
-    }
-}
-
-fn export_votes(network: &Network, home: &str) {
-    let output = network.workspace.run_command(&format!("recover export-votes --home {home}"));
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    fs::write(network.workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
-}
-
-#[test]
-#[ignore = "known issue: no given export shows that the chain has continued"]
-#[should_panic(expected = "the rebuild used outdated exports")]
-fn exports_that_all_predate_the_last_stop_are_refused() {
-    let mut network = Network::create_homes();
-    run_until_height(&mut network, 5);
-    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
-    run_until_height(&mut network, 20);
-    fs::remove_dir_all(network.workspace.get_path("v0/data")).unwrap();
-    let output = network.workspace.run_command("recover vote-log --home v0 --from v2.votes v3.votes");
-    assert!(!output.status.success(), "the rebuild used outdated exports");
-}
-
-/// The old export of validator 3 would hide a lock that only its log has now.
-#[test]
-fn export_from_before_the_last_stop_is_refused() {
-    let mut network = Network::create_homes();
-    run_until_height(&mut network, 5);
-    export_votes(&network, "v3");
-    run_until_height(&mut network, 20);
-    export_votes(&network, "v2");
-    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
-    fs::remove_dir_all(workspace.get_path("v0/data")).unwrap();
-    workspace.assert_failure(command, "v3.votes: it predates the last block of another export");
-
-    export_votes(&network, "v3");
-    let paths = ["v2.votes", "v3.votes"].map(|name| workspace.get_path(name));
-    let exports = paths.each_ref().map(|path| read_json_file::<serde_json::Value>(path).unwrap());
-    for age_hours in [25, 23] {
-        for (path, mut export) in paths.iter().zip(exports.clone()) {
-            let time = serde_json::json!(Timestamp::read_system_clock() - Duration::from_hours(age_hours));
-            (export["exportedAt"], export["lastBlockTime"]) = (time, serde_json::Value::Null);
-            fs::write(path, export.to_string()).unwrap();
-        }
-        match age_hours {
-            25 => workspace.assert_failure(command, "it is 25 hours old"),
-            _ => assert!(workspace.run_json(command)["height"].as_u64() >= Some(20)),
-        }
     }
 }
 
@@ -313,7 +259,9 @@ fn key_that_is_copied_over_a_new_home_starts_as_after_a_lost_disk() {
             fs::copy(network.workspace.get_path("v0").join(name), home.join(name)).unwrap();
         }
         network.workspace.run_json("genesis install --home moved --from net");
-        network.workspace.assert_failure("recover export-votes --home moved", "belongs to the key");
+        network
+            .workspace
+            .assert_failure("recover export-votes --home moved --requests v3.request", "belongs to the key");
         network.operators[0].home = "moved".into();
         network.start_nodes(0..VALIDATOR_COUNT);
         network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
@@ -434,33 +382,6 @@ fn payments_outlive_every_disk() {
             assert_eq!((&lookup["height"], &lookup["receipt"]), (&payment["height"], &payment["receipt"]));
         }
     }
-}
-
-#[test]
-fn exports_that_predate_a_block_of_the_rebuilt_home_are_refused() {
-    let mut network = Network::create_homes();
-    run_until_height(&mut network, 5);
-    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
-    run_until_height(&mut network, 20);
-    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
-    fs::remove_file(workspace.get_path("v0/data/votes.log")).unwrap();
-    workspace.assert_failure(command, "it predates the last block of this home");
-    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
-    assert!(workspace.run_json(command)["height"].as_u64() > Some(6));
-}
-
-#[test]
-fn export_with_a_future_time_is_refused() {
-    let mut network = Network::create_homes();
-    run_until_height(&mut network, 5);
-    ["v2", "v3"].into_iter().for_each(|home| export_votes(&network, home));
-    let (workspace, command) = (&network.workspace, "recover vote-log --home v0 --from v2.votes v3.votes");
-    fs::remove_dir_all(workspace.get_path("v0/data")).unwrap();
-    let path = workspace.get_path("v3.votes");
-    let mut export = read_json_file::<serde_json::Value>(&path).unwrap();
-    export["exportedAt"] = serde_json::json!(Timestamp::read_system_clock() + Duration::from_hours(1));
-    fs::write(path, export.to_string()).unwrap();
-    workspace.assert_failure(command, "s ahead of the system clock");
 }
 
 #[test]
