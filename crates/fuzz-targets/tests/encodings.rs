@@ -120,11 +120,11 @@ fn header_encoding_and_block_id_are_stable() {
 }
 
 #[test]
-fn rules_version_is_encoded_and_hashed_as_a_reputation_entry() {
+fn rules_version_below_5_is_encoded_and_hashed_as_a_reputation_entry() {
     let encodings = [
         (1, "00 01000000 0300 0000 00 0000000000000000 00 00"),
         (2, "00 02000000 0300 0000 00 0000000000000000 00 ffff 0200 00 0000000000000000 00 00"),
-        (9, "00 02000000 0300 0000 00 0000000000000000 00 ffff 0900 00 0000000000000000 00 00"),
+        (4, "00 02000000 0300 0000 00 0000000000000000 00 ffff 0400 00 0000000000000000 00 00"),
     ];
     for (version, expected) in encodings {
         let reputation = vec![ReputationEntry { validator: ValidatorIndex(3), ..Default::default() }];
@@ -138,6 +138,17 @@ fn rules_version_is_encoded_and_hashed_as_a_reputation_entry() {
             borsh::from_slice(&bytes).unwrap();
         assert_eq!(metadata.compute_hash(), hash_value("metadata", &(certificate, entries)));
     }
+}
+
+#[test]
+fn rules_version_from_5_has_its_own_field() {
+    let metadata = BlockMetadata { rules_version: RulesVersion::V5, ..Default::default() };
+    let mut bytes = encode_value(&metadata);
+    assert_bytes(&bytes, "02 0500 00 00000000 00");
+    assert_eq!(borsh::from_slice::<BlockMetadata>(&bytes).unwrap(), metadata);
+    assert_eq!(metadata.compute_hash(), hash_value("metadata", bytes.first_chunk::<8>().unwrap()));
+    bytes[1] = 4;
+    assert!(borsh::from_slice::<BlockMetadata>(&bytes).is_err());
 }
 
 #[test]

@@ -1,9 +1,7 @@
 //! The metadata of a block, and the version of its execution rules.
 //!
-//! Clients decode and hash the metadata of a full block, so its layout is fixed: certificate, reputation,
-//! validator change. Any other field is encoded as a reputation entry with a reserved validator index,
-//! after the real entries. The rules version is the last entry, and a later field takes the next lower
-//! index. A build that does not know a field keeps it in `reputation`, and still computes the right hash.
+//! From rules version 5, the encoding begins with a tag and the version, which determines the other
+//! fields. Stored blocks of versions 2 to 4 have the version in a last reputation entry, and those of version 1 have none.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -13,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::validator_change::hash_change_metadata;
 use crate::{Certificate, Hash, Height, ParameterChange, SignedChange, ValidatorIndex, hash_value};
 
-/// The reserved index of the entry that holds the rules version.
+/// The encoding of an earlier version begins with the tag of an `Option`, which is 0 or 1.
+const VERSION_FIELD_TAG: u8 = 2;
+/// The reserved index of the entry that holds a rules version from 2 to 4.
 const RULES_VERSION_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 /// Selects the rules under which a block is executed. It never decreases along a chain.
@@ -57,11 +57,10 @@ impl RulesVersion {
     /// The version of every new block, and the highest that this build can execute.
     pub const LATEST: Self = Self::V5;
 
-    /// Version 1 has no entry.
     fn to_entry(self) -> Option<ReputationEntry> {
         let entry =
             ReputationEntry { validator: RULES_VERSION_INDEX, absence_count: self.0, ..Default::default() };
-        (self > Self::V1).then_some(entry)
+        (Self::V2..=Self::V4).contains(&self).then_some(entry)
     }
 }
 
@@ -96,31 +95,55 @@ impl BlockMetadata {
 
     /// Covers all that a change proof omits.
     pub(crate) fn compute_remainder_hash(&self) -> Hash {
-        let entries = self.list_encoded_entries();
         match &self.validator_change {
-            None => hash_value("metadata", &(&self.certificate, entries)),
-            Some(signed) => hash_value("remainder", &(&self.certificate, entries, &signed.approvals)),
+            None => hash_value("metadata", &LeadingFields(self)),
+            Some(signed) => hash_value("remainder", &(LeadingFields(self), &signed.approvals)),
         }
     }
+}
 
-    fn list_encoded_entries(&self) -> Vec<ReputationEntry> {
-        self.reputation.iter().copied().chain(self.rules_version.to_entry()).collect()
+/// Encodes all fields before the validator change.
+struct LeadingFields<'a>(&'a BlockMetadata);
+
+impl BorshSerialize for LeadingFields<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let BlockMetadata { rules_version, certificate, reputation, .. } = self.0;
+        if *rules_version >= RulesVersion::V5 {
+            return (VERSION_FIELD_TAG, rules_version.0, certificate, reputation).serialize(writer);
+        }
+        let entries = Vec::from_iter(reputation.iter().copied().chain(rules_version.to_entry()));
+        (certificate, entries).serialize(writer)
     }
 }
 
 impl BorshSerialize for BlockMetadata {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.certificate, self.list_encoded_entries(), &self.validator_change).serialize(writer)
+        (LeadingFields(self), &self.validator_change).serialize(writer)
     }
 }
 
 impl BorshDeserialize for BlockMetadata {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (certificate, mut reputation, validator_change): (_, Vec<ReputationEntry>, _) =
+        let tag = u8::deserialize_reader(reader)?;
+        if tag != VERSION_FIELD_TAG {
+            return decode_before_version_5(&mut io::Read::chain(&[tag][..], reader));
+        }
+        let (version, certificate, reputation, validator_change) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let version_entry =
-            reputation.pop_if(|entry| RulesVersion(entry.absence_count).to_entry() == Some(*entry));
-        let rules_version = version_entry.map_or(RulesVersion::V1, |entry| RulesVersion(entry.absence_count));
-        Ok(Self { rules_version, certificate, reputation, validator_change })
+        if RulesVersion(version) < RulesVersion::V5 {
+            return Err(io::Error::other(format!(
+                "metadata of rules version {version} has no version field"
+            )));
+        }
+        Ok(Self { rules_version: RulesVersion(version), certificate, reputation, validator_change })
     }
+}
+
+fn decode_before_version_5(reader: &mut impl io::Read) -> io::Result<BlockMetadata> {
+    let (certificate, mut reputation, validator_change): (_, Vec<ReputationEntry>, _) =
+        BorshDeserialize::deserialize_reader(reader)?;
+    let version_entry =
+        reputation.pop_if(|entry| RulesVersion(entry.absence_count).to_entry() == Some(*entry));
+    let rules_version = version_entry.map_or(RulesVersion::V1, |entry| RulesVersion(entry.absence_count));
+    Ok(BlockMetadata { rules_version, certificate, reputation, validator_change })
 }
