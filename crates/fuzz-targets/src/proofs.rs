@@ -71,7 +71,7 @@ pub fn build_range_seeds() -> Vec<Vec<u8>> {
 pub fn run_chunk(input: &[u8]) -> bool {
     let Some(chunk) = decode_canonical::<SnapshotChunk>(input) else { return false };
     let state = get_state();
-    let mut restorer = SnapshotRestorer::new(state.get_height(), state.get_root());
+    let mut restorer = SnapshotRestorer::new(state.get_height(), state.get_root(), state.get_result_hash());
     let is_accepted = restorer.insert_chunk(&chunk).is_ok();
     assert_eq!(is_accepted, state.begin_snapshot().read_chunk(state, chunk.get_index()) == Ok(chunk));
     assert_eq!(

@@ -15,7 +15,7 @@ pub struct OverlayBuilder<'a> {
     key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
-    entry_count: usize,
+    pub(crate) entry_count: usize,
     pub(crate) unfunded_removals: UnfundedRemovals,
 }
 

@@ -10,6 +10,7 @@ use jonquil_types::{
 };
 
 use crate::ScanCounts;
+use crate::accumulator::append_parent;
 use crate::builder::OverlayBuilder;
 use crate::debits::BlockDebits;
 use crate::delta::Delta;
@@ -140,6 +141,7 @@ pub fn execute_block<A: Application>(
     let mut builder =
         OverlayBuilder::with_capacity(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
     let receipts = A::execute_block(block, &mut builder);
+    append_parent(block, &mut builder);
     set_work_size(builder.cache.get_entries().len());
     let build_trees = || (Arc::new(receipts.build_tree(block)), receipts.events.build_tree().get_root());
     let (delta, (receipt_tree, events_root)) = run_both(|| Delta::from_builder(&builder), build_trees);

@@ -7,6 +7,8 @@
 //! Entries occupy the slots of a dense array and link to the slot of the next key. The root depends
 //! on the slots, and so on the history of blocks, not only on the entries.
 
+mod accumulator;
+mod block_proof;
 mod builder;
 mod debits;
 mod delta;
@@ -29,6 +31,8 @@ mod state;
 mod tree;
 mod unfunded_removals;
 
+pub use accumulator::ACCUMULATOR_KEY;
+pub use block_proof::{BlockProof, MAX_PROVEN_HEIGHTS, ProvenLeaves};
 pub use builder::{OverlayBuilder, Write};
 pub use debits::{BlockDebits, ScanCounts};
 pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};

@@ -14,6 +14,7 @@ use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, LEAF_SLOTS, Layout, Node, hash_leave
 pub struct SnapshotRestorer {
     height: Height,
     root: Hash,
+    result_hash: Hash,
     /// Known from the first verified chunk on.
     layout: Option<Layout>,
     chunks: BTreeMap<u32, VerifiedChunk>,
@@ -54,9 +55,9 @@ impl SnapshotChunk {
 }
 
 impl SnapshotRestorer {
-    /// `root` must be the certified state root of `height`, or the genesis root for height 0.
-    pub fn new(height: Height, root: Hash) -> Self {
-        Self { height, root, layout: None, chunks: BTreeMap::new() }
+    /// `root` and `result_hash` must be those certified at `height`. At height 0 they are the genesis root and zero.
+    pub fn new(height: Height, root: Hash, result_hash: Hash) -> Self {
+        Self { height, root, result_hash, layout: None, chunks: BTreeMap::new() }
     }
 
     /// Verifies and stores `chunk`. An invalid or repeated chunk changes nothing.
@@ -90,6 +91,8 @@ impl SnapshotRestorer {
             records.append_array(chunk.records);
             leaves.extend(chunk.leaves);
         }
-        State::from_records(self.height, layout, records, leaves).ok_or(SnapshotError::MalformedState)
+        let mut state = State::from_records(self.height, layout, records, leaves).ok_or(SnapshotError::MalformedState)?;
+        state.result_hash = self.result_hash;
+        Ok(state)
     }
 }

@@ -25,6 +25,8 @@ pub struct State {
     height: Height,
     /// `None` until the first `apply_overlay`: neither genesis entries nor snapshots name their block.
     block_id: Option<BlockId>,
+    /// The hash of the result of that block; zero at height 0.
+    pub(crate) result_hash: Hash,
     root: Hash,
     pub(crate) layout: Layout,
     pub(crate) records: RecordArray,
@@ -113,6 +115,7 @@ impl State {
         Some(Self {
             height,
             block_id: None,
+            result_hash: Hash::default(),
             root,
             layout,
             records,
@@ -132,8 +135,13 @@ impl State {
         self.root
     }
 
+    pub fn get_result_hash(&self) -> Hash {
+        self.result_hash
+    }
+
+    /// Counts only the entries of the application.
     pub fn get_entry_count(&self) -> usize {
-        self.index.get_entry_count()
+        self.index.get_entry_count() - self.iter_accumulator_entries().count()
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
@@ -200,6 +208,7 @@ impl State {
     pub(crate) fn write_overlay(&mut self, overlay: &Overlay) {
         self.write_delta(&overlay.delta);
         (self.height, self.block_id) = (overlay.height, Some(overlay.get_block_id()));
+        self.result_hash = overlay.decision.result_hash;
     }
 
     /// Makes this state equal to `base` again, from which `deltas` have led to it, in time proportional to them.
@@ -232,8 +241,8 @@ impl State {
             tree.copy_nodes(&delta.nodes, &base.tree);
         }
         samples.insert_keys(records, &list_present_keys(records));
-        (self.height, self.block_id, self.layout, self.root) =
-            (base.height, base.block_id, base.layout, base.root);
+        (self.height, self.block_id, self.result_hash, self.layout, self.root) =
+            (base.height, base.block_id, base.result_hash, base.layout, base.root);
     }
 
     fn write_delta(&mut self, delta: &Delta) {

@@ -48,7 +48,7 @@ proptest! {
         for (height, (snapshot, block_id)) in snapshots.into_iter().enumerate() {
             let state = restore_state(&snapshot, &read_chunks(&snapshot, &chain.state));
             prop_assert_eq!((state.get_height(), state.get_root()), (Height(height as u64), snapshot.get_root()));
-            let mut restored = Chain { state, block_id };
+            let mut restored = Chain { state, block_id, rules_version: chain.rules_version };
             blocks[height..].iter().for_each(|operations| drop(restored.commit_operations(operations)));
             prop_assert_eq!(restored.state.get_root(), chain.state.get_root());
             prop_assert_eq!(copy_entries(restored.state.iter_from(&[])), copy_entries(chain.state.iter_from(&[])));
@@ -97,7 +97,7 @@ fn snapshot_is_consistent_while_another_thread_commits() {
     let grown = chain.state.begin_snapshot();
     assert_eq!((snapshot.get_chunk_count(), grown.get_chunk_count()), (4, 5));
     let state = restore_state(&grown, &read_chunks(&grown, &chain.state));
-    let mut restored = Chain { state, block_id: chain.block_id };
+    let mut restored = Chain { state, ..chain };
     let operations = build_scattered_operations(20);
     assert_eq!(restored.commit_operations(&operations).output, chain.commit_operations(&operations).output);
 }
@@ -123,7 +123,7 @@ fn restorer_needs_every_chunk_of_its_own_root() {
     let old_chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
     chain.commit_operations(&[Operation::Delete(vec![0; 4])]);
     let chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
-    let mut restorer = SnapshotRestorer::new(Height(1), chain.state.get_root());
+    let mut restorer = SnapshotRestorer::new(Height(1), chain.state.get_root(), chain.state.get_result_hash());
     assert_eq!(restorer.insert_chunk(&old_chunks[2]), Err(SnapshotError::InvalidChunk { index: 2 }));
     assert_eq!(restorer.get_chunk_count(), None);
     for index in [3, 0, 3, 1] {

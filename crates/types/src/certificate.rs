@@ -92,6 +92,11 @@ impl Certificate {
 }
 
 impl CertifiedHeader {
+    /// Returns the decision that `certificate` is claimed to have.
+    pub fn compute_decision(&self) -> Decision {
+        Decision { block_id: self.header.compute_id(), result_hash: self.result.compute_hash() }
+    }
+
     /// Checks that the certificate is about this header and result; verifies no signature.
     pub fn check_subject(&self) -> Result<(), CertificateError> {
         let result_hash = self.certificate.get_decision().map(|decision| decision.result_hash);

@@ -1,5 +1,6 @@
 //! Wire types, hashing, signatures, certificates and limits that every other crate shares.
 
+mod accumulator;
 mod backoff;
 mod block;
 mod block_metadata;
@@ -37,6 +38,7 @@ mod validator_record;
 mod validators;
 mod vote;
 
+pub use accumulator::*;
 pub use backoff::*;
 pub use block::*;
 pub use block_metadata::*;

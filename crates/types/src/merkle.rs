@@ -38,11 +38,11 @@ fn encode_children(left: &Hash, right: &Hash) -> [u8; 65] {
     bytes
 }
 
-fn hash_children(left: &Hash, right: &Hash) -> Hash {
+pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
     hash_parts(&[&encode_children(left, right)])
 }
 
-fn hash_root(leaf_count: usize, top: Hash) -> Hash {
+pub(crate) fn hash_root(leaf_count: usize, top: Hash) -> Hash {
     hash_parts(&[&[2], &(leaf_count as u64).to_le_bytes(), &top.0])
 }
 
@@ -67,15 +67,20 @@ impl MerkleTree {
     /// Returns the sibling hashes that prove the leaves at `indexes`, or `None` unless `indexes` is
     /// non-empty, strictly ascending and in range.
     pub fn build_proof(&self, indexes: &[usize]) -> Option<Vec<Hash>> {
-        let mut proof = Vec::new();
-        let leaves = indexes.iter().map(|&index| (index, ())).collect();
-        let record_sibling = |level: usize, index: usize| {
-            proof.push(self.levels[level][index]);
-            Some(())
-        };
-        fold_leaves(self.levels[0].len(), leaves, record_sibling, |_, _| ())?;
-        Some(proof)
+        collect_siblings(self.levels[0].len(), indexes, |level, index| Some(self.levels[level][index]))
     }
+}
+
+/// Like [`MerkleTree::build_proof`], for a tree that is stored elsewhere. `get_node` takes a level and an index in it.
+pub fn collect_siblings(
+    leaf_count: usize,
+    indexes: &[usize],
+    mut get_node: impl FnMut(usize, usize) -> Option<Hash>,
+) -> Option<Vec<Hash>> {
+    let mut proof = Vec::new();
+    let leaves = indexes.iter().map(|&index| (index, ())).collect();
+    fold_leaves(leaf_count, leaves, |level, index| get_node(level, index).map(|it| proof.push(it)), |_, _| ())?;
+    Some(proof)
 }
 
 /// Whether `proof` shows `leaves`, as `(index, leaf)` in ascending order, in a list of `leaf_count`.

@@ -169,7 +169,7 @@ impl<A: Application> ExecutionWorker<A> {
             ExecutionJob::BeginRestore(manifest) => {
                 let CertifiedHeader { header, result, .. } = &manifest.checkpoint;
                 self.restore = Some(Restore {
-                    restorer: SnapshotRestorer::new(header.height, result.state_root),
+                    restorer: SnapshotRestorer::new(header.height, result.state_root, result.compute_hash()),
                     manifest,
                 });
             }

@@ -11,7 +11,9 @@ use crate::WorkerError;
 
 /// Rebuilds the state of `checkpoint`, verifying every chunk against `root`.
 pub(crate) fn load_state(checkpoint: &Checkpoint, root: Hash) -> Result<State, StorageError> {
-    let mut restorer = SnapshotRestorer::new(checkpoint.get_metadata().get_height(), root);
+    let metadata = checkpoint.get_metadata();
+    let result_hash = metadata.certified.as_ref().map_or(Hash::default(), |it| it.result.compute_hash());
+    let mut restorer = SnapshotRestorer::new(metadata.get_height(), root, result_hash);
     let build_error = |cause: &dyn std::error::Error| {
         checkpoint.build_damage_error(format!("its content is not the state with root {root}: {cause}"))
     };

@@ -12,7 +12,7 @@ use jonquil_state::{
 };
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{
-    Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, ChainId, Priority, Receipts, Round,
+    Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, ChainId, Hash, Priority, Receipts, Round, RulesVersion,
     Timestamp, Vote, encode_value,
 };
 use proptest::prelude::*;
@@ -146,11 +146,13 @@ pub fn build_certificate(overlay: &Overlay) -> Certificate {
 pub struct Chain {
     pub state: State,
     pub block_id: BlockId,
+    /// It starts at version 4, under which the map has only the entries of the application.
+    pub rules_version: RulesVersion,
 }
 
 impl Chain {
     pub fn new(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>) -> Self {
-        Self { state: State::from_entries(entries).unwrap(), block_id: BlockId::default() }
+        Self { state: State::from_entries(entries).unwrap(), block_id: BlockId::default(), rules_version: RulesVersion::V4 }
     }
 
     pub fn build_block<'a>(&self, payloads: impl IntoIterator<Item = &'a [Operation]>) -> Block {
@@ -162,7 +164,8 @@ impl Chain {
             parent_id: self.block_id,
             ..Default::default()
         };
-        Block::new(position, BlockMetadata::default(), payloads.into_iter().map(sign_payload).collect())
+        let metadata = BlockMetadata { rules_version: self.rules_version, ..Default::default() };
+        Block::new(position, metadata, payloads.into_iter().map(sign_payload).collect())
     }
 
     pub fn execute_operations(&self, operations: &[Operation]) -> Overlay {
@@ -186,7 +189,7 @@ pub fn read_chunks(snapshot: &Snapshot, state: &State) -> Vec<SnapshotChunk> {
 
 /// Restores from `chunks` in reverse order.
 pub fn restore_state(snapshot: &Snapshot, chunks: &[SnapshotChunk]) -> State {
-    let mut restorer = SnapshotRestorer::new(snapshot.get_height(), snapshot.get_root());
+    let mut restorer = SnapshotRestorer::new(snapshot.get_height(), snapshot.get_root(), Hash::default());
     chunks.iter().rev().for_each(|chunk| restorer.insert_chunk(chunk).unwrap());
     restorer.finish_restore().unwrap()
 }
