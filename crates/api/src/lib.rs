@@ -3,6 +3,7 @@
 //! Nothing here is verified: a value of these types is what a node claims.
 
 mod accounts;
+mod block_proofs;
 pub mod coalescing;
 mod encoding;
 mod error;
@@ -15,6 +16,7 @@ mod streams;
 mod validators;
 
 pub use accounts::*;
+pub use block_proofs::*;
 pub use encoding::{Base64, DecodeError, Encoded};
 pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
 pub use options::ConnectionOptions;
@@ -37,6 +39,7 @@ pub mod methods {
     pub const GET_CANCEL_DEADLINE: &str = "getCancelDeadline";
     pub const GET_PARAMETERS: &str = "getParameters";
     pub const GET_BLOCK: &str = "getBlock";
+    pub const GET_BLOCK_PROOF: &str = "getBlockProof";
     pub const GET_STATUS: &str = "getStatus";
     pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
     pub const GET_EVIDENCE: &str = "getEvidence";

@@ -9,7 +9,7 @@ use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Decision, Epoch,
     Evidence, ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange,
-    SigningState, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    SigningState, TileHashes, TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -116,6 +116,8 @@ pub struct BackfillReport {
     pub missing_count: u64,
     /// Set for `BackfillJob::StorePage` and `BackfillJob::ResumePage`.
     pub verdict: Option<PageVerdict>,
+    /// The next tile of the block accumulator to fetch.
+    pub missing_tile: Option<TileId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,14 +129,14 @@ pub enum PageVerdict {
     Invalid,
     /// The worker holds the rest of the page until `BackfillJob::ResumePage`.
     Unproven(UnprovenDecision),
-    /// The block of the target is in dispute, although the sender may be honest. The next height that can be proven
+    /// The block of the target is unproven, although the sender may be honest. The next height that can be proven
     /// is at most `next_height`.
     Unconfirmed {
         next_height: Height,
     },
 }
 
-/// A decision that only keys of a retired set have certified, and that no later block names.
+/// A decision from before the block accumulator that only retired keys have certified, and that no later block names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnprovenDecision {
     pub height: Height,
@@ -185,6 +187,10 @@ pub enum BackfillJob {
     StorePage(Vec<Vec<u8>>),
     /// Continues after `PageVerdict::Unproven`, with the verdict of the peers on that decision.
     ResumePage { is_confirmed: bool },
+    /// Verifies and stores a peer's hashes of the missing tile.
+    StoreTile { id: TileId, hashes: TileHashes },
+    /// Computes what it can of the missing tile from this node's own files, and continues with the next tile.
+    RebuildTile(TileId),
 }
 
 #[derive(Clone, Debug)]

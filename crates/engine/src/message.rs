@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
+use jonquil_state::BlockProof;
 use jonquil_types::{
     BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header,
-    HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote,
+    HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote, TileHashes, TileId,
 };
 
 use crate::ReadClaim;
@@ -104,6 +105,10 @@ pub enum SyncRequest {
     Headers(Height),
     /// The headers from this height downward, for a node that knows the ID of the first.
     Ancestors(Height),
+    /// The proof of the first `MAX_PROVEN_HEIGHTS` leaves from this height on, from the newest state.
+    BlockProof(Height),
+    /// For a backfill: one tile of the block accumulator.
+    Tile(TileId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -141,6 +146,16 @@ pub enum SyncResponse {
         height: Height,
         headers: Vec<Header>,
     },
+    /// `proof` is `None` if the sender is below `height`, or lacks a hash.
+    BlockProof {
+        height: Height,
+        proof: Option<Box<BlockProof>>,
+    },
+    /// `hashes` is what the sender has of the tile.
+    Tile {
+        id: TileId,
+        hashes: TileHashes,
+    },
 }
 
 /// `bytes` is unverified until the backfill worker has the whole page.
@@ -176,6 +191,12 @@ pub struct SnapshotManifest {
     pub history_certificate: Certificate,
 }
 
+impl SyncResponse {
+    pub(crate) fn is_for_backfill(&self) -> bool {
+        matches!(self, Self::Page(_) | Self::PageUnavailable { .. } | Self::Tile { .. })
+    }
+}
+
 impl Message {
     /// Returns the votes that are the whole content of this message, if any.
     pub fn get_votes(&self) -> &[SignedVote] {
@@ -194,6 +215,7 @@ impl Message {
             | Self::SyncResponse(SyncResponse::Block(CertifiedBlock { certificate, .. })) => {
                 Some(certificate.vote.height)
             }
+            Self::SyncResponse(SyncResponse::BlockProof { proof, .. }) => Some(proof.as_ref()?.anchor.header.height),
             Self::Propagation(message) => Some(message.get_proposal()?.proposal.height),
             _ => self.get_votes().iter().map(|signed| signed.vote.height).max(),
         }

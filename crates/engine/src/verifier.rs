@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
+use jonquil_state::{BlockProof, MAX_PROVEN_HEIGHTS};
 use jonquil_types::limits::{
     MAX_GROUP_SIZE, MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
 };
@@ -329,6 +330,12 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             check_commit(chain.get_linked_tip()?, &chain.certificate, history)?;
             certificates.push(&chain.certificate);
         }
+        Message::SyncResponse(SyncResponse::BlockProof { height, proof: Some(proof) }) => {
+            is_complete_proof(*height, proof).then_some(())?;
+            proof.anchor.check_subject().ok()?;
+            check_commit(&proof.anchor.header, &proof.anchor.certificate, history)?;
+            certificates.push(&proof.anchor.certificate);
+        }
         Message::Propagation(message) => {
             statements.extend(message.get_proposal().copied().map(Signed::Proposal));
         }
@@ -366,6 +373,15 @@ pub(crate) fn compute_max_batch_length(committee: &Committee) -> usize {
 fn is_plausible_batch(votes: &[SignedVote], history: &ValidatorHistory) -> bool {
     let committee = votes.first().and_then(|signed| history.get_committee(signed.vote.height));
     votes.len() <= committee.map_or(0, |committee| compute_max_batch_length(committee))
+}
+
+/// A peer must not appear fast by proving fewer heights than were requested.
+fn is_complete_proof(height: Height, proof: &BlockProof) -> bool {
+    let anchor_height = proof.anchor.header.height;
+    proof.verify_leaves().filter(|_| height <= anchor_height).is_some_and(|proven| {
+        let heights = (height.max(proven.first_height).0..anchor_height.0).map(Height);
+        heights.take(MAX_PROVEN_HEIGHTS).all(|height| proven.covers_height(height))
+    })
 }
 
 fn is_consistent_manifest(manifest: &SnapshotManifest) -> bool {

@@ -1,5 +1,6 @@
 //! The node as the RPC server sees it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jonquil_engine::{Event, Verifier};
@@ -7,14 +8,14 @@ use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_follower::ReadBarrier;
 use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
-use jonquil_state::State;
+use jonquil_state::{BlockProof, State};
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
     PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
-use jonquil_workers::{SharedState, Workers};
+use jonquil_workers::{BlockProver, SharedState, Workers};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -41,6 +42,7 @@ pub(crate) struct NodeBackend {
     add_counters: CounterSource,
     committed_state: SharedState,
     block_reader: BlockReader,
+    block_prover: BlockProver,
     evidence: EvidenceStore,
     verifier: Arc<Verifier>,
     pub(crate) read_barrier: Arc<ReadBarrier>,
@@ -64,6 +66,7 @@ impl NodeBackend {
             add_counters,
             committed_state: workers.committed_state.clone(),
             block_reader: workers.block_reader.clone(),
+            block_prover: workers.block_prover.clone(),
             evidence: workers.evidence.clone(),
             verifier,
             read_barrier,
@@ -173,6 +176,10 @@ impl Backend for NodeBackend {
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
         Ok(self.block_reader.read_output(height)?.map(Arc::new))
+    }
+
+    fn prove_heights(&self, heights: BTreeSet<Height>) -> Option<BlockProof> {
+        self.block_prover.prove_heights(heights)
     }
 
     fn get_validator_history(&self) -> Arc<ValidatorHistory> {

@@ -1,11 +1,12 @@
 //! What the RPC server needs from the node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
 pub use jonquil_engine::Refusal;
 use jonquil_mempool::Inserted;
-use jonquil_state::State;
+use jonquil_state::{BlockProof, State};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
@@ -82,6 +83,10 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns `None` if the block log has no commit with an output at `height`. May block.
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError>;
+
+    /// Proves those of `heights` that the accumulator of the committed state has. Returns `None` if a required hash is
+    /// missing. May block.
+    fn prove_heights(&self, heights: BTreeSet<Height>) -> Option<BlockProof>;
 
     /// Has the validator set of every height that this node has committed.
     fn get_validator_history(&self) -> Arc<ValidatorHistory>;

@@ -5,6 +5,7 @@
 
 mod backend;
 mod barrier;
+mod block_proofs;
 mod blocks;
 mod connection;
 mod dispatch;

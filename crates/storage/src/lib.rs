@@ -1,9 +1,11 @@
-//! The files of a node: vote log, block log, checkpoints, change proofs and evidence, over a swappable [`Disk`].
+//! The files of a node: vote log, block log, checkpoints, accumulator tiles, change proofs and evidence, over
+//! a swappable [`Disk`].
 //!
 //! Every file is append-only, carries a format version and consists of checksummed frames. A failed
 //! write or fsync is an error after which the caller must stop; opening the files again recovers.
 //! `docs/storage.md` describes the formats.
 
+mod accumulator;
 mod block_log;
 mod chain_marker;
 mod change_proofs;
@@ -20,6 +22,7 @@ mod simulated_disk;
 mod vote_log;
 mod vote_marker;
 
+pub use accumulator::{AccumulatorReader, AccumulatorStore};
 pub use block_log::{
     BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
     remove_segments_below,

@@ -90,3 +90,25 @@ impl BlockAccumulator {
         merkle::hash_root(self.get_leaf_count() as usize, top.unwrap_or_default())
     }
 }
+
+impl TileId {
+    /// Returns the tile of `tier` that spans the leaf at `leaf_index`.
+    pub fn for_leaf(tier: u8, leaf_index: u64) -> Self {
+        Self { tier, index: leaf_index >> ((tier + 1) * TILE_LEVEL_COUNT) }
+    }
+
+    /// The other methods require a valid ID.
+    pub fn is_valid(self) -> bool {
+        self.tier < TILE_TIER_COUNT && self.index >> ((TILE_TIER_COUNT - 1 - self.tier) * TILE_LEVEL_COUNT) == 0
+    }
+
+    /// Returns the level of the hashes that it holds.
+    pub fn get_base_level(self) -> u8 {
+        self.tier * TILE_LEVEL_COUNT
+    }
+
+    pub fn get_subtree(self) -> Subtree {
+        let level = self.get_base_level() + TILE_LEVEL_COUNT;
+        Subtree { first_leaf: self.index << level, level }
+    }
+}

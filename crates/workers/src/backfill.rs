@@ -1,21 +1,21 @@
 //! The worker for `Action::Backfill`: finds the missing heights, and verifies and stores their pages.
 //!
-//! Each block must have the ID that the stored block above it names, so not even retired keys can forge one.
-//! Only below a height that no peer has does a block rest on its certificate alone, as it does for a client.
-//! The lowest block of a gap must in turn name the stored block below it. For a retired set, the peers must confirm
-//! each block and each result that no stored block names.
+//! Each block must have the ID that the stored block above it names, and each decision must match its leaf in the block
+//! accumulator. A decision of a retired set waits for that leaf, unless stored blocks name it. Below the accumulator, the
+//! peers must confirm it instead. The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
-use jonquil_storage::{BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
+use jonquil_storage::{AccumulatorReader, AccumulatorStore, BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{BlockId, CertifiedBlock, ExecutionOutput, Header, Height};
+use jonquil_types::{BlockId, CertifiedBlock, Decision, ExecutionOutput, Header, Height, RulesVersion};
 
 use crate::included_results::IncludedResults;
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
+use crate::tile_scan::TileScan;
 use crate::{StorageConfig, WorkerError};
 
 type PageEntry = (CertifiedBlock, Option<ExecutionOutput>);
@@ -42,6 +42,10 @@ pub struct BackfillWorker {
     writer: BackfillWriter,
     blocks: BlockReader,
     change_proofs: ChangeProofStore,
+    accumulator: AccumulatorStore,
+    /// Replaced at the start of each job.
+    leaves: AccumulatorReader,
+    tile_scan: TileScan,
     scrubber: Scrubber,
     retained_blocks: Option<u64>,
     /// Whether heights below the lowest stored one count as missing.
@@ -68,6 +72,14 @@ fn decode_entry(kind: PageKind, page: &mut &[u8]) -> io::Result<PageEntry> {
     Ok((certified, (kind == PageKind::Commits).then(|| ExecutionOutput::deserialize(page)).transpose()?))
 }
 
+pub(crate) fn read_decision(blocks: &BlockReader, height: Height) -> Option<Decision> {
+    if height == Height(0) {
+        let block_id = blocks.read_commit(Height(1)).ok()??.header.parent_id;
+        return Some(Decision { block_id, result_hash: Default::default() });
+    }
+    blocks.read_commit(height).ok()??.certificate.get_decision()
+}
+
 /// Frees each part once it is copied.
 fn join_parts(parts: Vec<Vec<u8>>) -> Vec<u8> {
     let mut page = Vec::with_capacity(parts.iter().map(Vec::len).sum());
@@ -79,6 +91,7 @@ impl BackfillWorker {
     pub(crate) fn new(
         log: &BlockLog,
         change_proofs: ChangeProofStore,
+        accumulator: AccumulatorStore,
         config: &StorageConfig,
         seed: u64,
     ) -> Self {
@@ -86,6 +99,9 @@ impl BackfillWorker {
             writer: log.create_backfill_writer(),
             blocks: log.get_reader().clone(),
             change_proofs,
+            leaves: accumulator.create_reader(),
+            accumulator,
+            tile_scan: TileScan::default(),
             scrubber: Scrubber::new(log.get_reader(), seed),
             retained_blocks: config.retained_blocks,
             extends_history: true,
@@ -114,8 +130,15 @@ impl BackfillWorker {
         let mut verdict = None;
         self.retired_height =
             self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
+        self.leaves = self.accumulator.create_reader();
         match job {
+            BackfillJob::StoreTile { id, hashes } => self.accumulator.insert_hashes(id, hashes)?,
+            BackfillJob::RebuildTile(id) => {
+                self.accumulator.rebuild_tile(id, |height| read_decision(&self.blocks, height))?;
+                self.tile_scan.skip_tile(id);
+            }
             BackfillJob::Scan => {
+                self.tile_scan = TileScan::default();
                 self.seek_target(Height(0))?;
                 self.blocks.probe_segments()?;
             }
@@ -153,7 +176,8 @@ impl BackfillWorker {
             self.log_missing_heights(missing_count, missing_height);
         }
         let target_height = self.target.map_or(Height(0), |target| target.height);
-        Ok(BackfillReport { target_height, missing_height, missing_count, verdict })
+        let missing_tile = self.tile_scan.run_step(&mut self.accumulator.create_reader());
+        Ok(BackfillReport { target_height, missing_height, missing_count, verdict, missing_tile })
     }
 
     fn log_skipped_target(&mut self) {
@@ -199,7 +223,7 @@ impl BackfillWorker {
         Ok(())
     }
 
-    fn find_target(&self, mut limit: Height) -> Option<Target> {
+    fn find_target(&mut self, mut limit: Height) -> Option<Target> {
         loop {
             let height = self.find_missing_height(limit)?;
             let named_id = self.read_header(height + 1).map(|child| child.parent_id);
@@ -207,7 +231,7 @@ impl BackfillWorker {
             let last_decision = self.change_proofs.get_history().find_last_decision(height);
             let block_id =
                 block_id.or(last_decision.filter(|_| height >= self.trusted_height).map(|it| it.block_id));
-            if block_id.is_some() || height >= self.trusted_height {
+            if block_id.is_some() || height >= self.trusted_height || self.leaves.read_leaf(height).is_some() {
                 let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
                 return Some(Target {
                     height,
@@ -272,11 +296,20 @@ impl BackfillWorker {
                     false => Ok(PageVerdict::Invalid),
                 };
             }
+            let (leaf, decision) = (self.leaves.read_leaf(target.height), certified.certificate.get_decision());
+            if leaf.is_some() && leaf != decision.as_ref().map(Decision::compute_leaf) {
+                return Ok(PageVerdict::Invalid);
+            }
             if !std::mem::take(&mut is_confirmed)
+                && leaf.is_none()
                 && let Some(unproven) = self.find_unproven_decision(&certified, target)
             {
-                self.held_page = page;
-                return Ok(PageVerdict::Unproven(unproven));
+                if self.precedes_accumulator(&certified, target) {
+                    self.held_page = page;
+                    return Ok(PageVerdict::Unproven(unproven));
+                } else if !self.awaits_replay(target) {
+                    return Ok(PageVerdict::Unconfirmed { next_height: self.find_anchored_height(target.height) });
+                }
             }
             self.included_results.record_block(target.height, certified.block.get_metadata());
             match &output {
@@ -318,6 +351,21 @@ impl BackfillWorker {
             && output.as_ref().is_none_or(|ExecutionOutput { result, receipts }| {
                 result.compute_hash() == decision.result_hash && receipts.matches_result(block, result)
             })
+    }
+
+    /// A forged block can claim any rules version, so only that of a linked one counts.
+    fn precedes_accumulator(&self, certified: &CertifiedBlock, target: Target) -> bool {
+        target.height < self.leaves.get_accumulator().first_height
+            || target.block_id.is_some() && certified.block.get_rules_version() < RulesVersion::V5
+    }
+
+    /// Whether `target` is a linked block without receipts above the state, whose execution will check its result. Only an
+    /// import has such targets.
+    fn awaits_replay(&self, target: Target) -> bool {
+        let accumulator = self.leaves.get_accumulator();
+        self.kind == PageKind::Blocks
+            && target.block_id.is_some()
+            && target.height > accumulator.first_height + accumulator.get_leaf_count()
     }
 
     fn find_unproven_decision(&self, certified: &CertifiedBlock, target: Target) -> Option<UnprovenDecision> {

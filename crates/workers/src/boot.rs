@@ -15,7 +15,7 @@ use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
-    BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, HeaderArchive,
+    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, HeaderArchive,
     StorageResult, VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
@@ -29,7 +29,7 @@ use crate::open_checkpoints::OpenCheckpointRegistry;
 use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
-    BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
+    BackfillWorker, BlockLogWorker, BlockProver, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
     ServingWorker, SharedState, StorageConfig, VoteLogWorker, WorkerError,
 };
 
@@ -66,6 +66,7 @@ pub struct Workers<A> {
     pub evidence: EvidenceStore,
     pub committed_state: SharedState,
     pub block_reader: BlockReader,
+    pub block_prover: BlockProver,
 }
 
 /// Consecutive blocks of the log, streamed into the replay set. It holds only the last window.
@@ -201,7 +202,9 @@ pub fn boot_workers<A: Application>(
         }
     };
     let (checkpoint_height, checkpoint_ms) = (committed.state.get_height(), end_stage());
-    let mut execution = ExecutionWorker::new(committed, NonZeroU64::MAX);
+    let accumulator = AccumulatorStore::new(disk.clone());
+    accumulator.set_accumulator(committed.state.read_accumulator())?;
+    let mut execution = ExecutionWorker::new(committed, accumulator.clone(), NonZeroU64::MAX);
     // The node needs its peers to pass the gap, and their snapshot takes a time that does not grow with the chain.
     let max_replay_height =
         Height(schedule.get_interval_after(Height(0)).get().saturating_mul(MAX_PARTIAL_REPLAY_INTERVALS));
@@ -234,18 +237,20 @@ pub fn boot_workers<A: Application>(
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
     let archive = HeaderArchive::new(disk.clone());
     let headers = HeaderReader::new(block_reader.clone(), archive.clone());
-    let retention = Retention::new(block_reader.clone(), archive);
+    let retention = Retention::new(block_reader.clone(), archive, change_proofs.clone(), accumulator.clone());
+    let block_prover = BlockProver { committed: committed_state.clone(), accumulator: accumulator.clone() };
     let needed_height = retention.get_needed_height().clone();
     let open_checkpoints = OpenCheckpointRegistry::default();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
+        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), accumulator, config, parameters.seed),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),
         serving: ServingWorker::new(
             block_reader.clone(),
             headers,
+            block_prover.clone(),
             checkpoints.clone(),
             change_proofs,
             needed_height,
@@ -253,7 +258,7 @@ pub fn boot_workers<A: Application>(
         ),
         checkpoint: CheckpointWorker::new(
             config.clone(),
-            committed_state.clone(),
+            block_prover.clone(),
             checkpoints,
             block_reader.clone(),
             retention,
@@ -263,6 +268,7 @@ pub fn boot_workers<A: Application>(
         evidence,
         committed_state,
         block_reader,
+        block_prover,
     };
     Ok((
         BootState { history, signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool },

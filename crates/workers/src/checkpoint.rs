@@ -7,7 +7,7 @@ use std::time::Duration;
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
+    AccumulatorStore, BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
     skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
@@ -15,7 +15,7 @@ use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
 
 use crate::open_checkpoints::OpenCheckpointRegistry;
 use crate::retention::Retention;
-use crate::{SharedState, StorageConfig, WorkerError};
+use crate::{BlockProver, SharedState, StorageConfig, WorkerError};
 
 /// Interval between checks for whether the block log has reached the checkpoint.
 const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,6 +55,7 @@ struct ActiveCheckpoint {
 pub struct CheckpointWorker {
     config: StorageConfig,
     committed: SharedState,
+    accumulator: AccumulatorStore,
     checkpoints: CheckpointStore,
     blocks: BlockReader,
     retention: Retention,
@@ -68,7 +69,7 @@ pub struct CheckpointWorker {
 impl CheckpointWorker {
     pub(crate) fn new(
         config: StorageConfig,
-        committed: SharedState,
+        BlockProver { committed, accumulator }: BlockProver,
         checkpoints: CheckpointStore,
         blocks: BlockReader,
         retention: Retention,
@@ -78,6 +79,7 @@ impl CheckpointWorker {
         Self {
             config,
             committed,
+            accumulator,
             checkpoints,
             blocks,
             retention,
@@ -155,6 +157,8 @@ impl CheckpointWorker {
         self.history_start = self.find_history_start(&certified.header)?;
         self.retention.update_leases(time, active.chunk_bytes);
         let metadata = CheckpointMetadata { certified: Some(certified), history_start: self.history_start };
+        // A start from this checkpoint replays only the later leaves.
+        self.accumulator.write_tiles()?;
         self.checkpoints.finish_checkpoint(active.writer, &metadata)?;
         self.open_checkpoints.expire_leases(time, &self.checkpoints);
         self.event = active.job.restored_history_start.map(|_| Event::RestoreSynced(height));

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, State};
+use jonquil_storage::AccumulatorStore;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, ParameterChange, RulesVersion,
+    Block, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange, RulesVersion,
 };
 use parking_lot::{RwLock, RwLockReadGuard};
 
@@ -64,6 +65,7 @@ struct Restore {
 
 pub struct ExecutionWorker<A> {
     committed: SharedState,
+    accumulator: AccumulatorStore,
     overlays: OverlayTree,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
@@ -105,8 +107,10 @@ impl Restore {
 }
 
 impl<A: Application> ExecutionWorker<A> {
-    pub fn new(committed: CommittedState, checkpoint_interval: NonZeroU64) -> Self {
+    /// `accumulator` must have been set to that of `committed`.
+    pub fn new(committed: CommittedState, accumulator: AccumulatorStore, checkpoint_interval: NonZeroU64) -> Self {
         Self {
+            accumulator,
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,
             committed: SharedState {
@@ -225,11 +229,21 @@ impl<A: Application> ExecutionWorker<A> {
             result: output.result,
             certificate,
         });
-        self.committed.update_committed(|committed| {
+        let receipt_tree = self.committed.update_committed(|committed| {
+            let parent = Decision { block_id: certified.header.parent_id, result_hash: committed.state.get_result_hash() };
             let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
             committed.certified = Some(certified.clone());
-            Ok(CommittedBlock { block, certified, output, receipt_tree })
-        })
+            // Under the lock, so that the store has the leaves of every state that a reader sees. Neither call does I/O.
+            match committed.state.read_accumulator() {
+                empty if empty.peaks.is_empty() => self.accumulator.set_accumulator(empty)?,
+                _ => self.accumulator.append_decision(parent),
+            }
+            Ok::<_, WorkerError>(receipt_tree)
+        })?;
+        if self.accumulator.is_memory_full() {
+            self.accumulator.write_tiles()?;
+        }
+        Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
 
     fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
@@ -245,6 +259,7 @@ impl<A: Application> ExecutionWorker<A> {
         let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
         self.overlays = OverlayTree::default();
+        self.accumulator.set_accumulator(state.read_accumulator())?;
         self.checkpoint_height = state.get_height();
         if let Some(schedule) = &self.schedule {
             self.checkpoint_interval = schedule.get_interval_after(state.get_height());

@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
 use jonquil_storage::{
-    BlockLog, BlockReader, ChangeProofStore, Disk, HeaderArchive, StorageResult, bind_chain,
-    rewrite_small_files,
+    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, CheckpointStore, Disk, HeaderArchive, StorageResult, bind_chain,
+    rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::{Genesis, Height};
 
+use crate::backfill::read_decision;
 use crate::headers::HeaderReader;
 use crate::page::{PageKind, PageServer};
+use crate::state_file::load_state;
+use crate::tile_scan::TileScan;
 use crate::{BackfillWorker, StorageConfig, WorkerError};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -33,14 +36,16 @@ pub fn import_blocks(
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), genesis)?;
+    let accumulator = load_accumulator(&disk)?;
     let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
     // After a start at a lower height, the gap that caused it lies above the commit that was written last.
     log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
-    let archive = HeaderArchive::new(source.clone());
+    let (archive, source_tiles) = (HeaderArchive::new(source.clone()), AccumulatorStore::new(source.clone()));
     let source = BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone();
+    copy_tiles(&accumulator, &source_tiles, [log.get_reader(), &source])?;
     let mut headers = HeaderReader::new(source.clone(), archive);
     let mut pages = PageServer::new(source.clone());
-    let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
+    let mut worker = BackfillWorker::new(&log, change_proofs, accumulator, config, 0);
     worker.set_trusted_height(trusted_height);
     worker.handle_job(BackfillJob::Scan)?;
     // No scrub has found the damage yet.
@@ -54,12 +59,46 @@ pub fn import_blocks(
     let first_report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
     copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, first_report)?;
     let report = worker.handle_job(BackfillJob::SeekBlocks)?;
+    copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Blocks, report)?;
+    // Those blocks may name results that the first pass could not prove.
+    let report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
     let missing_count =
-        copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Blocks, report)?.missing_count;
+        copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, report)?.missing_count;
     Ok(ImportReport {
         imported_count: first_report.missing_count.saturating_sub(missing_count),
         missing_count,
     })
+}
+
+/// Returns the accumulator of the newest readable checkpoint, or else that of the genesis.
+fn load_accumulator(disk: &Arc<dyn Disk>) -> StorageResult<AccumulatorStore> {
+    let (store, checkpoints) = (AccumulatorStore::new(disk.clone()), CheckpointStore::open_store(disk.clone())?);
+    for height in checkpoints.list_heights() {
+        let Some(checkpoint) = skip_file_fault(checkpoints.open_checkpoint(height))? else { continue };
+        if let Some(certified) = &checkpoint.get_metadata().certified
+            && let Some(state) = skip_file_fault(load_state(&checkpoint, certified.result.state_root))?
+        {
+            store.set_accumulator(state.read_accumulator())?;
+            if store.get_first_height() < height {
+                store.append_decision(certified.compute_decision());
+            }
+            break;
+        }
+    }
+    Ok(store)
+}
+
+/// Completes the tiles of `accumulator` from those of `source`, and from the certificates in `logs`.
+fn copy_tiles(accumulator: &AccumulatorStore, source: &AccumulatorStore, logs: [&BlockReader; 2]) -> StorageResult<()> {
+    let mut scan = TileScan::default();
+    while !scan.is_finished() {
+        if let Some(id) = scan.run_step(&mut accumulator.create_reader()) {
+            accumulator.insert_hashes(id, source.read_hashes(id)?)?;
+            accumulator.rebuild_tile(id, |height| logs.iter().find_map(|log| read_decision(log, height)))?;
+            scan.skip_tile(id);
+        }
+    }
+    Ok(())
 }
 
 /// Continues from `report` until the worker has no target, and returns its last report.

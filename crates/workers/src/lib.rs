@@ -16,10 +16,12 @@ mod included_results;
 mod logs;
 mod open_checkpoints;
 mod page;
+mod prover;
 mod retention;
 mod scrubber;
 mod serving;
 mod state_file;
+mod tile_scan;
 
 pub use backfill::BackfillWorker;
 pub use boot::{BootParameters, Workers, boot_workers};
@@ -30,5 +32,6 @@ pub use execution::{CommittedBlock, CommittedState, ExecutionOutcome, ExecutionW
 pub use fees::FeeWorker;
 pub use import::{ImportReport, import_blocks};
 pub use logs::{BlockLogWorker, VoteLogWorker};
+pub use prover::BlockProver;
 pub use serving::ServingWorker;
 pub use state_file::{read_genesis_state, write_genesis_state};

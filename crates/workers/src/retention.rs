@@ -1,12 +1,12 @@
-//! Deletes old segments, each only after its headers are durable in the [`HeaderArchive`], and unless a peer that
-//! catches up still needs it.
+//! Deletes old segments, unless a peer that catches up still needs them. The headers that link blocks from before the
+//! accumulator first go to the [`HeaderArchive`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use jonquil_storage::{BlockReader, HeaderArchive, StorageResult, StoredCommit, skip_file_fault};
+use jonquil_storage::{AccumulatorStore, BlockReader, ChangeProofStore, HeaderArchive, StorageResult, StoredCommit, skip_file_fault};
 use jonquil_types::{Height, Timestamp, encode_value};
 
 /// The headers of this many deleted blocks are kept. They take about 2.3 GB, and span 9 days at 50 ms a block.
@@ -24,6 +24,8 @@ pub(crate) struct NeededHeight(Arc<AtomicU64>);
 pub(crate) struct Retention {
     blocks: BlockReader,
     headers: HeaderArchive,
+    change_proofs: ChangeProofStore,
+    accumulator: AccumulatorStore,
     needed_height: NeededHeight,
     /// The values of `needed_height` during the last `LEASE_DURATION`, each with the time of its checkpoint.
     leases: VecDeque<(Timestamp, Height)>,
@@ -48,10 +50,12 @@ fn estimate_sent_bytes(commit: &StoredCommit) -> u64 {
 }
 
 impl Retention {
-    pub(crate) fn new(blocks: BlockReader, headers: HeaderArchive) -> Self {
+    pub(crate) fn new(blocks: BlockReader, headers: HeaderArchive, change_proofs: ChangeProofStore, accumulator: AccumulatorStore) -> Self {
         Self {
             blocks,
             headers,
+            change_proofs,
+            accumulator,
             needed_height: NeededHeight(Arc::new(u64::MAX.into())),
             leases: VecDeque::new(),
             max_leased_bytes: 0,
@@ -91,11 +95,18 @@ impl Retention {
             }
             let sent_bytes = commits.iter().map(estimate_sent_bytes).sum();
             self.archived_runs.extend(commits.first().map(|first| (first.header.height, sent_bytes)));
+            commits.retain(|commit| self.needs_header(commit.header.height));
             self.headers.insert_commits(commits)?;
             self.next_height = end_height;
             self.remove_archived_blocks()?;
         }
         Ok(self.next_height < self.first_kept_height)
+    }
+
+    /// Whether the epoch of the parent has a block from before rules version 5. Links to it start at the end of that epoch.
+    fn needs_header(&self, height: Height) -> bool {
+        let history = self.change_proofs.get_history();
+        history.get_committee(height - 1).is_some_and(|it| it.first_height <= self.accumulator.get_first_height())
     }
 
     fn remove_archived_blocks(&mut self) -> StorageResult<()> {

@@ -4,18 +4,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
+use jonquil_state::MAX_PROVEN_HEIGHTS;
 use jonquil_storage::{BlockReader, ChangeProofStore, CheckpointStore, StorageError, StorageResult};
 use jonquil_types::Height;
 use parking_lot::Mutex;
 
+use crate::BlockProver;
 use crate::headers::HeaderReader;
 use crate::open_checkpoints::{OpenCheckpointRegistry, OpenCheckpoints};
 use crate::page::{PageKind, PageServer};
 use crate::retention::NeededHeight;
 
+/// The size of the tiles that one block proof typically verifies.
+const PROOF_COST_BYTES: usize = 128 << 10;
+
 pub struct ServingWorker {
     blocks: BlockReader,
     headers: HeaderReader,
+    prover: BlockProver,
+    /// The block proofs since the last `take_cost_bytes`.
+    proof_count: usize,
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
@@ -34,6 +42,7 @@ impl ServingWorker {
     pub(crate) fn new(
         blocks: BlockReader,
         headers: HeaderReader,
+        prover: BlockProver,
         checkpoints: CheckpointStore,
         change_proofs: ChangeProofStore,
         needed_height: NeededHeight,
@@ -43,6 +52,8 @@ impl ServingWorker {
             pages: PageServer::new(blocks.clone()),
             blocks,
             headers,
+            prover,
+            proof_count: 0,
             checkpoints,
             change_proofs,
             open_checkpoints: registry.add_worker(),
@@ -57,6 +68,7 @@ impl ServingWorker {
         Self::new(
             self.blocks.clone(),
             self.headers.clone(),
+            self.prover.clone(),
             self.checkpoints.clone(),
             self.change_proofs.clone(),
             self.needed_height.clone(),
@@ -67,7 +79,8 @@ impl ServingWorker {
     /// Returns the cost of the last response for a rate limit, given its encoded size. The first part of a page
     /// costs the verification of the whole page.
     pub fn take_cost_bytes(&mut self, response_bytes: usize) -> usize {
-        response_bytes.max(self.pages.take_verified_bytes() + self.headers.take_read_bytes())
+        let proof_bytes = std::mem::take(&mut self.proof_count) * PROOF_COST_BYTES;
+        response_bytes.max(self.pages.take_verified_bytes() + self.headers.take_read_bytes() + proof_bytes)
     }
 
     /// Like `handle_peer_request`, for a caller that does not distinguish its peers.
@@ -108,6 +121,16 @@ impl ServingWorker {
             }
             SyncRequest::Ancestors(height) => {
                 SyncResponse::Ancestors { height, headers: self.headers.read_ancestors(height) }
+            }
+            SyncRequest::BlockProof(height) => {
+                let first_height = height.max(self.prover.accumulator.get_first_height());
+                let heights = (0..MAX_PROVEN_HEIGHTS as u64).map(|offset| first_height + offset);
+                self.proof_count += 1;
+                let proof = self.prover.prove_heights(heights).filter(|proof| proof.anchor.header.height >= height);
+                SyncResponse::BlockProof { height, proof: proof.map(Box::new) }
+            }
+            SyncRequest::Tile(id) => {
+                SyncResponse::Tile { id, hashes: log_error(self.prover.accumulator.read_hashes(id)).unwrap_or_default() }
             }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }

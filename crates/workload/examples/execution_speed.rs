@@ -17,6 +17,7 @@ use jonquil_exchange::{
     TimeInForce, build_genesis_state,
 };
 use jonquil_state::{Application, OverlayBuilder, State};
+use jonquil_storage::{AccumulatorStore, FileSystemDisk};
 use jonquil_types::{
     Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, Decision,
     Height, Priority, Receipts, Round, RulesVersion, Transaction, Vote, encode_value, hash_value,
@@ -238,7 +239,8 @@ fn main() -> Result<()> {
         ..LoadOptions::default().to_generator_config(Duration::from_secs(1) / blocks_per_second)
     })?;
     let (state, market) = build_state(account_count, fee)?;
-    let worker = ExecutionWorker::new(CommittedState { state, certified: None }, NonZeroU64::MAX);
+    let accumulator = AccumulatorStore::new(Arc::new(FileSystemDisk::new(std::env::temp_dir())));
+    let worker = ExecutionWorker::new(CommittedState { state, certified: None }, accumulator, NonZeroU64::MAX);
     let committed = worker.get_shared_state().clone();
     let mut pipeline =
         Pipeline { worker, depth, undecided: VecDeque::new(), eviction_buffer: vec![1; EVICTION_BYTES] };

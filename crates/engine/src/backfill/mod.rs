@@ -1,4 +1,4 @@
-//! Backfill: fetches the blocks and receipts that a snapshot skipped or that are damaged on the disk.
+//! Backfill: fetches the blocks, receipts and accumulator tiles that a snapshot skipped or that are damaged on the disk.
 //!
 //! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. It then visits
 //! the skipped ones that lack even their block, because a peer may have that without its receipts. The next page is
@@ -9,16 +9,18 @@
 mod driver;
 mod search;
 mod sources;
+mod tiles;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_types::metrics::BackfillMetrics;
-use jonquil_types::{Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex};
+use jonquil_types::{Counters, Epoch, Height, MonotonicTime, RulesVersion, TILE_LEVEL_COUNT, TokenBucket, ValidatorIndex};
 
 use self::search::Search;
 use self::sources::Sources;
+use self::tiles::TileFetch;
 use crate::{
     Action, BackfillJob, BackfillReport, Message, PagePart, PageSizeProof, PageVerdict, SyncConfig,
     SyncRequest, SyncResponse,
@@ -79,6 +81,7 @@ pub struct Backfill {
     page: Option<Page>,
     search: Search,
     stage: PassStage,
+    tiles: TileFetch,
     /// The possible holders to which a connection is needed. Unlike `search`, it outlasts a stored page, whose sender
     /// may be one of them. `None` in a new epoch until it is known.
     awaited_holders: Option<BTreeSet<ValidatorIndex>>,
@@ -98,7 +101,8 @@ enum PassStage {
 /// A job that the worker has not finished.
 #[derive(Default)]
 struct RunningJob {
-    /// The sender of the page that it stores.
+    is_for_tile: bool,
+    /// The sender of the page or the tile that it stores.
     source: Option<ValidatorIndex>,
     /// The height below that page, as claimed by `source`. `None` once it has been requested.
     prefetch_height: Option<Height>,
@@ -162,6 +166,7 @@ impl Backfill {
     pub(crate) fn enter_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             (self.page, self.sources, self.search, self.awaited_holders) = Default::default();
+            self.tiles.forget_peers();
             self.job.iter_mut().for_each(|job| job.source = None);
         }
     }
@@ -169,7 +174,7 @@ impl Backfill {
     pub fn add_counters(&self, counters: &mut Counters, executed_height: Height) {
         // Until the scan has ended, any height may be missing.
         let report = self.report.filter(|_| self.has_requested_scan);
-        let is_pending = report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
+        let is_pending = self.tiles.is_pending || report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,
@@ -182,6 +187,9 @@ impl Backfill {
     /// Call it until it returns `None`: on each tick, and after each `handle_response` and `finish_job`.
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         self.enter_epoch(context.epoch);
+        if let Some(action) = self.poll_tile_action(context) {
+            return Some(action);
+        }
         if let Some(Page { source, requested_at: Some(requested_at), .. }) = self.page {
             if context.connected_peers.contains(&source) {
                 if context.now - requested_at < self.sources.get_timeout(source) {
@@ -202,9 +210,20 @@ impl Backfill {
         Some(action)
     }
 
+    fn poll_tile_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
+        (self.has_requested_scan && !self.is_paced(context.now)).then_some(())?;
+        let (action, source) = self.tiles.poll_action(self.job.is_none(), context)?;
+        if matches!(action, BackfillAction::RunJob(_)) {
+            self.job = Some(RunningJob { is_for_tile: true, source, prefetch_height: None });
+        }
+        Some(action)
+    }
+
     fn select_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         if !std::mem::replace(&mut self.has_requested_scan, true) {
             (self.report, self.page, self.stage) = (None, None, PassStage::Idle);
+            self.tiles.set_target(None, None);
+            self.tiles.is_pending = true;
             return Some(BackfillAction::RunJob(BackfillJob::Scan));
         }
         let report = self.report.filter(|_| context.is_caught_up)?;
@@ -241,7 +260,7 @@ impl Backfill {
             let is_streaming = self.report.is_some_and(|report| report.verdict == Some(PageVerdict::Full));
             let prefetch_height =
                 Some(height - u64::from(page.block_count)).filter(|next| *next > Height(0) && is_streaming);
-            self.job = Some(RunningJob { source: Some(page.source), prefetch_height });
+            self.job = Some(RunningJob { is_for_tile: false, source: Some(page.source), prefetch_height });
             return Some(BackfillAction::RunJob(BackfillJob::StorePage(page.parts)));
         }
         if self.is_paced(context.now) {
@@ -276,29 +295,38 @@ impl Backfill {
 
     /// Ignores a response that does not answer the open request.
     pub fn handle_response(&mut self, from: ValidatorIndex, response: SyncResponse, now: MonotonicTime) {
+        if let SyncResponse::Tile { id, hashes } = response {
+            let byte_count = size_of_val(&hashes[..hashes.len().min(1 << TILE_LEVEL_COUNT)]);
+            let requested_at = self.tiles.handle_response(from, id, hashes, now);
+            return requested_at.into_iter().for_each(|time| self.add_pacing_cost(byte_count, time));
+        }
         self.sources.record_response(from, matches!(response, SyncResponse::Page(_)), now);
         let Some(page) = self.page.as_mut().filter(|page| page.source == from) else { return };
         let Some(requested_at) = page.requested_at else { return };
-        let mut transfer_micros = 0;
+        let mut byte_count = 0;
         match response {
             SyncResponse::Page(part)
                 if (part.height, part.offset as usize) == (page.height, page.get_received_bytes()) =>
             {
-                transfer_micros =
-                    self.bytes_per_second.map_or(0, |rate| part.bytes.len() as u64 * 1_000_000 / rate);
+                byte_count = part.bytes.len();
                 (page.requested_at, page.block_count) = (None, part.block_count);
                 self.sources.record_latency(from, now - requested_at);
                 self.insert_part(part);
             }
             SyncResponse::PageUnavailable { height, next_height } if height == page.height => {
                 // The job may end above a prefetched height, and the denial says nothing about the heights between.
-                if self.job.is_none() {
+                if self.job.as_ref().is_none_or(|job| job.is_for_tile) {
                     self.sources.record_denial(from, height, next_height);
                 }
                 self.page = None;
             }
             _ => return,
         }
+        self.add_pacing_cost(byte_count, requested_at);
+    }
+
+    fn add_pacing_cost(&mut self, byte_count: usize, requested_at: MonotonicTime) {
+        let transfer_micros = self.bytes_per_second.map_or(0, |rate| byte_count as u64 * 1_000_000 / rate);
         self.pacing.add_cost(Duration::from_micros(transfer_micros).max(MIN_REQUEST_INTERVAL), requested_at);
     }
 
@@ -320,6 +348,14 @@ impl Backfill {
     }
 
     pub fn finish_job(&mut self, report: BackfillReport) {
+        let tile_job = self.job.take_if(|job| job.is_for_tile);
+        // The tile may prove heights that a pass has skipped.
+        if self.tiles.set_target(report.missing_tile, tile_job.as_ref().and_then(|job| job.source)) {
+            self.search = Search::default();
+        }
+        if tile_job.is_some() {
+            return;
+        }
         let has_changed = self.report.replace(report).is_none_or(|previous| {
             let has_stored_commit =
                 report.verdict.is_some() && report.target_height != previous.target_height;

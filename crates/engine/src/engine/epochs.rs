@@ -17,12 +17,12 @@ use crate::{HaltReason, Message, SyncResponse};
 const PROOF_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(200), burst: 2 };
 
 impl Engine {
-    /// With a node outside the set, only decided data is exchanged. One that has left the sync only supplies pages and headers,
+    /// With a node outside the set, only decided data is exchanged. One that has left the sync only supplies history,
     /// and exchanges the change proofs with which it accepts the later validators.
     pub(super) fn accepts_message(&self, from: ValidatorIndex, message: &Message) -> bool {
         use Message::{CatchUpRequest, Certificate, Status, SyncRequest, SyncResponse};
         if from.to_usize() >= self.get_peer_table().get_sync_peer_count() {
-            use crate::SyncResponse::{Ancestors, ChangeProofs, Headers, Page, PageUnavailable};
+            use crate::SyncResponse::{Ancestors, BlockProof, ChangeProofs, Headers, Page, PageUnavailable, Tile};
             return matches!(
                 message,
                 Status(_)
@@ -32,6 +32,7 @@ impl Engine {
                             | Headers { .. }
                             | Page(_)
                             | PageUnavailable { .. }
+ | BlockProof { .. } | Tile { .. }
                     )
             );
         }

@@ -267,9 +267,7 @@ impl Engine {
             }
             Message::SyncRequest(request) => sync::serve_request(from, request, context),
             Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => self.handle_change_proofs(proofs),
-            Message::SyncResponse(
-                response @ (SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. }),
-            ) => {
+            Message::SyncResponse(response) if response.is_for_backfill() => {
                 sync.get_backfill_mut().handle_response(from, response, context.now.monotonic);
                 self.advance_backfill();
             }

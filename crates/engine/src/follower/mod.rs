@@ -193,9 +193,7 @@ impl Follower {
         let Self { context, pipeline, sync, .. } = self;
         match message {
             Message::Certificate(certificate) => self.insert_certificate(from, &certificate),
-            Message::SyncResponse(
-                response @ (SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. }),
-            ) => sync.get_backfill_mut().handle_response(from, response, context.now.monotonic),
+            Message::SyncResponse(response) if response.is_for_backfill() => sync.get_backfill_mut().handle_response(from, response, context.now.monotonic),
             Message::SyncResponse(response) => {
                 self.faulty_upstreams.extend(sync.handle_response(from, response, pipeline, context))
             }

@@ -1,11 +1,15 @@
-//! The IDs of the blocks below a trusted validator set. Retired keys can certify any block there, so a block counts
-//! only if a chain of parent IDs leads to it from the first block of that set, or from the stored proof that names it.
-//! An ID does not cover the result, which is therefore taken from the certificate that a later block includes.
+//! Checks the blocks below a trusted validator set, where retired keys can certify anything.
+//!
+//! A decision counts if a block proof has its leaf. Below the accumulator, and if no peer has a proof, a chain of parent
+//! IDs must lead to the block from a checked one. An ID does not cover the result, which is then taken from the
+//! certificate that a later block includes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use jonquil_state::ProvenLeaves;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
-use jonquil_types::{Block, BlockId, CertifiedBlock, Hash, Header, Height, ValidatorIndex};
+use jonquil_types::{Block, BlockId, CertifiedBlock, Decision, Hash, Header, Height, MonotonicTime, ValidatorIndex};
 
 use super::get_block_window;
 use crate::SyncRequest;
@@ -14,6 +18,9 @@ use crate::context::{Context, Role};
 /// Bounds the memory. Further above the lowest known ID, only those of multiples of this height stay, and the blocks
 /// between are fetched once more.
 const MAX_CONSECUTIVE_IDS: u64 = if cfg!(test) { 32 } else { 1 << 18 };
+
+/// A peer that lacked a proof may have fetched its tiles since.
+const PROOF_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 struct Link {
     sender: ValidatorIndex,
@@ -26,6 +33,9 @@ struct Link {
 pub(super) struct TrustedAncestors {
     /// The first height of the trusted set, or 0.
     trusted_height: Height,
+    proven: ProvenLeaves,
+    /// Every peer has failed to prove this height, and when that was.
+    unprovable: Option<(Height, MonotonicTime)>,
     block_ids: BTreeMap<Height, BlockId>,
     result_hashes: BTreeMap<Height, Hash>,
     /// The unchecked blocks of the window that ends at `get_lowest_height`.
@@ -50,7 +60,8 @@ impl TrustedAncestors {
     /// `header` is the last of its epoch. The first block of the next one may not exist before this validator votes.
     pub(super) fn insert_last_header(&mut self, header: &Header) {
         if header.height >= self.trusted_height {
-            self.trusted_height = header.height + 1;
+            // The keys that certified the anchors of the leaves may be among the retired ones.
+            (self.trusted_height, self.proven) = (header.height + 1, ProvenLeaves::default());
             self.block_ids.insert(header.height, header.compute_id());
         }
     }
@@ -62,8 +73,25 @@ impl TrustedAncestors {
 
     /// Returns the lowest height from `first_height` on at which a block can be checked.
     pub(super) fn get_lowest_height(&self, first_height: Height) -> Height {
-        let known = self.block_ids.range(first_height..).next();
-        known.map_or(self.trusted_height.max(first_height), |(height, _)| *height)
+        let linked_height = self.block_ids.range(first_height..).next().map(|(height, _)| *height);
+        let proven_height = self.proven.leaves.range(first_height..).next().map(|(height, _)| *height);
+        linked_height.into_iter().chain(proven_height).fold(self.trusted_height.max(first_height), Height::min)
+    }
+
+    /// Takes the leaves of a proof whose anchor is trusted, in place of the earlier ones.
+    pub(super) fn set_leaves(&mut self, proven: ProvenLeaves) {
+        self.proven = proven;
+        self.proven.leaves.split_off(&self.trusted_height);
+    }
+
+    pub(super) fn record_unprovable(&mut self, height: Height, now: MonotonicTime) {
+        self.unprovable = Some((height, now));
+    }
+
+    /// Returns `None` unless a leaf or a later block names the result of `height`.
+    pub(super) fn check_result(&self, height: Height, decision: Decision) -> Option<bool> {
+        let matches_leaf = self.proven.leaves.get(&height).map(|leaf| *leaf == decision.compute_leaf());
+        matches_leaf.or_else(|| Some(self.get_result_hash(height)? == decision.result_hash))
     }
 
     /// Returns `None` while the ID of that height is unknown.
@@ -71,11 +99,11 @@ impl TrustedAncestors {
         Some(self.is_trusted_height(height) || *self.block_ids.get(&height)? == block_id)
     }
 
-    /// Like `check_id`, and also checks the result if a later block names it.
+    /// Like `check_id`, and also checks the result if it is known.
     pub(super) fn check_block(&self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Option<bool> {
         let (height, decision) = (block.get_height(), certificate.get_decision()?);
-        let has_true_result = self.get_result_hash(height).is_none_or(|hash| hash == decision.result_hash);
-        Some(self.check_id(height, block.get_id())? && has_true_result)
+        let has_true_id = self.proven.leaves.contains_key(&height) || self.check_id(height, block.get_id())?;
+        Some(has_true_id && self.check_result(height, decision) != Some(false))
     }
 
     /// No block names the results of the last window of an epoch.
@@ -94,9 +122,14 @@ impl TrustedAncestors {
         if self.check_block(certified) == Some(false) {
             return Some(sender);
         }
+        let height = certified.block.get_height();
+        if self.proven.leaves.contains_key(&height) {
+            self.block_ids.insert(height, certified.block.get_id());
+            self.result_hashes.extend(certified.certificate.get_decision().map(|it| (height, it.result_hash)));
+        }
         let lowest_height = self.get_lowest_height(first_height);
         let heights = (lowest_height + 1 - window).max(first_height + 1)..=lowest_height;
-        self.links.insert(certified.block.get_height(), Link::new(sender, &certified.block));
+        self.links.insert(height, Link::new(sender, &certified.block));
         self.links.retain(|height, _| heights.contains(height));
         while let Some((height, link)) = self.links.remove_entry(&self.get_lowest_height(first_height)) {
             if self.check_id(height, link.block_id) != Some(true) {
@@ -159,9 +192,13 @@ impl TrustedAncestors {
 
     /// Returns the next requests, descending, until a block at `height` can be checked.
     pub(super) fn list_requests(&self, height: Height, context: &Context) -> Vec<SyncRequest> {
+        let has_failed = |(failed_height, time): (Height, MonotonicTime)| failed_height == height && context.now.monotonic - time < PROOF_RETRY_DELAY;
+        if height >= self.proven.first_height && !self.unprovable.is_some_and(has_failed) {
+            return vec![SyncRequest::BlockProof(height)];
+        }
         let lowest_height = self.get_lowest_height(height);
         // An archive checks each result by execution. It must reach its next block before retention deletes that.
-        if context.role == Role::Archive && !self.is_trusted_height(lowest_height) {
+        if context.role == Role::Archive && self.block_ids.contains_key(&lowest_height) {
             return vec![SyncRequest::Ancestors(lowest_height)];
         }
         let heights = (height.0 + 1..=lowest_height.0).rev().map(Height);
@@ -178,7 +215,7 @@ impl TrustedAncestors {
 mod tests {
     use std::sync::Arc;
 
-    use jonquil_types::{Ballot, BlockMetadata, BlockPosition, Certificate, Decision, Round, Vote};
+    use jonquil_types::{Ballot, BlockMetadata, BlockPosition, Certificate, Round, Vote};
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use jonquil_mempool::Mempool;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
-use jonquil_types::{Block, BlockId, CertifiedBlock, Header, Height, NonceKey, Timestamp};
+use jonquil_types::{Block, BlockId, CertifiedBlock, Header, Height, NonceKey, RulesVersion, Timestamp};
 
 use crate::SnapshotManifest;
 use crate::chain::Chain;
@@ -41,6 +41,10 @@ impl SnapshotHistory {
     /// The range is empty once the history is complete.
     pub(super) fn get_missing_heights(&self) -> RangeInclusive<Height> {
         self.next_height..=self.checkpoint_header.height
+    }
+
+    pub(super) fn get_last_rules_version(&self) -> RulesVersion {
+        self.recent_blocks.back().map_or(RulesVersion::LATEST, |last| last.block.get_rules_version())
     }
 
     /// Whether `block`, which has the first missing height, is a child of the previous block.

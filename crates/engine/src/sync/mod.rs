@@ -14,8 +14,9 @@ mod tip_check;
 
 use std::ops::RangeInclusive;
 
+use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertifiedBlock, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime, NodePhase,
+    CertifiedBlock, CertifiedHeader, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime, NodePhase,
     ValidatorIndex,
 };
 
@@ -65,6 +66,13 @@ fn build_downloader(context: &Context) -> Downloader {
         Role::Follower | Role::Archive => &[],
     };
     Downloader::new(context.peers.get_all_reachable().len(), near_peers, context.peers.get_own_index())
+}
+
+/// Whether no retired keys can have forged `anchor`. The change proof fixes the last decision of their epoch.
+fn is_trusted_anchor(anchor: &CertifiedHeader, context: &Context) -> bool {
+    anchor.header.height >= context.checkpoint_height
+        && !context.is_retired_height(anchor.header.height + 1)
+        && context.get_history().check_epoch_end(&anchor.header, anchor.result.compute_hash()).is_ok()
 }
 
 /// Returns the highest certified height that this node may commit.
@@ -275,7 +283,8 @@ impl Sync {
                 self.page_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain.as_ref()));
                 self.advance_page_poll(context);
             }
-            SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
+            SyncResponse::BlockProof { height, proof } => self.handle_proof(from, height, proof.as_deref(), context),
+            SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::Tile { .. } | SyncResponse::ChangeProofs(_) => {}
         }
         None
     }
@@ -299,6 +308,20 @@ impl Sync {
             self.blocks.insert_block(from, certified, window_start, context);
         }
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
+    }
+
+    fn handle_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+        self.snapshot.handle_proof(from, height, proof, context);
+        let (request, now) = (SyncRequest::BlockProof(height), context.now.monotonic);
+        let Some(proof) = proof.filter(|proof| is_trusted_anchor(&proof.anchor, context)) else {
+            return self.downloader.record_unavailable(request, from, now);
+        };
+        self.downloader.record_answer(request, from, now);
+        if self.downloader.get_awaited_request() == Some(request)
+            && let Some(proven) = proof.verify_leaves()
+        {
+            self.ancestors.set_leaves(proven);
+        }
     }
 
     fn handle_ancestors(
@@ -329,20 +352,23 @@ impl Sync {
         self.downloader.record_unavailable(request, from, now);
     }
 
-    /// Returns the height of the block for which `heights` wait, and the next requests for them.
+    /// Returns the request for which `heights` wait, and the next requests for them.
     fn list_block_requests(
         &self,
         heights: RangeInclusive<Height>,
         pipeline: &BlockPipeline,
         context: &Context,
-    ) -> (Height, Vec<SyncRequest>) {
+    ) -> (SyncRequest, Vec<SyncRequest>) {
         let first_height = *heights.start();
         let lowest_height = self.ancestors.get_lowest_height(first_height);
         if first_height < lowest_height && !heights.is_empty() {
-            (lowest_height, self.ancestors.list_requests(first_height, context))
-        } else {
-            (first_height, self.blocks.list_requests(heights, pipeline, context))
+            let requests = self.ancestors.list_requests(first_height, context);
+            return (requests.first().copied().unwrap_or(SyncRequest::Block(lowest_height)), requests);
         }
+        let mut requests = self.blocks.list_requests(heights, pipeline, context);
+        // A block that cannot be checked yet would be dropped, and requested again.
+        requests.retain(|it| matches!(*it, SyncRequest::Block(height) if self.ancestors.get_lowest_height(height) == height));
+        (SyncRequest::Block(first_height), requests)
     }
 
     /// The certificate of the next block, which retired keys may have forged, has another result than the local one.
@@ -390,6 +416,11 @@ impl Sync {
             self.ancestors.insert_own_blocks(pipeline.iter_undecided_blocks(), context.peers.get_own_index());
         }
         self.ancestors.discard_below(pipeline.get_next_height());
+        if let Some(request @ SyncRequest::BlockProof(height)) = self.downloader.get_awaited_request()
+            && self.downloader.has_failed_everywhere(request, context)
+        {
+            self.ancestors.record_unprovable(height, context.now.monotonic);
+        }
         let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
         self.snapshot.advance_stage(needs_snapshot, pipeline, context);
         self.downloader.set_expected_response_time(self.snapshot.get_expected_response_time());
@@ -399,11 +430,8 @@ impl Sync {
             self.send_restore_requests(pipeline, context);
         } else if !is_choosing && !blocks::can_reconstruct(pipeline, context) {
             let heights = pipeline.get_next_height()..=get_target_height(context);
-            let (awaited_height, requests) = self.list_block_requests(heights, pipeline, context);
-            let walk_request =
-                requests.first().filter(|request| matches!(request, SyncRequest::Ancestors(_)));
-            self.downloader
-                .set_awaited_request(walk_request.copied().unwrap_or(SyncRequest::Block(awaited_height)));
+            let (awaited_request, requests) = self.list_block_requests(heights, pipeline, context);
+            self.downloader.set_awaited_request(awaited_request);
             requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
         }
     }
@@ -411,25 +439,22 @@ impl Sync {
     fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let extra_delay = self.downloader.get_extra_delay(context);
         self.snapshot.advance_tip_check(extra_delay, context);
-        self.snapshot.advance_result_check(
-            |height| self.ancestors.get_result_hash(height),
-            extra_delay,
-            context,
-        );
+        let proof_request = self.snapshot.advance_result_check(&self.ancestors, extra_delay, context);
         let (chunk_requests, first_chunk_request) =
             (self.snapshot.list_chunk_requests(), self.snapshot.get_first_chunk_request());
         let Some(heights) = self.snapshot.get_history().map(SnapshotHistory::get_missing_heights) else {
             return;
         };
-        let (awaited_height, block_requests) = self.list_block_requests(heights.clone(), pipeline, context);
+        let (history_request, block_requests) = self.list_block_requests(heights.clone(), pipeline, context);
         let awaited_request = first_chunk_request
             // The first chunk reveals a false manifest, and makes its sender keep the checkpoint open.
             .filter(|request| matches!(request, SyncRequest::Chunk { index: 0, .. }))
-            .or((!heights.is_empty()).then_some(SyncRequest::Block(awaited_height)))
+            .or((!heights.is_empty()).then_some(history_request))
+            .or(proof_request)
             .or(first_chunk_request);
         let Some(awaited_request) = awaited_request else { return };
         self.downloader.set_awaited_request(awaited_request);
-        let mut requests = [block_requests, chunk_requests].concat();
+        let mut requests = [block_requests, Vec::from_iter(proof_request), chunk_requests].concat();
         // The others could take every slot, so that it would never be sent and never fail.
         requests.sort_by_key(|request| *request != awaited_request);
         requests.into_iter().for_each(|request| self.downloader.send_request(request, context));

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_state::BlockProof;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Decision, Hash, HeaderChain, Height, MonotonicTime, ValidatorIndex, hash_value};
+use jonquil_types::{HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex, hash_value};
 
+use super::ancestors::TrustedAncestors;
 use super::blocks::get_lag;
 use super::decision_poll::DecisionPoll;
 use super::history::SnapshotHistory;
@@ -348,8 +350,13 @@ impl SnapshotSync {
         context: &mut Context,
     ) {
         let Stage::Restoring(restore) = &mut self.stage else { return };
-        restore.tip_check.iter_mut().for_each(|check| check.record_answer(from, height, chain, context));
+        restore.tip_check.iter_mut().for_each(|check| check.record_headers(from, height, chain, context));
         restore.result_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain));
+    }
+
+    pub(super) fn handle_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        restore.tip_check.iter_mut().for_each(|check| check.record_proof(from, height, proof, context));
     }
 
     pub(super) fn advance_tip_check(&mut self, extra_delay: Duration, context: &mut Context) {
@@ -364,24 +371,24 @@ impl SnapshotSync {
         }
     }
 
-    /// Checks the result of a checkpoint of a retired set, once the history has proven its block. `get_result_hash`
-    /// returns the result that a later block names.
+    /// Checks the result of a checkpoint of a retired set, once the history has proven its block. Returns the request of
+    /// the proof for which the check waits. Only a checkpoint from before the accumulator is decided by a poll.
     pub(super) fn advance_result_check(
         &mut self,
-        get_result_hash: impl Fn(Height) -> Option<Hash>,
+        ancestors: &TrustedAncestors,
         extra_delay: Duration,
         context: &mut Context,
-    ) {
-        let Stage::Restoring(restore) = &mut self.stage else { return };
+    ) -> Option<SyncRequest> {
+        let Stage::Restoring(restore) = &mut self.stage else { return None };
         if restore.is_result_confirmed || !restore.history.get_missing_heights().is_empty() {
-            return;
+            return None;
         }
-        let (height, checkpoint) = (restore.get_height(), &restore.manifest.checkpoint);
-        let decision = Decision {
-            block_id: checkpoint.header.compute_id(),
-            result_hash: checkpoint.result.compute_hash(),
-        };
-        let verdict = get_result_hash(height).map(|hash| hash == decision.result_hash).or_else(|| {
+        let (height, decision) = (restore.get_height(), restore.manifest.checkpoint.compute_decision());
+        let verdict = ancestors.check_result(height, decision);
+        if verdict.is_none() && restore.history.get_last_rules_version() >= RulesVersion::V5 {
+            return Some(SyncRequest::BlockProof(height));
+        }
+        let verdict = verdict.or_else(|| {
             let subject = UnprovenDecision { height, decision, is_block_proven: true, anchor: None };
             let poll =
                 restore.result_poll.get_or_insert_with(|| DecisionPoll::new(subject, context.now.monotonic));
@@ -391,6 +398,7 @@ impl SnapshotSync {
             Some(false) => self.reject_manifest(context),
             _ => restore.is_result_confirmed = verdict.is_some(),
         }
+        None
     }
 
     /// Returns the request of the lowest chunk that is not valid yet. That chunk may be in verification.
@@ -477,7 +485,7 @@ impl SnapshotSync {
                     tracing::warn!(
                         tip_height = %pipeline.get_executed_height(),
                         snapshot_height = %restore.get_height(),
-                        "no peer has the header after this node's tip, so a fork below the snapshot cannot be excluded"
+                        "no peer can prove this node's tip, so a fork below the snapshot cannot be excluded"
                     );
                 }
                 (self.unsynced_height, self.estimates) =

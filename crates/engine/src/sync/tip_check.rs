@@ -1,19 +1,21 @@
 //! Checks that a snapshot above a gap continues this node's chain. A restore skips the execution, which would reveal
-//! that the child of the tip has another parent, so the peers are asked for that header.
+//! that the child of the tip has another parent, so the peers are asked for a block proof of the tip. For a tip from
+//! before the accumulator, they are asked for the header of its child.
 //!
 //! Each answer has a certificate, so a faulty peer can withhold the evidence of a fork but cannot fabricate it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jonquil_types::{BlockId, HeaderChain, Height, MonotonicTime, ValidatorIndex};
+use jonquil_state::BlockProof;
+use jonquil_types::{BlockId, Hash, HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex};
 
 use super::download::REQUEST_TIMEOUT;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::{HaltReason, Message, SyncRequest};
 
-/// The wait for the remaining peers if no source of the manifest has sent the header.
+/// The wait for the remaining peers if no source of the manifest has sent the evidence.
 const UNLINKED_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,15 +29,17 @@ enum Answer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TipVerdict {
     Linked,
-    /// No peer has the header of the child.
+    /// No peer has the evidence.
     Unlinked,
-    /// No source of the manifest has answered, other than with a conflicting header.
+    /// No source of the manifest has answered, other than with conflicting evidence.
     Rejected,
 }
 
 pub(super) struct TipCheck {
     child_height: Height,
     tip_id: BlockId,
+    /// `None` before rules version 5.
+    tip_leaf: Option<Hash>,
     started_at: MonotonicTime,
     next_request_at: MonotonicTime,
     answers: BTreeMap<ValidatorIndex, Answer>,
@@ -43,7 +47,9 @@ pub(super) struct TipCheck {
 
 impl TipCheck {
     pub(super) fn new(chain: &Chain, now: MonotonicTime) -> Self {
+        let tip = chain.get_tip().filter(|tip| tip.block.get_rules_version() >= RulesVersion::V5);
         Self {
+            tip_leaf: tip.and_then(|tip| Some(tip.certificate.get_decision()?.compute_leaf())),
             child_height: chain.get_next_height(),
             tip_id: chain.get_tip_id(),
             started_at: now,
@@ -58,28 +64,41 @@ impl TipCheck {
         self.answers.clear();
     }
 
-    /// For a certificate of retired keys, the node halts only once an honest peer has presented a conflicting header.
-    pub(super) fn record_answer(
-        &mut self,
-        from: ValidatorIndex,
-        height: Height,
-        chain: Option<&HeaderChain>,
-        context: &mut Context,
-    ) {
-        if height != self.child_height {
-            return;
+    pub(super) fn record_headers(&mut self, from: ValidatorIndex, height: Height, chain: Option<&HeaderChain>, context: &mut Context) {
+        if self.get_request() == SyncRequest::Headers(height) {
+            let evidence = chain.map(|it| (it.headers[0].parent_id == self.tip_id, it.certificate.vote.height));
+            self.record_answer(from, evidence, context);
         }
-        let answer = match chain {
+    }
+
+    pub(super) fn record_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+        if self.get_request() == SyncRequest::BlockProof(height) {
+            let evidence = proof.and_then(|it| {
+                Some((it.verify_leaves()?.leaves.get(&height) == self.tip_leaf.as_ref(), it.anchor.header.height))
+            });
+            self.record_answer(from, evidence, context);
+        }
+    }
+
+    fn get_request(&self) -> SyncRequest {
+        match self.tip_leaf {
+            Some(_) => SyncRequest::BlockProof(self.child_height - 1),
+            None => SyncRequest::Headers(self.child_height),
+        }
+    }
+
+    /// `evidence` is whether the chain of the peer has the tip, and the height of the certificate that shows it. For a
+    /// certificate of retired keys, the node halts only once an honest peer has presented a conflict.
+    fn record_answer(&mut self, from: ValidatorIndex, evidence: Option<(bool, Height)>, context: &mut Context) {
+        let answer = match evidence {
             None => Answer::Unavailable,
-            Some(chain) if chain.headers[0].parent_id == self.tip_id => Answer::Linked,
-            Some(_) => Answer::Conflicting,
+            Some((true, _)) => Answer::Linked,
+            Some((false, _)) => Answer::Conflicting,
         };
         self.answers.insert(from, answer);
-        if answer != Answer::Conflicting {
-            return;
-        }
+        let (Some((false, certified_height)), height) = (evidence, self.child_height) else { return };
         let reporters = self.answers.iter().filter(|(_, answer)| **answer == Answer::Conflicting);
-        if chain.is_some_and(|chain| !context.is_retired_height(chain.certificate.vote.height))
+        if !context.is_retired_height(certified_height)
             || context.has_honest_member(reporters.map(|(peer, _)| *peer))
         {
             context.halt_node(HaltReason::ConflictingChain { height });
@@ -112,7 +131,7 @@ impl TipCheck {
                 self.next_request_at = now + REQUEST_TIMEOUT + extra_delay;
                 context.send_message(
                     awaited_peers,
-                    Message::SyncRequest(SyncRequest::Headers(self.child_height)),
+                    Message::SyncRequest(self.get_request()),
                 );
             }
             return None;

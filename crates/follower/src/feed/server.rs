@@ -226,6 +226,8 @@ impl FeedServer {
             SyncRequest::Manifest
             | SyncRequest::Headers(_)
             | SyncRequest::Ancestors(_)
+            | SyncRequest::BlockProof(_)
+            | SyncRequest::Tile(_)
             | SyncRequest::Chunk { .. }
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,

@@ -1,6 +1,6 @@
 //! A chain with real execution and certificates but no consensus, and nodes that serve it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -14,7 +14,7 @@ use jonquil_rpc::{
     Admission, Backend, BackendError, CommittedBlock, ExecutedBlock, Feed, Refusal, RpcConfig, RpcLimits,
     RpcServer, StoredBlock,
 };
-use jonquil_state::{State, execute_block};
+use jonquil_state::{BlockProof, State, execute_block};
 use jonquil_types::testing::{build_genesis, certify_vote, derive_account_key, sign_certificate};
 use jonquil_types::*;
 use parking_lot::{Mutex, RwLock};
@@ -531,6 +531,23 @@ impl Backend for MockBackend {
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
         Ok(self.block_log.lock().get(&height).and_then(|stored| stored.output.clone()))
+    }
+
+    fn prove_heights(&self, heights: BTreeSet<Height>) -> Option<BlockProof> {
+        let (mut proof, first_height) = {
+            let (state, anchor) = &*self.state.read();
+            (BlockProof::from_state(state, anchor.clone()?), state.read_accumulator().first_height)
+        };
+        let genesis_id = self.chain.genesis.compute_chain_id().to_genesis_block_id();
+        let compute_leaf = |height| match height {
+            0 => Decision { block_id: genesis_id, result_hash: Hash::default() }.compute_leaf(),
+            _ => self.chain.get_block(Height(height)).certificate.get_decision().unwrap().compute_leaf(),
+        };
+        let last_height = proof.anchor.header.height;
+        proof.leaves = heights.range(first_height..last_height).map(|it| (*it, compute_leaf(it.0))).collect();
+        let indexes = Vec::from_iter(proof.leaves.iter().map(|(height, _)| (height.0 - first_height.0) as usize));
+        let tree = merkle::MerkleTree::new((first_height.0..last_height.0).map(compute_leaf).collect());
+        Some(BlockProof { siblings: tree.build_proof(&indexes).unwrap_or_default(), ..proof })
     }
 
     fn get_validator_history(&self) -> Arc<ValidatorHistory> {
