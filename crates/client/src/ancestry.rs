@@ -1,4 +1,4 @@
-//! The blocks of retired epochs that parent IDs prove. No socket or thread.
+//! The blocks of retired epochs from before the accumulator, which parent IDs prove. No socket or thread.
 //!
 //! Retired keys can certify any block and result of their own epoch. But the first block of their successors names
 //! their last one, each header names its parent, and a block includes the result of the block one window below it.
@@ -18,13 +18,22 @@ pub(crate) const MAX_LINK_COUNT: u64 = 1 << 20;
 /// Missing links are requested again after this time, because an endpoint may have been down or behind.
 const LINK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A block of a retired epoch whose links have yet to be fetched.
+/// A block whose certificate does not suffice, and whose further evidence has yet to be fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnlinkedBlock {
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
     /// `None` if only the header matters.
     pub(crate) result_hash: Option<Hash>,
+    pub(crate) missing: MissingEvidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MissingEvidence {
+    BlockProof,
+    /// The change proofs from the genesis to the trusted checkpoint.
+    EarlierChanges,
+    Links,
 }
 
 pub(crate) struct Ancestry {
@@ -137,7 +146,7 @@ impl Ancestry {
         result_hash: Option<Hash>,
         has_successor: bool,
     ) -> Result<(), VerificationError> {
-        let block = UnlinkedBlock { height: header.height, time: header.time, result_hash };
+        let block = UnlinkedBlock { height: header.height, time: header.time, result_hash, missing: MissingEvidence::Links };
         if has_successor && !self.is_confirmed || self.find_missing_height(block).is_some() {
             return Err(VerificationError::Unlinked(vec![block]));
         }

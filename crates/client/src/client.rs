@@ -43,6 +43,7 @@ pub(crate) struct Context {
     /// Its timeouts are not scaled to the block interval.
     pub config: ClientConfig,
     pub genesis_interval: Duration,
+    pub genesis_committee: Committee,
     pub chain: Arc<ChainCache>,
     pub endpoints: Vec<EndpointState>,
     pub driver: Driver,
@@ -144,6 +145,7 @@ impl Client {
             driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
             config,
             genesis_interval: genesis.block_interval,
+            genesis_committee: genesis.to_committee(),
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
             first_signing_number: get_signing_count(),

@@ -11,9 +11,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_api::locks::Mutex;
 use jonquil_api::{BlockDetail, ErrorKind, GetBlockParameters, methods};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
+use jonquil_types::{CertificateError, Epoch, Height, Timestamp, TransactionId, ValidityWindow};
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, VerificationError};
 
 /// 64 MB. Past either limit, the oldest insertions are evicted, so that a repeated scan finds its own lists.
 const MAX_CACHED_IDS: usize = 8 << 20;
@@ -46,6 +46,14 @@ pub(crate) fn get_prefix(id: &TransactionId) -> Prefix {
 
 pub(crate) fn is_pruned(error: &ClientError) -> bool {
     error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::HistoryPruned)
+}
+
+fn is_unreadable(error: &ClientError) -> bool {
+    matches!(
+        error,
+        ClientError::Rpc { .. }
+            | ClientError::Verification { error: VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)), .. }
+    )
 }
 
 /// Returns an untried height between `lower`, which is readable or 0, and `upper`, whose parent is unreadable. Nothing
@@ -159,23 +167,21 @@ impl Client {
         mut upper: Height,
         searches_gaps: bool,
     ) -> Result<Height, ClientError> {
-        let first_height = self.get_verifier().get_history().get_committees()[0].first_height;
         let (mut lower, mut step, mut unreadable_heights, mut last_error) =
             (Height(0), 1u64, BTreeSet::new(), None);
         while lower + 1 < upper {
             let floor =
                 unreadable_heights.range(..upper).next_back().map_or(lower, |height| lower.max(*height));
-            // A header below a trusted checkpoint fails verification, which would suspend each endpoint.
             let height = match last_error.clone().filter(|_| floor + 1 == upper) {
-                None => (upper - step.min((upper.0 - floor.0) / 2)).max(first_height.min(upper - 1)),
+                None => upper - step.min((upper.0 - floor.0) / 2),
                 Some(error) => select_height_below_gap(lower, upper, &unreadable_heights)
-                    .filter(|height| searches_gaps && *height >= first_height && is_pruned(&error))
+                    .filter(|_| searches_gaps && is_pruned(&error))
                     .ok_or(error)?,
             };
             match self.fetch_listing(height, BlockDetail::Header).await {
                 Ok((block_time, _)) if block_time >= time => (upper, step) = (height, step.saturating_mul(2)),
                 Ok(_) => lower = height,
-                Err(error @ ClientError::Rpc { .. }) => {
+                Err(error) if is_unreadable(&error) => {
                     unreadable_heights.insert(height);
                     last_error = Some(error);
                 }

@@ -4,6 +4,7 @@
 //! on failover and resends, all without I/O. [`Client`] adds the connections.
 
 mod ancestry;
+mod block_proofs;
 mod book;
 pub mod changes;
 mod client;

@@ -1,4 +1,4 @@
-//! Fetches what [`Ancestry`] needs to decide on a block of a retired epoch.
+//! Fetches what [`Ancestry`] needs to decide on a block of a retired epoch from before the accumulator.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,8 +31,7 @@ fn is_missing_block(error: &ClientError) -> bool {
 }
 
 impl Endpoint {
-    /// `Ok` means that the verification of `blocks`, which first failed at `started_at`, is worth repeating. A timeout
-    /// keeps the links that have arrived. Boxed, so that this rare path does not enlarge the future of every submission.
+    /// As [`Self::fetch_evidence`]. A timeout keeps the links that have arrived.
     pub fn link_blocks(
         &self,
         blocks: Vec<UnlinkedBlock>,
@@ -97,6 +96,9 @@ impl Endpoint {
     /// Fetches the results above the linked `height`. A failure shows when one of them is needed.
     pub async fn prefetch_results(&self, height: Height) {
         let last_height = self.context.chain.verifier.get_retired_height();
+        if self.update_ancestry(Some(last_height), |it| it.get_block_id(height)).flatten().is_none() {
+            return;
+        }
         let heights = stream::iter(1..=PREFETCHED_RESULT_COUNT).map(|offset| Ok(height + offset));
         let fetch_result = |height| self.fetch_included_result(last_height, height);
         let prefetch = heights.try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, fetch_result);

@@ -12,7 +12,7 @@ use jonquil_api::{
     ValidatorChangesResult, methods,
 };
 use jonquil_exchange::ChainParameters;
-use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory};
+use jonquil_types::{CertificateError, ChangeProof, Epoch, SignedChange, ValidatorHistory};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Purpose;
@@ -60,7 +60,10 @@ impl Endpoint {
         error: VerificationError,
     ) -> Result<(), ClientError> {
         if let VerificationError::Unlinked(blocks) = error {
-            return self.link_blocks(blocks, started_at).await;
+            return self.fetch_evidence(blocks, started_at).await;
+        } else if matches!(error, VerificationError::Certificate(CertificateError::BeforeCheckpoint(_))) {
+            // The node does not know the checkpoint, so it is not suspended.
+            return Err(ClientError::Verification { endpoint: self.get_name(), error });
         }
         let has_advanced = || self.context.chain.verifier.get_epoch() > old_epoch;
         if !matches!(error, VerificationError::Certificate(_) | VerificationError::InvalidEvidence) {

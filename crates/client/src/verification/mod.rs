@@ -1,8 +1,10 @@
 //! Checks the answers of untrusted nodes against the validator sets that follow from the genesis file or a
 //! trusted checkpoint. No socket or thread.
 
+mod old_blocks;
+
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use jonquil_api::locks::{Mutex, RwLock};
 use jonquil_api::{
@@ -10,6 +12,7 @@ use jonquil_api::{
     ReceiptsCommitment, StateResult, TransactionResult, TransactionStatus,
 };
 use jonquil_exchange::{Position, Query, QueryError, Receipt};
+use jonquil_state::ProvenLeaves;
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
     Block, BlockId, CertificateError, CertifiedHeader, ChainId, ChangeError, ChangeProof, Committee, Epoch,
@@ -35,10 +38,14 @@ pub struct Verifier {
     /// Read-locked while a header is verified and cached, so that a change evicts all that it must.
     history: RwLock<Arc<ValidatorHistory>>,
     headers: RwLock<HeaderMap>,
-    /// Whether its owner fetches links after [`VerificationError::Unlinked`].
+    /// Whether its owner fetches the evidence after [`VerificationError::Unlinked`].
     requires_links: bool,
     /// `None` while no epoch is retired. No other lock is taken while it is held.
     pub(crate) ancestry: RwLock<Option<Ancestry>>,
+    /// From the block proofs since the last change proof. No other lock is taken while it is held.
+    proven: RwLock<ProvenLeaves>,
+    /// The validator sets from the genesis to the trusted checkpoint, once a block has needed them.
+    pub(crate) earlier_history: OnceLock<ValidatorHistory>,
     /// Selected by height, so that the second caller waits for the result of the first.
     verification_locks: [Mutex<()>; VERIFICATION_LOCK_COUNT],
 }
@@ -97,7 +104,7 @@ pub enum TransactionLookup {
 pub enum VerificationError {
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    #[error("{0}; the node is faulty or belongs to another chain than the genesis file")]
+    #[error("{0}; {cause}", cause = describe_cause(.0))]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Change(ChangeError),
@@ -129,6 +136,13 @@ pub enum VerificationError {
     ConflictingCertificates(Height),
     #[error("no headers link {} of the blocks that retired keys have certified to their successors", .0.len())]
     Unlinked(Vec<UnlinkedBlock>),
+}
+
+fn describe_cause(error: &CertificateError) -> &'static str {
+    match error {
+        CertificateError::BeforeCheckpoint(_) => "read it with an earlier checkpoint, or with none",
+        _ => "the node is faulty or belongs to another chain than the genesis file",
+    }
 }
 
 impl VerifiedHeader {
@@ -211,6 +225,8 @@ impl Verifier {
             headers: RwLock::default(),
             requires_links: false,
             ancestry: RwLock::default(),
+            proven: RwLock::default(),
+            earlier_history: OnceLock::new(),
             verification_locks: Default::default(),
         }
     }
@@ -241,6 +257,7 @@ impl Verifier {
                     cached.get_height() <= height
                         && history.check_epoch_end(&cached.header, cached.result.compute_hash()).is_ok()
                 });
+                *self.proven.write() = ProvenLeaves::default();
                 let last = history.find_retired_proof().filter(|_| self.requires_links).map(|it| &it.header);
                 let mut ancestry = self.ancestry.write();
                 if ancestry.as_ref().map(Ancestry::get_last_height) != last.map(|header| header.height) {
@@ -270,48 +287,6 @@ impl Verifier {
         self.headers.read().keys().next_back().copied().unwrap_or_default()
     }
 
-    /// Returns the last height of the newest retired epoch, or 0.
-    pub(crate) fn get_retired_height(&self) -> Height {
-        self.ancestry.read().as_ref().map_or(Height(0), Ancestry::get_last_height)
-    }
-
-    fn check_links(&self, header: &Header, result: &ExecutionResult) -> Result<(), VerificationError> {
-        if !self.ancestry.read().as_ref().is_some_and(|ancestry| ancestry.covers_header(header)) {
-            return Ok(());
-        }
-        self.check_ancestry(header, Some(result.compute_hash()))
-    }
-
-    fn check_ancestry(&self, header: &Header, result_hash: Option<Hash>) -> Result<(), VerificationError> {
-        let highest_height = self.get_highest_height();
-        match self.ancestry.read().as_ref().filter(|it| header.height <= it.get_last_height()) {
-            Some(it) => it.check_block(header, result_hash, highest_height > it.get_last_height()),
-            None => Err(CertificateError::ContradictsProof(header.height).into()),
-        }
-    }
-
-    /// Checks the header and the IDs, if any, of a `height` up to [`Self::get_retired_height`] by its links, if they exist.
-    pub(crate) fn verify_retired_block(
-        &self,
-        height: Height,
-        detail: BlockDetail,
-        result: BlockResult,
-    ) -> Result<(Timestamp, Vec<TransactionId>), VerificationError> {
-        let certified = decode_header(height, &result.certified_header)?;
-        let header = certified.header.clone();
-        let is_unlinkable = self.ancestry.read().as_ref().is_some_and(|it| it.is_unlinkable(height));
-        if is_unlinkable {
-            self.verify_header(certified)?;
-        } else {
-            self.check_ancestry(&header, None)?;
-        }
-        let ids = result.transaction_ids.unwrap_or_default();
-        if detail == BlockDetail::TransactionIds {
-            check_transaction_ids(&header, &ids)?;
-        }
-        Ok((header.time, ids))
-    }
-
     pub fn get_highest_header(&self) -> Option<Arc<VerifiedHeader>> {
         self.headers.read().values().next_back().cloned()
     }
@@ -336,7 +311,10 @@ impl Verifier {
         {
             return Ok(cached.clone());
         }
-        history.verify_header(&certified)?;
+        match history.verify_header(&certified) {
+            Err(CertificateError::BeforeCheckpoint(_)) if self.requires_links => self.verify_before_checkpoint(&certified)?,
+            result => result?,
+        }
         match self.check_links(&certified.header, &certified.result) {
             Ok(()) | Err(VerificationError::Unlinked(_)) if cached.is_some() => {
                 return Err(VerificationError::ConflictingCertificates(height));
