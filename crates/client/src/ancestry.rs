@@ -146,7 +146,12 @@ impl Ancestry {
         result_hash: Option<Hash>,
         has_successor: bool,
     ) -> Result<(), VerificationError> {
-        let block = UnlinkedBlock { height: header.height, time: header.time, result_hash, missing: MissingEvidence::Links };
+        let block = UnlinkedBlock {
+            height: header.height,
+            time: header.time,
+            result_hash,
+            missing: MissingEvidence::Links,
+        };
         if has_successor && !self.is_confirmed || self.find_missing_height(block).is_some() {
             return Err(VerificationError::Unlinked(vec![block]));
         }

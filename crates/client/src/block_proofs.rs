@@ -34,13 +34,19 @@ fn add_earlier_proofs(
     }
     let is_valid = (old_epoch + 1..trusted.epoch).contains(&history.get_epoch())
         || history.get_latest().matches_checkpoint(trusted);
-    is_valid.then_some(()).ok_or(VerificationError::WrongSubject("no changes that lead to the trusted checkpoint"))
+    is_valid
+        .then_some(())
+        .ok_or(VerificationError::WrongSubject("no changes that lead to the trusted checkpoint"))
 }
 
 impl Endpoint {
     /// `Ok` means that the verification of `blocks`, which first failed at `started_at`, is worth repeating. Boxed, so
     /// that this rare path does not enlarge the future of every submission.
-    pub fn fetch_evidence(&self, blocks: Vec<UnlinkedBlock>, started_at: Instant) -> BoxFuture<'_, Result<(), ClientError>> {
+    pub fn fetch_evidence(
+        &self,
+        blocks: Vec<UnlinkedBlock>,
+        started_at: Instant,
+    ) -> BoxFuture<'_, Result<(), ClientError>> {
         let unproven = blocks.iter().filter(|block| block.missing == MissingEvidence::BlockProof);
         let heights = BTreeSet::from_iter(unproven.map(|block| block.height));
         if !heights.is_empty() {
@@ -75,7 +81,8 @@ impl Endpoint {
         // Concurrent reads need the same leaves.
         let guard = self.get_state().linking_lock.lock().await;
         let verifier = &self.context.chain.verifier;
-        let mut heights = Vec::from_iter(heights.iter().copied().filter(|height| verifier.needs_block_proof(*height)));
+        let mut heights =
+            Vec::from_iter(heights.iter().copied().filter(|height| verifier.needs_block_proof(*height)));
         let Some(last_height) = heights.last() else { return Ok(()) };
         // Streams and expiry scans need the following heights next, and adjacent leaves share their siblings.
         let min_height = verifier.get_min_anchor_height();
@@ -114,14 +121,16 @@ impl Endpoint {
         method: &str,
         parameters: &(impl Serialize + Sync),
     ) -> Result<R, ClientError> {
-        let (started_at, limit) = (Instant::now(), self.context.config.request_timeout.saturating_mul(RETRY_TIMEOUT_FACTOR));
+        let (started_at, limit) =
+            (Instant::now(), self.context.config.request_timeout.saturating_mul(RETRY_TIMEOUT_FACTOR));
         loop {
             let error = match self.call_method(Purpose::Interactive, method, parameters).await {
                 Err(error) if !error.is_connection_failure() => error,
                 result => return result,
             };
             let delay = error.get_rpc_error().and_then(|it| it.retry_after);
-            sleep(delay.filter(|delay| *delay < limit.saturating_sub(started_at.elapsed())).ok_or(error)?).await;
+            sleep(delay.filter(|delay| *delay < limit.saturating_sub(started_at.elapsed())).ok_or(error)?)
+                .await;
         }
     }
 }

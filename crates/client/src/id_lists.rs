@@ -52,7 +52,10 @@ fn is_unreadable(error: &ClientError) -> bool {
     matches!(
         error,
         ClientError::Rpc { .. }
-            | ClientError::Verification { error: VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)), .. }
+            | ClientError::Verification {
+                error: VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)),
+                ..
+            }
     )
 }
 

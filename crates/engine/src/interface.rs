@@ -9,7 +9,8 @@ use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Decision, Epoch,
     Evidence, ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange,
-    SigningState, TileHashes, TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    SigningState, TileHashes, TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex,
+    VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};

@@ -215,7 +215,9 @@ impl Message {
             | Self::SyncResponse(SyncResponse::Block(CertifiedBlock { certificate, .. })) => {
                 Some(certificate.vote.height)
             }
-            Self::SyncResponse(SyncResponse::BlockProof { proof, .. }) => Some(proof.as_ref()?.anchor.header.height),
+            Self::SyncResponse(SyncResponse::BlockProof { proof, .. }) => {
+                Some(proof.as_ref()?.anchor.header.height)
+            }
             Self::Propagation(message) => Some(message.get_proposal()?.proposal.height),
             _ => self.get_votes().iter().map(|signed| signed.vote.height).max(),
         }

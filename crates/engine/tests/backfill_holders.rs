@@ -103,6 +103,7 @@ impl Harness {
                         to.into_iter().for_each(|peer| self.answer_message(peer, &message))
                     }
                     Action::Backfill(job) => self.events.push(Event::BackfillJobFinished(BackfillReport {
+                        missing_tile: None,
                         target_height: Height(matches!(job, BackfillJob::Seek(Height(1..))).into()),
                         missing_height: Height(1),
                         missing_count: 1,

@@ -186,7 +186,9 @@ fn build_table() -> RouteTable {
     });
     table.add_method(GET_PARAMETERS, async |service, query, _| service.state.get_parameters(query).await);
     table.add_method(GET_BLOCK, history::get_block);
-    table.add_method(GET_BLOCK_PROOF, |service, parameters, _| block_proofs::get_block_proof(service, parameters));
+    table.add_method(GET_BLOCK_PROOF, |service, parameters, _| {
+        block_proofs::get_block_proof(service, parameters)
+    });
     table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
         Ok::<_, RpcError>(service.telemetry.get_block_timelines(&parameters))
     });

@@ -113,7 +113,11 @@ fn measure_snapshots(criterion: &mut Criterion) {
 }
 
 fn measure_state(criterion: &mut Criterion) {
-    let mut chain = Chain { state: build_state(ORDER_COUNT), block_id: Default::default(), rules_version: Default::default() };
+    let mut chain = Chain {
+        state: build_state(ORDER_COUNT),
+        block_id: Default::default(),
+        rules_version: Default::default(),
+    };
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     status
         .lines()

@@ -29,7 +29,8 @@ impl State {
         let first_height = entries.next().map_or(self.get_height(), decode_height);
         let mut accumulator = BlockAccumulator { first_height, peaks: Vec::new() };
         for (key, value) in Vec::from_iter(entries).into_iter().rev() {
-            let subtree = Subtree { first_leaf: accumulator.get_leaf_count(), level: key[ACCUMULATOR_KEY.len()] };
+            let subtree =
+                Subtree { first_leaf: accumulator.get_leaf_count(), level: key[ACCUMULATOR_KEY.len()] };
             accumulator.peaks.push((subtree, borsh::from_slice(value).expect(INVARIANT)));
         }
         accumulator
@@ -49,5 +50,6 @@ pub(crate) fn append_parent(block: &Block, builder: &mut OverlayBuilder) {
     let (peak, hash) = accumulator.peaks[accumulator.peaks.len() - 1];
     (0..peak.level).for_each(|level| builder.delete_value(&build_peak_key(level)));
     builder.put_value(&build_peak_key(peak.level), &hash.0);
-    builder.put_value(ACCUMULATOR_KEY, &encode_value(&(accumulator.first_height, accumulator.compute_root())));
+    builder
+        .put_value(ACCUMULATOR_KEY, &encode_value(&(accumulator.first_height, accumulator.compute_root())));
 }

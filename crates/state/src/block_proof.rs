@@ -47,7 +47,8 @@ impl BlockProof {
     /// Returns `None` unless the state root of `anchor` commits to the leaves. The caller verifies `anchor`.
     pub fn verify_leaves(&self) -> Option<ProvenLeaves> {
         let (height, range) = (self.anchor.header.height, KeyRange::for_key(ACCUMULATOR_KEY));
-        let verified = verify_range_proof(self.anchor.result.state_root, &range, 1, &self.state_proof).ok()?;
+        let verified =
+            verify_range_proof(self.anchor.result.state_root, &range, 1, &self.state_proof).ok()?;
         let (first_height, root): (Height, Hash) = match verified.entries.first() {
             Some((_, value)) => borsh::from_slice(value).ok()?,
             None => (height, Hash::default()),
@@ -61,7 +62,8 @@ impl BlockProof {
             }
             _ => false,
         };
-        let leaves = self.leaves.iter().copied().chain([(height, self.anchor.compute_decision().compute_leaf())]);
+        let leaves =
+            self.leaves.iter().copied().chain([(height, self.anchor.compute_decision().compute_leaf())]);
         is_valid.then(|| ProvenLeaves { first_height, leaves: leaves.collect() })
     }
 }

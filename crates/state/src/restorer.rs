@@ -91,7 +91,8 @@ impl SnapshotRestorer {
             records.append_array(chunk.records);
             leaves.extend(chunk.leaves);
         }
-        let mut state = State::from_records(self.height, layout, records, leaves).ok_or(SnapshotError::MalformedState)?;
+        let mut state =
+            State::from_records(self.height, layout, records, leaves).ok_or(SnapshotError::MalformedState)?;
         state.result_hash = self.result_hash;
         Ok(state)
     }

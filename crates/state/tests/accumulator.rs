@@ -23,7 +23,8 @@ impl RecordedChain {
         for height in 1..=last_height {
             let chain = &mut recorded.chain;
             chain.rules_version = if height < upgrade_height { RulesVersion::V4 } else { RulesVersion::V5 };
-            let (header, overlay) = (chain.build_block([]).get_header().clone(), chain.execute_operations(&[]));
+            let (header, overlay) =
+                (chain.build_block([]).get_header().clone(), chain.execute_operations(&[]));
             let certificate = build_certificate(&overlay);
             recorded.leaves.push(overlay.get_decision().compute_leaf());
             let result = chain.commit_overlay(overlay).output.result;
@@ -48,7 +49,9 @@ impl RecordedChain {
 
 #[test]
 fn root_covers_each_height_from_the_parent_of_the_first_block_of_version_5() {
-    for (upgrade_height, last_height) in [1, 6].into_iter().flat_map(|it| (it..40).map(move |last| (it, last))) {
+    for (upgrade_height, last_height) in
+        [1, 6].into_iter().flat_map(|it| (it..40).map(move |last| (it, last)))
+    {
         let recorded = RecordedChain::new(upgrade_height, last_height);
         let accumulator = recorded.chain.state.read_accumulator();
         assert_eq!(accumulator.first_height, Height(upgrade_height - 1));

@@ -123,7 +123,8 @@ fn restorer_needs_every_chunk_of_its_own_root() {
     let old_chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
     chain.commit_operations(&[Operation::Delete(vec![0; 4])]);
     let chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
-    let mut restorer = SnapshotRestorer::new(Height(1), chain.state.get_root(), chain.state.get_result_hash());
+    let mut restorer =
+        SnapshotRestorer::new(Height(1), chain.state.get_root(), chain.state.get_result_hash());
     assert_eq!(restorer.insert_chunk(&old_chunks[2]), Err(SnapshotError::InvalidChunk { index: 2 }));
     assert_eq!(restorer.get_chunk_count(), None);
     for index in [3, 0, 3, 1] {

@@ -62,7 +62,8 @@ pub fn push_subtree(
     while let Some((left, left_hash)) =
         peaks.pop_if(|(left, _)| left.level == subtree.level && (left.first_leaf >> left.level) & 1 == 0)
     {
-        (subtree, hash) = (Subtree { level: left.level + 1, ..left }, merkle::hash_children(&left_hash, &hash));
+        (subtree, hash) =
+            (Subtree { level: left.level + 1, ..left }, merkle::hash_children(&left_hash, &hash));
         visit_node(subtree, hash);
     }
     peaks.push((subtree, hash));
@@ -99,7 +100,8 @@ impl TileId {
 
     /// The other methods require a valid ID.
     pub fn is_valid(self) -> bool {
-        self.tier < TILE_TIER_COUNT && self.index >> ((TILE_TIER_COUNT - 1 - self.tier) * TILE_LEVEL_COUNT) == 0
+        self.tier < TILE_TIER_COUNT
+            && self.index >> ((TILE_TIER_COUNT - 1 - self.tier) * TILE_LEVEL_COUNT) == 0
     }
 
     /// Returns the level of the hashes that it holds.

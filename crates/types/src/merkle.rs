@@ -79,7 +79,12 @@ pub fn collect_siblings(
 ) -> Option<Vec<Hash>> {
     let mut proof = Vec::new();
     let leaves = indexes.iter().map(|&index| (index, ())).collect();
-    fold_leaves(leaf_count, leaves, |level, index| get_node(level, index).map(|it| proof.push(it)), |_, _| ())?;
+    fold_leaves(
+        leaf_count,
+        leaves,
+        |level, index| get_node(level, index).map(|it| proof.push(it)),
+        |_, _| (),
+    )?;
     Some(proof)
 }
 

@@ -8,7 +8,10 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
-use jonquil_storage::{AccumulatorReader, AccumulatorStore, BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
+use jonquil_storage::{
+    AccumulatorReader, AccumulatorStore, BackfillWriter, BlockLog, BlockReader, ChangeProofStore,
+    StorageResult,
+};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{BlockId, CertifiedBlock, Decision, ExecutionOutput, Header, Height, RulesVersion};
 
@@ -231,7 +234,8 @@ impl BackfillWorker {
             let last_decision = self.change_proofs.get_history().find_last_decision(height);
             let block_id =
                 block_id.or(last_decision.filter(|_| height >= self.trusted_height).map(|it| it.block_id));
-            if block_id.is_some() || height >= self.trusted_height || self.leaves.read_leaf(height).is_some() {
+            if block_id.is_some() || height >= self.trusted_height || self.leaves.read_leaf(height).is_some()
+            {
                 let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
                 return Some(Target {
                     height,
@@ -296,7 +300,8 @@ impl BackfillWorker {
                     false => Ok(PageVerdict::Invalid),
                 };
             }
-            let (leaf, decision) = (self.leaves.read_leaf(target.height), certified.certificate.get_decision());
+            let (leaf, decision) =
+                (self.leaves.read_leaf(target.height), certified.certificate.get_decision());
             if leaf.is_some() && leaf != decision.as_ref().map(Decision::compute_leaf) {
                 return Ok(PageVerdict::Invalid);
             }
@@ -308,7 +313,9 @@ impl BackfillWorker {
                     self.held_page = page;
                     return Ok(PageVerdict::Unproven(unproven));
                 } else if !self.awaits_replay(target) {
-                    return Ok(PageVerdict::Unconfirmed { next_height: self.find_anchored_height(target.height) });
+                    return Ok(PageVerdict::Unconfirmed {
+                        next_height: self.find_anchored_height(target.height),
+                    });
                 }
             }
             self.included_results.record_block(target.height, certified.block.get_metadata());

@@ -15,8 +15,9 @@ use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
-    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, HeaderArchive,
-    StorageResult, VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files, skip_file_fault,
+    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk,
+    EvidenceStore, HeaderArchive, StorageResult, VoteLog, VoteLogContent, bind_chain, discard_damage,
+    rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
@@ -29,8 +30,8 @@ use crate::open_checkpoints::OpenCheckpointRegistry;
 use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
-    BackfillWorker, BlockLogWorker, BlockProver, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
-    ServingWorker, SharedState, StorageConfig, VoteLogWorker, WorkerError,
+    BackfillWorker, BlockLogWorker, BlockProver, CheckpointWorker, CommittedState, ExecutionWorker,
+    FeeWorker, ServingWorker, SharedState, StorageConfig, VoteLogWorker, WorkerError,
 };
 
 /// The length of `BootState::recent_blocks`.
@@ -243,7 +244,13 @@ pub fn boot_workers<A: Application>(
     let open_checkpoints = OpenCheckpointRegistry::default();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), accumulator, config, parameters.seed),
+        backfill: BackfillWorker::new(
+            &block_log,
+            change_proofs.clone(),
+            accumulator,
+            config,
+            parameters.seed,
+        ),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    AccumulatorStore, BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
-    skip_file_fault,
+    AccumulatorStore, BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter,
+    StorageResult, skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};

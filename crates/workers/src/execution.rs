@@ -108,7 +108,11 @@ impl Restore {
 
 impl<A: Application> ExecutionWorker<A> {
     /// `accumulator` must have been set to that of `committed`.
-    pub fn new(committed: CommittedState, accumulator: AccumulatorStore, checkpoint_interval: NonZeroU64) -> Self {
+    pub fn new(
+        committed: CommittedState,
+        accumulator: AccumulatorStore,
+        checkpoint_interval: NonZeroU64,
+    ) -> Self {
         Self {
             accumulator,
             checkpoint_height: committed.state.get_height(),
@@ -230,7 +234,10 @@ impl<A: Application> ExecutionWorker<A> {
             certificate,
         });
         let receipt_tree = self.committed.update_committed(|committed| {
-            let parent = Decision { block_id: certified.header.parent_id, result_hash: committed.state.get_result_hash() };
+            let parent = Decision {
+                block_id: certified.header.parent_id,
+                result_hash: committed.state.get_result_hash(),
+            };
             let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
             committed.certified = Some(certified.clone());
             // Under the lock, so that the store has the leaves of every state that a reader sees. Neither call does I/O.

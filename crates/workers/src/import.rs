@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
 use jonquil_storage::{
-    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, CheckpointStore, Disk, HeaderArchive, StorageResult, bind_chain,
-    rewrite_small_files, skip_file_fault,
+    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, CheckpointStore, Disk, HeaderArchive,
+    StorageResult, bind_chain, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::{Genesis, Height};
 
@@ -72,7 +72,8 @@ pub fn import_blocks(
 
 /// Returns the accumulator of the newest readable checkpoint, or else that of the genesis.
 fn load_accumulator(disk: &Arc<dyn Disk>) -> StorageResult<AccumulatorStore> {
-    let (store, checkpoints) = (AccumulatorStore::new(disk.clone()), CheckpointStore::open_store(disk.clone())?);
+    let (store, checkpoints) =
+        (AccumulatorStore::new(disk.clone()), CheckpointStore::open_store(disk.clone())?);
     for height in checkpoints.list_heights() {
         let Some(checkpoint) = skip_file_fault(checkpoints.open_checkpoint(height))? else { continue };
         if let Some(certified) = &checkpoint.get_metadata().certified
@@ -89,7 +90,11 @@ fn load_accumulator(disk: &Arc<dyn Disk>) -> StorageResult<AccumulatorStore> {
 }
 
 /// Completes the tiles of `accumulator` from those of `source`, and from the certificates in `logs`.
-fn copy_tiles(accumulator: &AccumulatorStore, source: &AccumulatorStore, logs: [&BlockReader; 2]) -> StorageResult<()> {
+fn copy_tiles(
+    accumulator: &AccumulatorStore,
+    source: &AccumulatorStore,
+    logs: [&BlockReader; 2],
+) -> StorageResult<()> {
     let mut scan = TileScan::default();
     while !scan.is_finished() {
         if let Some(id) = scan.run_step(&mut accumulator.create_reader()) {

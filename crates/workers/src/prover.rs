@@ -17,9 +17,11 @@ impl BlockProver {
     /// a tile lacks a required hash. Reads the disk.
     pub fn prove_heights(&self, heights: impl IntoIterator<Item = Height>) -> Option<BlockProof> {
         let committed = self.committed.read_committed();
-        let proof = BlockProof::from_state(&committed.state, CertifiedHeader::clone(committed.certified.as_ref()?));
+        let proof =
+            BlockProof::from_state(&committed.state, CertifiedHeader::clone(committed.certified.as_ref()?));
         drop(committed);
-        let (leaves, siblings) = self.accumulator.create_reader().prove_heights(heights, proof.anchor.header.height)?;
+        let (leaves, siblings) =
+            self.accumulator.create_reader().prove_heights(heights, proof.anchor.header.height)?;
         Some(BlockProof { leaves, siblings, ..proof })
     }
 }

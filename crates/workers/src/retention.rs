@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use jonquil_storage::{AccumulatorStore, BlockReader, ChangeProofStore, HeaderArchive, StorageResult, StoredCommit, skip_file_fault};
+use jonquil_storage::{
+    AccumulatorStore, BlockReader, ChangeProofStore, HeaderArchive, StorageResult, StoredCommit,
+    skip_file_fault,
+};
 use jonquil_types::{Height, Timestamp, encode_value};
 
 /// The headers of this many deleted blocks are kept. They take about 2.3 GB, and span 9 days at 50 ms a block.
@@ -50,7 +53,12 @@ fn estimate_sent_bytes(commit: &StoredCommit) -> u64 {
 }
 
 impl Retention {
-    pub(crate) fn new(blocks: BlockReader, headers: HeaderArchive, change_proofs: ChangeProofStore, accumulator: AccumulatorStore) -> Self {
+    pub(crate) fn new(
+        blocks: BlockReader,
+        headers: HeaderArchive,
+        change_proofs: ChangeProofStore,
+        accumulator: AccumulatorStore,
+    ) -> Self {
         Self {
             blocks,
             headers,
@@ -106,7 +114,9 @@ impl Retention {
     /// Whether the epoch of the parent has a block from before rules version 5. Links to it start at the end of that epoch.
     fn needs_header(&self, height: Height) -> bool {
         let history = self.change_proofs.get_history();
-        history.get_committee(height - 1).is_some_and(|it| it.first_height <= self.accumulator.get_first_height())
+        history
+            .get_committee(height - 1)
+            .is_some_and(|it| it.first_height <= self.accumulator.get_first_height())
     }
 
     fn remove_archived_blocks(&mut self) -> StorageResult<()> {

@@ -126,12 +126,14 @@ impl ServingWorker {
                 let first_height = height.max(self.prover.accumulator.get_first_height());
                 let heights = (0..MAX_PROVEN_HEIGHTS as u64).map(|offset| first_height + offset);
                 self.proof_count += 1;
-                let proof = self.prover.prove_heights(heights).filter(|proof| proof.anchor.header.height >= height);
+                let proof =
+                    self.prover.prove_heights(heights).filter(|proof| proof.anchor.header.height >= height);
                 SyncResponse::BlockProof { height, proof: proof.map(Box::new) }
             }
-            SyncRequest::Tile(id) => {
-                SyncResponse::Tile { id, hashes: log_error(self.prover.accumulator.read_hashes(id)).unwrap_or_default() }
-            }
+            SyncRequest::Tile(id) => SyncResponse::Tile {
+                id,
+                hashes: log_error(self.prover.accumulator.read_hashes(id)).unwrap_or_default(),
+            },
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }
             }

@@ -240,7 +240,8 @@ fn main() -> Result<()> {
     })?;
     let (state, market) = build_state(account_count, fee)?;
     let accumulator = AccumulatorStore::new(Arc::new(FileSystemDisk::new(std::env::temp_dir())));
-    let worker = ExecutionWorker::new(CommittedState { state, certified: None }, accumulator, NonZeroU64::MAX);
+    let worker =
+        ExecutionWorker::new(CommittedState { state, certified: None }, accumulator, NonZeroU64::MAX);
     let committed = worker.get_shared_state().clone();
     let mut pipeline =
         Pipeline { worker, depth, undecided: VecDeque::new(), eviction_buffer: vec![1; EVICTION_BYTES] };

@@ -217,15 +217,8 @@ fn commands_that_only_read_a_backup_of_hard_links_leave_the_original_vote_log_in
 }
 
 #[test]
-#[ignore = "known issue: a block that nothing links or contradicts rests on its certificate"]
-#[should_panic(expected = "the import stored an unlinked block")]
 fn import_takes_no_block_of_a_retired_set_on_its_certificate_alone() {
     assert_eq!(import_unlinked_block(), [false; 2], "the import stored an unlinked block");
-}
-
-#[test]
-fn import_takes_an_unlinked_block_of_a_retired_set_only_without_a_trusted_checkpoint() {
-    assert_eq!(import_unlinked_block(), [false, true]);
 }
 
 /// The set of epoch 0 has signed height 1, which no stored header names. Returns whether that block is stored after an

@@ -16,7 +16,7 @@ use jonquil_state::ProvenLeaves;
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
     Block, BlockId, CertificateError, CertifiedHeader, ChainId, ChangeError, ChangeProof, Committee, Epoch,
-    Evidence, ExecutionResult, Genesis, Hash, Header, Height, Receipts, SignedVote, Timestamp, TransactionId,
+    Evidence, ExecutionResult, Genesis, Header, Height, Receipts, SignedVote, TransactionId,
     ValidatorHistory, hash_fragment, hash_fragment_list, hash_receipt, merkle,
 };
 
@@ -312,7 +312,9 @@ impl Verifier {
             return Ok(cached.clone());
         }
         match history.verify_header(&certified) {
-            Err(CertificateError::BeforeCheckpoint(_)) if self.requires_links => self.verify_before_checkpoint(&certified)?,
+            Err(CertificateError::BeforeCheckpoint(_)) if self.requires_links => {
+                self.verify_before_checkpoint(&certified)?
+            }
             result => result?,
         }
         match self.check_links(&certified.header, &certified.result) {

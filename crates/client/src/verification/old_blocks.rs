@@ -4,7 +4,8 @@
 use jonquil_api::{BlockDetail, BlockResult};
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertificateError, CertifiedHeader, Decision, ExecutionResult, Hash, Header, Height, Timestamp, TransactionId,
+    CertificateError, CertifiedHeader, Decision, ExecutionResult, Hash, Header, Height, Timestamp,
+    TransactionId,
 };
 
 use super::{VerificationError, Verifier, check_transaction_ids, decode_header};
@@ -41,14 +42,20 @@ impl Verifier {
     }
 
     /// Checks the answer to a request for `heights`. It is ignored if a change proof has outdated its anchor meanwhile.
-    pub(crate) fn add_block_proof(&self, heights: &[Height], proof: &BlockProof) -> Result<(), VerificationError> {
+    pub(crate) fn add_block_proof(
+        &self,
+        heights: &[Height],
+        proof: &BlockProof,
+    ) -> Result<(), VerificationError> {
         let epoch = self.get_epoch();
         if proof.anchor.header.height < self.get_min_anchor_height() {
             return Ok(());
         }
         self.verify_header(proof.anchor.clone())?;
-        let verified = proof.verify_leaves().filter(|it| heights.iter().all(|height| it.covers_height(*height)));
-        let verified = verified.ok_or(VerificationError::WrongSubject("no valid block proof of the requested heights"))?;
+        let verified =
+            proof.verify_leaves().filter(|it| heights.iter().all(|height| it.covers_height(*height)));
+        let verified = verified
+            .ok_or(VerificationError::WrongSubject("no valid block proof of the requested heights"))?;
         let (history, mut proven) = (self.history.read(), self.proven.write());
         if proven.leaves.len() > MAX_CACHED_LEAVES {
             proven.leaves.clear();
@@ -76,10 +83,15 @@ impl Verifier {
     }
 
     /// Without a leaf, the certificate counts if its set was not retired as of the checkpoint.
-    pub(super) fn verify_before_checkpoint(&self, certified: &CertifiedHeader) -> Result<(), VerificationError> {
+    pub(super) fn verify_before_checkpoint(
+        &self,
+        certified: &CertifiedHeader,
+    ) -> Result<(), VerificationError> {
         let CertifiedHeader { header, result, .. } = certified;
         match self.earlier_history.get() {
-            Some(earlier) if header.height > earlier.find_retired_height() => Ok(earlier.verify_header(certified)?),
+            Some(earlier) if header.height > earlier.find_retired_height() => {
+                Ok(earlier.verify_header(certified)?)
+            }
             _ if header.height == Height(0) => Err(CertificateError::WrongSubject.into()),
             _ if self.check_leaf(header, result)? => Ok(()),
             Some(_) => Err(CertificateError::BeforeCheckpoint(header.height).into()),
@@ -88,7 +100,11 @@ impl Verifier {
     }
 
     /// Checks a block with a valid certificate, whose epoch may be retired.
-    pub(super) fn check_links(&self, header: &Header, result: &ExecutionResult) -> Result<(), VerificationError> {
+    pub(super) fn check_links(
+        &self,
+        header: &Header,
+        result: &ExecutionResult,
+    ) -> Result<(), VerificationError> {
         let retired_height = self.get_retired_height();
         let is_anchor = header.height > retired_height
             || header.height == retired_height && self.get_highest_height() <= retired_height;

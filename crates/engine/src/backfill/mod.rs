@@ -16,7 +16,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_types::metrics::BackfillMetrics;
-use jonquil_types::{Counters, Epoch, Height, MonotonicTime, RulesVersion, TILE_LEVEL_COUNT, TokenBucket, ValidatorIndex};
+use jonquil_types::{
+    Counters, Epoch, Height, MonotonicTime, RulesVersion, TILE_LEVEL_COUNT, TokenBucket, ValidatorIndex,
+};
 
 use self::search::Search;
 use self::sources::Sources;
@@ -174,7 +176,8 @@ impl Backfill {
     pub fn add_counters(&self, counters: &mut Counters, executed_height: Height) {
         // Until the scan has ended, any height may be missing.
         let report = self.report.filter(|_| self.has_requested_scan);
-        let is_pending = self.tiles.is_pending || report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
+        let is_pending = self.tiles.is_pending
+            || report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,

@@ -22,7 +22,9 @@ impl Engine {
     pub(super) fn accepts_message(&self, from: ValidatorIndex, message: &Message) -> bool {
         use Message::{CatchUpRequest, Certificate, Status, SyncRequest, SyncResponse};
         if from.to_usize() >= self.get_peer_table().get_sync_peer_count() {
-            use crate::SyncResponse::{Ancestors, BlockProof, ChangeProofs, Headers, Page, PageUnavailable, Tile};
+            use crate::SyncResponse::{
+                Ancestors, BlockProof, ChangeProofs, Headers, Page, PageUnavailable, Tile,
+            };
             return matches!(
                 message,
                 Status(_)
@@ -32,7 +34,8 @@ impl Engine {
                             | Headers { .. }
                             | Page(_)
                             | PageUnavailable { .. }
- | BlockProof { .. } | Tile { .. }
+                            | BlockProof { .. }
+                            | Tile { .. }
                     )
             );
         }

@@ -23,7 +23,7 @@ use crate::engine::TICK_INTERVAL;
 use crate::peers::Peers;
 use crate::pipeline::{BlockPipeline, Commit};
 use crate::sync::{Sync, get_block_window};
-use crate::{Action, BootState, EngineConfig, Event, Message, SyncResponse};
+use crate::{Action, BootState, EngineConfig, Event, Message};
 
 /// Pushed bodies that are kept, per height that can be in flight. The oldest is dropped.
 const MAX_BODIES_PER_HEIGHT: usize = 3;
@@ -193,7 +193,9 @@ impl Follower {
         let Self { context, pipeline, sync, .. } = self;
         match message {
             Message::Certificate(certificate) => self.insert_certificate(from, &certificate),
-            Message::SyncResponse(response) if response.is_for_backfill() => sync.get_backfill_mut().handle_response(from, response, context.now.monotonic),
+            Message::SyncResponse(response) if response.is_for_backfill() => {
+                sync.get_backfill_mut().handle_response(from, response, context.now.monotonic)
+            }
             Message::SyncResponse(response) => {
                 self.faulty_upstreams.extend(sync.handle_response(from, response, pipeline, context))
             }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use jonquil_state::ProvenLeaves;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
-use jonquil_types::{Block, BlockId, CertifiedBlock, Decision, Hash, Header, Height, MonotonicTime, ValidatorIndex};
+use jonquil_types::{
+    Block, BlockId, CertifiedBlock, Decision, Hash, Header, Height, MonotonicTime, ValidatorIndex,
+};
 
 use super::get_block_window;
 use crate::SyncRequest;
@@ -75,7 +77,10 @@ impl TrustedAncestors {
     pub(super) fn get_lowest_height(&self, first_height: Height) -> Height {
         let linked_height = self.block_ids.range(first_height..).next().map(|(height, _)| *height);
         let proven_height = self.proven.leaves.range(first_height..).next().map(|(height, _)| *height);
-        linked_height.into_iter().chain(proven_height).fold(self.trusted_height.max(first_height), Height::min)
+        linked_height
+            .into_iter()
+            .chain(proven_height)
+            .fold(self.trusted_height.max(first_height), Height::min)
     }
 
     /// Takes the leaves of a proof whose anchor is trusted, in place of the earlier ones.
@@ -102,7 +107,8 @@ impl TrustedAncestors {
     /// Like `check_id`, and also checks the result if it is known.
     pub(super) fn check_block(&self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Option<bool> {
         let (height, decision) = (block.get_height(), certificate.get_decision()?);
-        let has_true_id = self.proven.leaves.contains_key(&height) || self.check_id(height, block.get_id())?;
+        let has_true_id =
+            self.proven.leaves.contains_key(&height) || self.check_id(height, block.get_id())?;
         Some(has_true_id && self.check_result(height, decision) != Some(false))
     }
 
@@ -125,7 +131,8 @@ impl TrustedAncestors {
         let height = certified.block.get_height();
         if self.proven.leaves.contains_key(&height) {
             self.block_ids.insert(height, certified.block.get_id());
-            self.result_hashes.extend(certified.certificate.get_decision().map(|it| (height, it.result_hash)));
+            self.result_hashes
+                .extend(certified.certificate.get_decision().map(|it| (height, it.result_hash)));
         }
         let lowest_height = self.get_lowest_height(first_height);
         let heights = (lowest_height + 1 - window).max(first_height + 1)..=lowest_height;
@@ -192,7 +199,9 @@ impl TrustedAncestors {
 
     /// Returns the next requests, descending, until a block at `height` can be checked.
     pub(super) fn list_requests(&self, height: Height, context: &Context) -> Vec<SyncRequest> {
-        let has_failed = |(failed_height, time): (Height, MonotonicTime)| failed_height == height && context.now.monotonic - time < PROOF_RETRY_DELAY;
+        let has_failed = |(failed_height, time): (Height, MonotonicTime)| {
+            failed_height == height && context.now.monotonic - time < PROOF_RETRY_DELAY
+        };
         if height >= self.proven.first_height && !self.unprovable.is_some_and(has_failed) {
             return vec![SyncRequest::BlockProof(height)];
         }

@@ -16,8 +16,8 @@ use std::ops::RangeInclusive;
 
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime, NodePhase,
-    ValidatorIndex,
+    CertifiedBlock, CertifiedHeader, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime,
+    NodePhase, ValidatorIndex,
 };
 
 use self::ancestors::TrustedAncestors;
@@ -283,8 +283,13 @@ impl Sync {
                 self.page_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain.as_ref()));
                 self.advance_page_poll(context);
             }
-            SyncResponse::BlockProof { height, proof } => self.handle_proof(from, height, proof.as_deref(), context),
-            SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::Tile { .. } | SyncResponse::ChangeProofs(_) => {}
+            SyncResponse::BlockProof { height, proof } => {
+                self.handle_proof(from, height, proof.as_deref(), context)
+            }
+            SyncResponse::Page(_)
+            | SyncResponse::PageUnavailable { .. }
+            | SyncResponse::Tile { .. }
+            | SyncResponse::ChangeProofs(_) => {}
         }
         None
     }
@@ -310,7 +315,13 @@ impl Sync {
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
     }
 
-    fn handle_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+    fn handle_proof(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        proof: Option<&BlockProof>,
+        context: &mut Context,
+    ) {
         self.snapshot.handle_proof(from, height, proof, context);
         let (request, now) = (SyncRequest::BlockProof(height), context.now.monotonic);
         let Some(proof) = proof.filter(|proof| is_trusted_anchor(&proof.anchor, context)) else {

@@ -354,7 +354,13 @@ impl SnapshotSync {
         restore.result_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain));
     }
 
-    pub(super) fn handle_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+    pub(super) fn handle_proof(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        proof: Option<&BlockProof>,
+        context: &mut Context,
+    ) {
         let Stage::Restoring(restore) = &mut self.stage else { return };
         restore.tip_check.iter_mut().for_each(|check| check.record_proof(from, height, proof, context));
     }

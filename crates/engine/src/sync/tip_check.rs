@@ -47,9 +47,11 @@ pub(super) struct TipCheck {
 
 impl TipCheck {
     pub(super) fn new(chain: &Chain, now: MonotonicTime) -> Self {
-        let tip = chain.get_tip().filter(|tip| tip.block.get_rules_version() >= RulesVersion::V5);
+        let tip = chain.get_tip().filter(|tip| tip.get_rules_version() >= RulesVersion::V5);
         Self {
-            tip_leaf: tip.and_then(|tip| Some(tip.certificate.get_decision()?.compute_leaf())),
+            tip_leaf: tip.and_then(|tip| {
+                Some(chain.get_certificate(tip.get_height())?.get_decision()?.compute_leaf())
+            }),
             child_height: chain.get_next_height(),
             tip_id: chain.get_tip_id(),
             started_at: now,
@@ -64,17 +66,33 @@ impl TipCheck {
         self.answers.clear();
     }
 
-    pub(super) fn record_headers(&mut self, from: ValidatorIndex, height: Height, chain: Option<&HeaderChain>, context: &mut Context) {
+    pub(super) fn record_headers(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        chain: Option<&HeaderChain>,
+        context: &mut Context,
+    ) {
         if self.get_request() == SyncRequest::Headers(height) {
-            let evidence = chain.map(|it| (it.headers[0].parent_id == self.tip_id, it.certificate.vote.height));
+            let evidence =
+                chain.map(|it| (it.headers[0].parent_id == self.tip_id, it.certificate.vote.height));
             self.record_answer(from, evidence, context);
         }
     }
 
-    pub(super) fn record_proof(&mut self, from: ValidatorIndex, height: Height, proof: Option<&BlockProof>, context: &mut Context) {
+    pub(super) fn record_proof(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        proof: Option<&BlockProof>,
+        context: &mut Context,
+    ) {
         if self.get_request() == SyncRequest::BlockProof(height) {
             let evidence = proof.and_then(|it| {
-                Some((it.verify_leaves()?.leaves.get(&height) == self.tip_leaf.as_ref(), it.anchor.header.height))
+                Some((
+                    it.verify_leaves()?.leaves.get(&height) == self.tip_leaf.as_ref(),
+                    it.anchor.header.height,
+                ))
             });
             self.record_answer(from, evidence, context);
         }
@@ -89,7 +107,12 @@ impl TipCheck {
 
     /// `evidence` is whether the chain of the peer has the tip, and the height of the certificate that shows it. For a
     /// certificate of retired keys, the node halts only once an honest peer has presented a conflict.
-    fn record_answer(&mut self, from: ValidatorIndex, evidence: Option<(bool, Height)>, context: &mut Context) {
+    fn record_answer(
+        &mut self,
+        from: ValidatorIndex,
+        evidence: Option<(bool, Height)>,
+        context: &mut Context,
+    ) {
         let answer = match evidence {
             None => Answer::Unavailable,
             Some((true, _)) => Answer::Linked,
@@ -129,10 +152,7 @@ impl TipCheck {
         if !has_honest_link && !awaited_peers.is_empty() && now - self.started_at < timeout {
             if self.next_request_at <= now {
                 self.next_request_at = now + REQUEST_TIMEOUT + extra_delay;
-                context.send_message(
-                    awaited_peers,
-                    Message::SyncRequest(self.get_request()),
-                );
+                context.send_message(awaited_peers, Message::SyncRequest(self.get_request()));
             }
             return None;
         }

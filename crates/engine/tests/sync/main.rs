@@ -20,6 +20,7 @@ fn deny_request(request: SyncRequest, earliest_height: u64) -> SyncResponse {
         }
         SyncRequest::Chunk { height, index } => SyncResponse::Chunk { height, index, bytes: None },
         SyncRequest::Headers(height) => SyncResponse::Headers { height, chain: None },
+        SyncRequest::BlockProof(height) => SyncResponse::BlockProof { height, proof: None },
         _ => SyncResponse::Manifest(None),
     }
 }

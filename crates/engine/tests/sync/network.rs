@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use jonquil_engine::*;
 use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_state::{ACCUMULATOR_KEY, BlockProof, MAX_PROVEN_HEIGHTS, State};
+use jonquil_types::merkle::MerkleTree;
 use jonquil_types::testing::{
     approve_change, build_added_validator, build_genesis, certify_vote, derive_validator_key,
 };
@@ -15,10 +17,14 @@ pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 /// Block times are a second apart, so this many blocks span a validity window.
 pub const HISTORY_BLOCK_COUNT: u64 = 120;
 const TIME_STEP: Duration = Duration::from_millis(10);
+/// The value of `Chain::upgrade_height` for a chain that stays at rules version 4.
+pub const NO_UPGRADE: u64 = u64::MAX;
 
 /// A chain of empty blocks.
 pub struct Chain {
     genesis: Genesis,
+    /// The first height of the latest rules version. The blocks below it have version 4.
+    upgrade_height: u64,
     blocks: Vec<CertifiedBlock>,
 }
 
@@ -50,33 +56,44 @@ fn certify_block(committee: &Committee, block: Block) -> CertifiedBlock {
     CertifiedBlock { block: Arc::new(block), certificate: certify_vote(0, committee, vote) }
 }
 
+fn select_rules(height: Height, upgrade_height: u64) -> RulesVersion {
+    if height.0 < upgrade_height { RulesVersion::V4 } else { RulesVersion::LATEST }
+}
+
 impl Chain {
     /// Chains with different values of `branch` conflict from height 1.
     pub fn new(validator_count: usize, block_count: u64, branch: u64) -> Self {
-        Self::from_genesis(
-            build_genesis(0, validator_count, BLOCK_INTERVAL, Hash::default()),
-            block_count,
-            branch,
-        )
+        Self::with_upgrade(validator_count, block_count, branch, 1)
+    }
+
+    pub fn with_upgrade(validator_count: usize, block_count: u64, branch: u64, upgrade_height: u64) -> Self {
+        let genesis = build_genesis(0, validator_count, BLOCK_INTERVAL, Hash::default());
+        Self::build_blocks(genesis, block_count, branch, upgrade_height)
     }
 
     pub fn from_genesis(genesis: Genesis, block_count: u64, branch: u64) -> Self {
+        Self::build_blocks(genesis, block_count, branch, 1)
+    }
+
+    fn build_blocks(genesis: Genesis, block_count: u64, branch: u64, upgrade_height: u64) -> Self {
         let committee = genesis.to_committee();
         let mut parent_id = committee.chain_id.to_genesis_block_id();
         let build_block = |height: Height| {
             let time = Timestamp(branch) + Duration::from_secs(height.0);
             let position = BlockPosition { height, parent_id, time, ..BlockPosition::default() };
-            let certified =
-                certify_block(&committee, Block::new(position, BlockMetadata::default(), Vec::new()));
+            let metadata =
+                BlockMetadata { rules_version: select_rules(height, upgrade_height), ..Default::default() };
+            let certified = certify_block(&committee, Block::new(position, metadata, Vec::new()));
             parent_id = certified.block.get_id();
             certified
         };
-        Self { blocks: (1..=block_count).map(Height).map(build_block).collect(), genesis }
+        Self { blocks: (1..=block_count).map(Height).map(build_block).collect(), genesis, upgrade_height }
     }
 
     /// Returns a chain of `block_count` blocks that has the first `shared_count` of this one.
     pub fn build_branch(&self, shared_count: usize, block_count: u64) -> Self {
-        let mut branch = Self { genesis: self.genesis.clone(), blocks: self.blocks[..shared_count].to_vec() };
+        let mut branch =
+            Self { genesis: self.genesis.clone(), blocks: self.blocks[..shared_count].to_vec(), ..*self };
         while (branch.blocks.len() as u64) < block_count {
             branch.append_block(Duration::from_millis(1001), BlockMetadata::default());
         }
@@ -91,7 +108,8 @@ impl Chain {
             time: tip.time + time_step,
             ..Default::default()
         };
-        let block = Block::new(position, metadata, Vec::new());
+        let rules_version = select_rules(position.height, self.upgrade_height);
+        let block = Block::new(position, BlockMetadata { rules_version, ..metadata }, Vec::new());
         self.blocks.push(certify_block(&self.genesis.to_committee(), block));
     }
 
@@ -158,6 +176,41 @@ impl Chain {
         })))
     }
 
+    /// The anchor is a child of the tip, whose state has only the accumulator.
+    pub fn build_proof(&self, height: Height) -> SyncResponse {
+        let mut history = ValidatorHistory::from_genesis(&self.genesis);
+        self.blocks.iter().for_each(|certified| _ = history.add_block(certified).unwrap());
+        let anchor_height = Height(self.blocks.len() as u64 + 1);
+        let first_height = Height(self.upgrade_height - 1).clamp(Height(1), anchor_height);
+        let get_leaf = |height| self.get_block(height).certificate.get_decision().unwrap().compute_leaf();
+        let tree = MerkleTree::new((first_height.0..anchor_height.0).map(get_leaf).collect());
+        let state =
+            State::from_entries([(ACCUMULATOR_KEY, encode_value(&(first_height, tree.get_root())))]).unwrap();
+        let header =
+            Header { height: anchor_height, ..self.blocks.last().unwrap().block.get_header().clone() };
+        let result = ExecutionResult { state_root: state.get_root(), ..Default::default() };
+        let decision = Decision { block_id: header.compute_id(), result_hash: result.compute_hash() };
+        let vote = Vote { height: anchor_height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+        let anchor =
+            CertifiedHeader { header, result, certificate: certify_vote(0, history.get_latest(), vote) };
+        let heights = (height.max(first_height).0..anchor_height.0).take(MAX_PROVEN_HEIGHTS);
+        let indexes = Vec::from_iter(heights.clone().map(|height| (height - first_height.0) as usize));
+        let proof = BlockProof {
+            leaves: heights.map(|height| (Height(height), get_leaf(height))).collect(),
+            siblings: tree.build_proof(&indexes).unwrap_or_default(),
+            ..BlockProof::from_state(&state, anchor)
+        };
+        SyncResponse::BlockProof { height, proof: Some(Box::new(proof)) }
+    }
+
+    /// Returns this chain up to `certified`, which replaces the block of its height.
+    pub fn build_forgery(&self, certified: CertifiedBlock) -> Self {
+        let parent_height = certified.block.get_height().0 - 1;
+        let mut forgery = self.build_branch(parent_height as usize, parent_height);
+        forgery.blocks.push(certified);
+        forgery
+    }
+
     /// Answers as a peer that has all blocks, and a checkpoint at `checkpoint_height`.
     pub fn answer_request(
         &self,
@@ -181,6 +234,7 @@ impl Chain {
                     chain: Some(HeaderChain { headers: headers.collect(), certificate }),
                 }
             }
+            SyncRequest::BlockProof(height) => self.build_proof(height),
             _ => unreachable!("{request:?} needs a backfill or a change"),
         }
     }
@@ -189,7 +243,7 @@ impl Chain {
 impl Network {
     /// The node has committed `chain` up to `height`, and has stored the proofs of all its changes.
     pub fn new(chain: &Chain, height: usize, snapshot_threshold: u64) -> Self {
-        let Chain { genesis, blocks } = chain;
+        let Chain { genesis, blocks, .. } = chain;
         let mut history = ValidatorHistory::from_genesis(genesis);
         blocks.iter().for_each(|certified| _ = history.add_block(certified).unwrap());
         let history = Arc::new(history);

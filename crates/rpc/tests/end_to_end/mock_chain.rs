@@ -545,7 +545,8 @@ impl Backend for MockBackend {
         };
         let last_height = proof.anchor.header.height;
         proof.leaves = heights.range(first_height..last_height).map(|it| (*it, compute_leaf(it.0))).collect();
-        let indexes = Vec::from_iter(proof.leaves.iter().map(|(height, _)| (height.0 - first_height.0) as usize));
+        let indexes =
+            Vec::from_iter(proof.leaves.iter().map(|(height, _)| (height.0 - first_height.0) as usize));
         let tree = merkle::MerkleTree::new((first_height.0..last_height.0).map(compute_leaf).collect());
         Some(BlockProof { siblings: tree.build_proof(&indexes).unwrap_or_default(), ..proof })
     }

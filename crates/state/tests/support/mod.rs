@@ -12,8 +12,8 @@ use jonquil_state::{
 };
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{
-    Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, ChainId, Hash, Priority, Receipts, Round, RulesVersion,
-    Timestamp, Vote, encode_value,
+    Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, ChainId, Hash, Priority, Receipts,
+    Round, RulesVersion, Timestamp, Vote, encode_value,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -152,7 +152,11 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>) -> Self {
-        Self { state: State::from_entries(entries).unwrap(), block_id: BlockId::default(), rules_version: RulesVersion::V4 }
+        Self {
+            state: State::from_entries(entries).unwrap(),
+            block_id: BlockId::default(),
+            rules_version: RulesVersion::V4,
+        }
     }
 
     pub fn build_block<'a>(&self, payloads: impl IntoIterator<Item = &'a [Operation]>) -> Block {

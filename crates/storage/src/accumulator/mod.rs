@@ -9,7 +9,9 @@ mod tile;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use jonquil_types::{BlockAccumulator, Decision, Hash, Height, Subtree, TILE_LEVEL_COUNT, TileHashes, TileId};
+use jonquil_types::{
+    BlockAccumulator, Decision, Hash, Height, Subtree, TILE_LEVEL_COUNT, TileHashes, TileId,
+};
 use parking_lot::Mutex;
 
 pub use self::reader::AccumulatorReader;
@@ -96,7 +98,11 @@ impl AccumulatorStore {
 
     pub fn create_reader(&self) -> AccumulatorReader {
         let Memory { accumulator, tiles } = &*self.memory.lock();
-        AccumulatorReader { disk: self.disk.clone(), accumulator: accumulator.clone(), verified_tiles: tiles.clone() }
+        AccumulatorReader {
+            disk: self.disk.clone(),
+            accumulator: accumulator.clone(),
+            verified_tiles: tiles.clone(),
+        }
     }
 
     fn read_unverified(&self, id: TileId) -> StorageResult<Arc<Tile>> {
@@ -123,19 +129,29 @@ impl AccumulatorStore {
     }
 
     /// Computes the missing hashes of a tile from the tiles below it, and from the untrusted results of `read_decision`.
-    pub fn rebuild_tile(&self, id: TileId, read_decision: impl Fn(Height) -> Option<Decision>) -> StorageResult<()> {
+    pub fn rebuild_tile(
+        &self,
+        id: TileId,
+        read_decision: impl Fn(Height) -> Option<Decision>,
+    ) -> StorageResult<()> {
         let Some(tile) = self.create_reader().read_tile(id) else { return Ok(()) };
         let first_height = self.get_first_height();
         let read_leaf = |index| Some(read_decision(first_height + index)?.compute_leaf());
         let expand_node = |(subtree, hash): &(Subtree, Hash)| {
-            let hashes = (subtree.level > id.get_base_level()).then(|| self.derive_hashes(id.tier, *subtree, &read_leaf));
+            let hashes = (subtree.level > id.get_base_level())
+                .then(|| self.derive_hashes(id.tier, *subtree, &read_leaf));
             hashes.flatten().unwrap_or_else(|| vec![(subtree.level, *hash)])
         };
         self.insert_hashes(id, tile.nodes.iter().flat_map(expand_node).collect())
     }
 
     /// Returns the hashes that a tile of `tier` has within `subtree`.
-    fn derive_hashes(&self, tier: u8, subtree: Subtree, read_leaf: &dyn Fn(u64) -> Option<Hash>) -> Option<TileHashes> {
+    fn derive_hashes(
+        &self,
+        tier: u8,
+        subtree: Subtree,
+        read_leaf: &dyn Fn(u64) -> Option<Hash>,
+    ) -> Option<TileHashes> {
         let derive_hash = |first_leaf| {
             let Some(lower_tier) = tier.checked_sub(1) else { return read_leaf(first_leaf) };
             let child = TileId::for_leaf(lower_tier, first_leaf);
@@ -145,6 +161,10 @@ impl AccumulatorStore {
             })
         };
         let level = tier * TILE_LEVEL_COUNT;
-        subtree.get_leaves().step_by(1 << level).map(|first_leaf| Some((level, derive_hash(first_leaf)?))).collect()
+        subtree
+            .get_leaves()
+            .step_by(1 << level)
+            .map(|first_leaf| Some((level, derive_hash(first_leaf)?)))
+            .collect()
     }
 }

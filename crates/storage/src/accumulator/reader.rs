@@ -41,7 +41,8 @@ impl AccumulatorReader {
 
     fn read_subtree(&mut self, subtree: Subtree) -> Option<Hash> {
         (subtree.get_leaves().end <= self.accumulator.get_leaf_count()).then_some(())?;
-        self.read_tile(TileId::for_leaf(subtree.level / TILE_LEVEL_COUNT, subtree.first_leaf))?.compute_hash(subtree)
+        self.read_tile(TileId::for_leaf(subtree.level / TILE_LEVEL_COUNT, subtree.first_leaf))?
+            .compute_hash(subtree)
     }
 
     pub fn read_leaf(&mut self, height: Height) -> Option<Hash> {
@@ -54,7 +55,8 @@ impl AccumulatorReader {
             return self.read_subtree(subtree);
         }
         let left = Subtree { level: subtree.level - 1, ..subtree };
-        let (left_hash, right) = (self.read_node(left, leaf_count)?, Subtree { first_leaf: left.get_leaves().end, ..left });
+        let (left_hash, right) =
+            (self.read_node(left, leaf_count)?, Subtree { first_leaf: left.get_leaves().end, ..left });
         if right.first_leaf >= leaf_count {
             return Some(left_hash);
         }
@@ -63,7 +65,10 @@ impl AccumulatorReader {
 
     /// Returns the leaves that the state at `state_height` has for the ascending `heights`, and the siblings that prove
     /// them. Returns `None` if a hash is missing.
-    #[expect(clippy::type_complexity, reason = "the two fields of a block proof, whose crate is not a dependency")]
+    #[expect(
+        clippy::type_complexity,
+        reason = "the two fields of a block proof, whose crate is not a dependency"
+    )]
     pub fn prove_heights(
         &mut self,
         heights: impl IntoIterator<Item = Height>,
@@ -71,7 +76,8 @@ impl AccumulatorReader {
     ) -> Option<(Vec<(Height, Hash)>, Vec<Hash>)> {
         let first_height = self.accumulator.first_height;
         let heights = heights.into_iter().filter(|height| (first_height..state_height).contains(height));
-        let leaves: Vec<_> = heights.map(|height| Some((height, self.read_leaf(height)?))).collect::<Option<_>>()?;
+        let leaves: Vec<_> =
+            heights.map(|height| Some((height, self.read_leaf(height)?))).collect::<Option<_>>()?;
         if leaves.is_empty() {
             return Some(Default::default());
         }

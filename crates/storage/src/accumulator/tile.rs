@@ -80,7 +80,8 @@ impl Tile {
     pub fn expand_nodes(&mut self, candidate: &Self) -> bool {
         let old_nodes = std::mem::take(&mut self.nodes);
         for node @ (subtree, hash) in &old_nodes {
-            let lower_nodes = candidate.find_nodes(*subtree).filter(|_| candidate.compute_hash(*subtree) == Some(*hash));
+            let lower_nodes =
+                candidate.find_nodes(*subtree).filter(|_| candidate.compute_hash(*subtree) == Some(*hash));
             self.nodes.extend_from_slice(lower_nodes.unwrap_or(std::slice::from_ref(node)));
         }
         self.nodes.len() > old_nodes.len()

@@ -1,5 +1,6 @@
 //! Crash and damage tests of every file type, on the simulated disk unless named otherwise.
 
+mod accumulator;
 mod backfill;
 mod block_log;
 mod checkpoint;

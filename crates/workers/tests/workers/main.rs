@@ -1,6 +1,7 @@
 //! The workers on the simulated disk, driven as the engine drives them.
 
 mod backfill;
+mod block_proofs;
 mod boot;
 mod fees;
 mod follower;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::{BackfillJob, ExecutionJob, PageVerdict, UnprovenDecision};
+use jonquil_engine::{BackfillJob, ExecutionJob, PageVerdict, SyncRequest, SyncResponse, UnprovenDecision};
 use jonquil_storage::{BlockLog, ChangeProofStore, CheckpointStore, SimulatedDisk};
 use jonquil_types::testing::{approve_change, build_added_validator, certify_vote};
 use jonquil_types::*;
-use jonquil_workers::{StorageConfig, import_blocks};
+use jonquil_workers::{StorageConfig, WorkerError, import_blocks};
 
 use crate::follower_simulation::{Behavior, Options, Simulation};
 use crate::harness::{Chain, Node, damage_file};
@@ -21,13 +21,14 @@ fn build_replacement(committee: &Committee) -> Arc<SignedChange> {
     Arc::new(approve_change(0, committee, ValidatorChange::new(committee, removed, added)))
 }
 
-/// In epoch 0, each block includes the certificate of the block three heights below.
-fn build_chain() -> Chain {
+/// In epoch 0, each block has `rules_version`, and includes the certificate of the block three heights below.
+fn build_chain(rules_version: RulesVersion) -> Chain {
     Chain::with_metadata(LAST_HEIGHT, 10, Duration::from_secs(20), |committee, blocks| {
         let height = blocks.len() as u64 + 1;
         let validator_change = (height == CHANGE_HEIGHT).then(|| build_replacement(committee));
         let certificate = blocks.iter().rev().nth(2).map(|included| included.certificate.clone());
         (height <= CHANGE_HEIGHT).then(|| BlockMetadata {
+            rules_version,
             certificate,
             validator_change,
             ..Default::default()
@@ -75,8 +76,53 @@ fn run_job(node: &mut Node, job: BackfillJob) -> (u64, Option<PageVerdict>) {
 }
 
 #[test]
+fn backfill_stores_a_decision_that_no_block_names_only_with_its_leaf() {
+    let chain = build_chain(RulesVersion::LATEST);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer));
+    let id = node.workers.backfill.handle_job(BackfillJob::Scan).unwrap().missing_tile.unwrap();
+    run_job(&mut node, BackfillJob::Seek(Height(LAST_HEIGHT)));
+    let outcome = run_job(&mut node, encode_page(&chain, &peer, (16..=LAST_HEIGHT).rev()));
+    assert_eq!(outcome, (19, Some(PageVerdict::Unconfirmed { next_height: Height(0) })));
+
+    let response = peer.workers.serving.handle_request(SyncRequest::Tile(id));
+    let SyncResponse::Tile { hashes, .. } = response else { panic!("{response:?}") };
+    run_job(&mut node, BackfillJob::StoreTile { id, hashes });
+    // Height 19 is in the last window of its epoch, and height 10 is below a gap.
+    for height in [19, 10] {
+        run_job(&mut node, BackfillJob::Seek(Height(height)));
+        let outcome = run_job(&mut node, forge_page(&chain, chain.get_block(height).block));
+        assert_eq!(outcome, (height, Some(PageVerdict::Invalid)));
+        let outcome = run_job(&mut node, encode_page(&chain, &peer, [height].into_iter()));
+        assert_eq!(outcome, (height - 1, Some(PageVerdict::Short)));
+    }
+}
+
+#[test]
+fn import_verifies_a_retired_epoch_with_the_tiles_of_its_source() {
+    let chain = build_chain(RulesVersion::LATEST);
+    let source = chain.build_disk(LAST_HEIGHT);
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
+    let import_from = |source: &SimulatedDisk| {
+        let trusted_height = Height(CHANGE_HEIGHT + 1);
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, trusted_height)
+    };
+    // The leaves of this source span no subtree that the node knows.
+    assert_eq!(import_from(&chain.build_disk(10)).unwrap().imported_count, 0);
+
+    let (forged_source, block) = (source.take_snapshot(), chain.get_block(19).block);
+    let output = Arc::new(build_output(&block, Receipts::default()));
+    let certified = chain.certify_block(block, output.result.compute_hash());
+    let mut log = BlockLog::open_log(forged_source.to_shared(), 1).unwrap();
+    log.append_record(&BlockRecord::Commit { certified, output: Some(output) }).unwrap();
+    let result = import_from(&forged_source);
+    assert!(matches!(result, Err(WorkerError::InvalidImport { height: Height(19) })), "{result:?}");
+    assert_eq!(import_from(&source).unwrap().missing_count, 0);
+}
+
+#[test]
 fn backfill_stores_no_result_that_a_later_block_or_the_peers_contradict() {
-    let chain = build_chain();
+    let chain = build_chain(RulesVersion::V4);
     let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
     let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer));
     run_job(&mut node, BackfillJob::Scan);
@@ -103,7 +149,7 @@ fn backfill_stores_no_result_that_a_later_block_or_the_peers_contradict() {
 
 #[test]
 fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
-    let chain = build_chain();
+    let chain = build_chain(RulesVersion::V4);
     let peer_disk = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&peer_disk));
     let mut node = chain.boot_node(&disk);
@@ -131,7 +177,7 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
 
 #[test]
 fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
-    let mut chain = build_chain();
+    let mut chain = build_chain(RulesVersion::V4);
     chain.config.segment_bytes = 1;
     let source = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
@@ -144,7 +190,7 @@ fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
 
 #[test]
 fn import_skips_a_block_that_the_headers_of_its_source_refute() {
-    let mut chain = build_chain();
+    let mut chain = build_chain(RulesVersion::V4);
     chain.config.segment_bytes = 1;
     let source = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
@@ -161,12 +207,21 @@ fn import_skips_a_block_that_the_headers_of_its_source_refute() {
     assert_eq!([9, 13].map(|height| node.request_block(height).is_ok()), [false, true]);
 }
 
-/// The planted blocks end at height 12, which no other peer has, and replace those whose headers a peer has up to height 10.
 #[test]
-#[ignore = "known issue: the peers are asked only about the highest block below a gap"]
-#[should_panic(expected = "the planted block at height 10 is stored")]
 fn ancestors_of_an_unlinked_block_are_unproven_too() {
-    let chain = build_chain();
+    offer_planted_ancestors(RulesVersion::LATEST);
+}
+
+#[test]
+#[ignore = "known issue: before the accumulator, the peers are asked only about the highest block below a gap"]
+#[should_panic(expected = "the planted block at height 10 is stored")]
+fn ancestors_from_before_the_accumulator_are_unproven_too() {
+    offer_planted_ancestors(RulesVersion::V4);
+}
+
+/// The planted blocks end at height 12, which no other peer has, and replace those whose headers a peer has up to height 10.
+fn offer_planted_ancestors(rules_version: RulesVersion) {
+    let chain = build_chain(rules_version);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
     let mut node = chain.boot_node(&disk);
     let mut planted = vec![chain.get_block(6).block];
@@ -204,7 +259,7 @@ fn long_retired_epoch_is_imported_completely() {
         let position = BlockPosition { height, parent_id, ..Default::default() };
         let block = Arc::new(Block::new(
             position,
-            BlockMetadata { validator_change, ..Default::default() },
+            BlockMetadata { rules_version: RulesVersion::V4, validator_change, ..Default::default() },
             Vec::new(),
         ));
         parent_id = block.get_id();
