@@ -313,7 +313,7 @@ impl Verifier {
         }
         match history.verify_header(&certified) {
             Err(CertificateError::BeforeCheckpoint(_)) if self.requires_links => {
-                self.verify_before_checkpoint(&certified)?
+                self.verify_before_checkpoint(&certified, &history.get_committees()[0])?
             }
             result => result?,
         }

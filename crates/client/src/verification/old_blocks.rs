@@ -4,7 +4,7 @@
 use jonquil_api::{BlockDetail, BlockResult};
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertificateError, CertifiedHeader, Decision, ExecutionResult, Hash, Header, Height, Timestamp,
+    CertificateError, CertifiedHeader, Committee, Decision, ExecutionResult, Hash, Header, Height, Timestamp,
     TransactionId,
 };
 
@@ -86,10 +86,13 @@ impl Verifier {
     pub(super) fn verify_before_checkpoint(
         &self,
         certified: &CertifiedHeader,
+        trusted: &Committee,
     ) -> Result<(), VerificationError> {
         let CertifiedHeader { header, result, .. } = certified;
+        // This hash fixes the last block and result of a retired set.
+        let has_proofs_hash = trusted.proofs_hash.is_some();
         match self.earlier_history.get() {
-            Some(earlier) if header.height > earlier.find_retired_height() => {
+            Some(earlier) if header.height + u64::from(has_proofs_hash) > earlier.find_retired_height() => {
                 Ok(earlier.verify_header(certified)?)
             }
             _ if header.height == Height(0) => Err(CertificateError::WrongSubject.into()),

@@ -8,6 +8,7 @@ use jonquil_client::{
     BlockDetail, Client, ClientConfig, ClientError, Outcome, TransactionLookup, VerificationError,
 };
 use jonquil_rpc::Backend;
+use jonquil_state::{BlockProof, State};
 use jonquil_types::testing::{approve_change, build_added_validator, certify_vote};
 use jonquil_types::*;
 use serde_json::{Value, json};
@@ -15,6 +16,9 @@ use serde_json::{Value, json};
 use crate::mock_chain::*;
 use crate::proxy::{RawConnection, start_proxy};
 use crate::validator_changes::sign_rotation;
+
+/// Retired blocks need links under the first version, and block proofs under the second.
+const RULES_VERSIONS: [RulesVersion; 2] = [RulesVersion::V4, RulesVersion::LATEST];
 
 /// Commits a change, and returns its proof.
 fn commit_rotation(chain: &Chain, node: &Node) -> Arc<ChangeProof> {
@@ -142,13 +146,18 @@ struct RetiredChain {
 
 impl RetiredChain {
     /// The blocks are 1 s apart, and the window of `payment` has the first four.
-    async fn new(last_height: u64) -> Self {
-        Self::with_payments(last_height, 2..=2).await
+    async fn new(rules_version: RulesVersion, last_height: u64) -> Self {
+        Self::with_payments(rules_version, last_height, 2..=2).await
     }
 
     /// Each of `heights` above 2 has a further payment.
-    async fn with_payments(last_height: u64, heights: std::ops::RangeInclusive<u64>) -> Self {
+    async fn with_payments(
+        rules_version: RulesVersion,
+        last_height: u64,
+        heights: std::ops::RangeInclusive<u64>,
+    ) -> Self {
         let chain = Chain::new(4);
+        *chain.rules_version.lock() = rules_version;
         chain.includes_certificates.store(true, std::sync::atomic::Ordering::Relaxed);
         let start_time = Timestamp::read_system_clock() - Duration::from_secs(last_height + 1);
         let payment = chain.sign_expiring_transfer(1, start_time + Duration::from_secs(5));
@@ -205,6 +214,16 @@ impl RetiredChain {
         client
     }
 
+    /// Returns a client with the proof, and its nodes: one that ends at height 7, and one that has only the newest block.
+    async fn build_client_with_gap(&self) -> (Client, [Node; 2]) {
+        let stopped = self.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
+        self.chain.set_first_stored_height(self.proof.header.height + 1);
+        let nodes = [stopped, self.chain.start_node().await];
+        let client = self.chain.build_client(&nodes.each_ref().map(Node::get_endpoint));
+        client.get_verifier().add_change_proof(&self.proof).unwrap();
+        (client.with_min_height(Height(0)), nodes)
+    }
+
     /// Returns the block at `height` with other `transactions`.
     fn forge_block(&self, height: u64, transactions: Vec<Transaction>) -> Block {
         let position = self.chain.get_block(Height(height)).block.get_header().get_position();
@@ -214,22 +233,24 @@ impl RetiredChain {
 
 #[tokio::test]
 async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance() {
-    for last_height in [10, 4200] {
-        let retired = RetiredChain::new(last_height).await;
-        let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
-        let client = retired.build_client(forged, retired.payment.get_id()).await;
-        assert_eq!(
-            expect_confirmed(client.resolve_transaction(&retired.payment).await).get_height(),
-            Height(2)
-        );
-        let unsent = retired.chain.sign_expiring_transfer(2, retired.payment.get_window().expires_at);
-        assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+    for rules_version in RULES_VERSIONS {
+        for last_height in [10, 4200] {
+            let retired = RetiredChain::new(rules_version, last_height).await;
+            let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
+            let client = retired.build_client(forged, retired.payment.get_id()).await;
+            assert_eq!(
+                expect_confirmed(client.resolve_transaction(&retired.payment).await).get_height(),
+                Height(2)
+            );
+            let unsent = retired.chain.sign_expiring_transfer(2, retired.payment.get_window().expires_at);
+            assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+        }
     }
 }
 
 #[tokio::test]
 async fn expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive() {
-    let retired = RetiredChain::new(5500).await;
+    let retired = RetiredChain::new(RulesVersion::V4, 5500).await;
     // The links take at least 11 s.
     let (delay_sender, delays) = std::sync::mpsc::channel();
     let delay_answer = move |_: &mut Value| _ = delay_sender.send(Duration::from_millis(2));
@@ -252,24 +273,24 @@ async fn expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive() {
 
 #[tokio::test]
 async fn links_come_from_several_nodes_if_none_has_them_all() {
-    let retired = RetiredChain::new(10).await;
-    let chain = &retired.chain;
-    let stopped = chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
-    chain.set_first_stored_height(Height(8));
-    let pruned = chain.start_node().await;
-    let client = chain.build_client(&[pruned.get_endpoint(), stopped.get_endpoint()]);
-    client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
-    let block = client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
-    assert_eq!(block.header.block_id, chain.get_block(Height(2)).block.get_id());
+    for rules_version in RULES_VERSIONS {
+        let retired = RetiredChain::new(rules_version, 10).await;
+        let chain = &retired.chain;
+        let stopped = chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
+        chain.set_first_stored_height(Height(8));
+        let pruned = chain.start_node().await;
+        let client = chain.build_client(&[pruned.get_endpoint(), stopped.get_endpoint()]);
+        client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
+        let block = client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
+        assert_eq!(block.header.block_id, chain.get_block(Height(2)).block.get_id());
+    }
 }
 
 #[tokio::test]
 async fn old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks() {
     for last_height in [10, 100] {
-        let retired = RetiredChain::new(last_height).await;
-        let stopped = retired.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
-        let client = retired.chain.build_client(&[stopped.get_endpoint()]).with_min_height(Height(0));
-        client.get_verifier().add_change_proof(&retired.proof).unwrap();
+        let retired = RetiredChain::new(RulesVersion::V4, last_height).await;
+        let (client, _nodes) = retired.build_client_with_gap().await;
         wait_until(async || {
             matches!(
                 client.get_transaction(retired.payment.get_id()).await,
@@ -282,10 +303,9 @@ async fn old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks() 
 
 #[tokio::test]
 async fn links_that_were_missing_once_are_required_again() {
-    let (retired, link_count) = (RetiredChain::new(10).await, Arc::new(AtomicUsize::new(0)));
-    let stopped = retired.chain.restart_node(tempfile::TempDir::new().unwrap(), 0, Height(7)).await;
-    let first_client = retired.chain.build_client(&[stopped.get_endpoint()]).with_min_height(Height(0));
-    first_client.get_verifier().add_change_proof(&retired.proof).unwrap();
+    let (retired, link_count) =
+        (RetiredChain::new(RulesVersion::V4, 10).await, Arc::new(AtomicUsize::new(0)));
+    let (first_client, _nodes) = retired.build_client_with_gap().await;
     first_client.get_block(Some(Height(2)), BlockDetail::Header).await.unwrap();
 
     let counter = link_count.clone();
@@ -303,7 +323,8 @@ async fn links_that_were_missing_once_are_required_again() {
 
 #[tokio::test]
 async fn read_far_below_the_end_of_a_retired_epoch_fetches_no_links() {
-    let (retired, header_count) = (RetiredChain::new(100).await, Arc::new(AtomicUsize::new(0)));
+    let (retired, header_count) =
+        (RetiredChain::new(RulesVersion::V4, 100).await, Arc::new(AtomicUsize::new(0)));
     let counter = header_count.clone();
     let count_header = move |result: &mut Value| {
         counter.fetch_add(result.get("certifiedHeader").is_some().into(), Ordering::Relaxed);
@@ -318,44 +339,50 @@ async fn read_far_below_the_end_of_a_retired_epoch_fetches_no_links() {
 
 #[tokio::test]
 async fn retired_quorum_cannot_confirm_with_a_false_block_or_result() {
-    // No block includes the result of height 9.
-    for (height, has_true_header) in [(2, false), (2, true), (9, false), (9, true)] {
-        let retired = RetiredChain::new(10).await;
-        let (chain, unsent) = (&retired.chain, retired.chain.sign_transfer(2));
-        let mut forged = forge_header(chain, &retired.forge_block(height, vec![unsent.clone()]));
-        if has_true_header {
-            forged.header = chain.get_block(Height(height)).block.get_header().clone();
-            let decision =
-                Decision { block_id: forged.header.compute_id(), result_hash: forged.result.compute_hash() };
-            let vote = Vote { ballot: Ballot::Precommit(Some(decision)), ..forged.certificate.vote };
-            forged.certificate = chain.sign_vote(vote);
+    for rules_version in RULES_VERSIONS {
+        // No block includes the result of height 9.
+        for (height, has_true_header) in [(2, false), (2, true), (9, false), (9, true)] {
+            let retired = RetiredChain::new(rules_version, 10).await;
+            let (chain, unsent) = (&retired.chain, retired.chain.sign_transfer(2));
+            let mut forged = forge_header(chain, &retired.forge_block(height, vec![unsent.clone()]));
+            if has_true_header {
+                forged.header = chain.get_block(Height(height)).block.get_header().clone();
+                let decision = Decision {
+                    block_id: forged.header.compute_id(),
+                    result_hash: forged.result.compute_hash(),
+                };
+                let vote = Vote { ballot: Ballot::Precommit(Some(decision)), ..forged.certificate.vote };
+                forged.certificate = chain.sign_vote(vote);
+            }
+            let client = retired.build_client(forged, unsent.get_id()).await;
+            let lookup = client.with_endpoint_order(&[0]).get_transaction(unsent.get_id()).await;
+            assert!(lookup.is_err(), "{lookup:?}");
+            let block = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap();
+            assert_eq!(block.header.result, chain.get_block(Height(height)).output.result);
+            let lookup = client.get_transaction(retired.payment.get_id()).await;
+            assert!(matches!(lookup, Ok(TransactionLookup::Confirmed(it)) if !it.receipt_bytes.is_empty()));
         }
-        let client = retired.build_client(forged, unsent.get_id()).await;
-        let lookup = client.with_endpoint_order(&[0]).get_transaction(unsent.get_id()).await;
-        assert!(lookup.is_err(), "{lookup:?}");
-        let block = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap();
-        assert_eq!(block.header.result, chain.get_block(Height(height)).output.result);
-        let lookup = client.get_transaction(retired.payment.get_id()).await;
-        assert!(matches!(lookup, Ok(TransactionLookup::Confirmed(it)) if !it.receipt_bytes.is_empty()));
     }
 }
 
 #[tokio::test]
 async fn stream_takes_only_the_true_blocks_of_a_retired_quorum() {
-    let retired = RetiredChain::new(10).await;
-    let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
-    let client = retired.build_client(forged, retired.payment.get_id()).await;
-    let mut stream = client.subscribe_blocks(Some(Height(1))).await.unwrap();
-    for height in (1..=11).map(Height) {
-        let block_id = stream.receive_update().await.unwrap().header.block_id;
-        assert_eq!(block_id, retired.chain.get_block(height).block.get_id());
+    for rules_version in RULES_VERSIONS {
+        let retired = RetiredChain::new(rules_version, 10).await;
+        let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
+        let client = retired.build_client(forged, retired.payment.get_id()).await;
+        let mut stream = client.subscribe_blocks(Some(Height(1))).await.unwrap();
+        for height in (1..=11).map(Height) {
+            let block_id = stream.receive_update().await.unwrap().header.block_id;
+            assert_eq!(block_id, retired.chain.get_block(height).block.get_id());
+        }
     }
 }
 
 #[tokio::test]
 async fn results_of_a_history_page_and_of_a_stream_are_fetched_concurrently() {
     for is_stream in [false, true] {
-        let retired = RetiredChain::with_payments(30, 2..=20).await;
+        let retired = RetiredChain::with_payments(RulesVersion::V4, 30, 2..=20).await;
         // The proxy drops whole blocks, but for a stream's first, so a client that awaits each requests no further one.
         let (sender, mut block_counts) = tokio::sync::watch::channel(0);
         let count_blocks = move |result: &mut Value| {
@@ -395,19 +422,92 @@ async fn results_of_a_history_page_and_of_a_stream_are_fetched_concurrently() {
 
 #[tokio::test]
 async fn forged_last_block_of_a_retired_quorum_conflicts_with_its_successor() {
-    let mut retired = RetiredChain::new(10).await;
-    let last = retired.chain.get_block(Height(10)).block;
-    let unsent = vec![retired.chain.sign_transfer(2)];
-    let block = Block::new(last.get_header().get_position(), last.get_metadata().clone(), unsent);
-    let forged = forge_header(&retired.chain, &block);
-    let certified = CertifiedBlock { block: Arc::new(block), certificate: forged.certificate.clone() };
-    retired.proof = ChangeProof::from_block(&certified).unwrap();
-    let client = retired.build_client(forged, retired.payment.get_id()).await;
-    client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
-    let result = client.get_block(Some(Height(10)), BlockDetail::Header).await;
-    let conflict = VerificationError::ConflictingCertificates(Height(10));
-    assert!(
-        matches!(&result, Err(ClientError::Verification { error, .. }) if *error == conflict),
-        "{result:?}"
-    );
+    for rules_version in RULES_VERSIONS {
+        let mut retired = RetiredChain::new(rules_version, 10).await;
+        let last = retired.chain.get_block(Height(10)).block;
+        let unsent = vec![retired.chain.sign_transfer(2)];
+        let block = Block::new(last.get_header().get_position(), last.get_metadata().clone(), unsent);
+        let forged = forge_header(&retired.chain, &block);
+        let certified = CertifiedBlock { block: Arc::new(block), certificate: forged.certificate.clone() };
+        retired.proof = ChangeProof::from_block(&certified).unwrap();
+        let client = retired.build_client(forged, retired.payment.get_id()).await;
+        client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
+        let result = client.get_block(Some(Height(10)), BlockDetail::Header).await;
+        let conflict = VerificationError::ConflictingCertificates(Height(10));
+        assert!(
+            matches!(&result, Err(ClientError::Verification { error, .. }) if *error == conflict),
+            "{result:?}"
+        );
+    }
+}
+
+/// Links do not reach height 1, and no block includes the result of height 99. The last case has no block proof at all.
+#[tokio::test]
+async fn retired_quorum_can_forge_no_state_root_at_any_distance() {
+    for (height, has_proofs) in [(1, true), (99, true), (1, false)] {
+        let retired = RetiredChain::new(RulesVersion::LATEST, 100).await;
+        let stored = retired.chain.get_block(Height(height));
+        let result = ExecutionResult { state_root: Hash([7; 32]), ..stored.output.result };
+        let decision = Decision { block_id: stored.block.get_id(), result_hash: result.compute_hash() };
+        let vote = Vote { ballot: Ballot::Precommit(Some(decision)), ..stored.certificate.vote };
+        let header = stored.block.get_header().clone();
+        let forged = CertifiedHeader { header, result, certificate: retired.chain.sign_vote(vote) };
+        let replace_block = move |result: &mut Value| {
+            if result.get("blockId").is_some() && result["height"] == height {
+                result["certifiedHeader"] = json!(jonquil_api::Encoded::from_value(&forged));
+            } else if result.get("proof").is_some() && !has_proofs {
+                result.take();
+            }
+        };
+        let client =
+            retired
+                .chain
+                .build_client(&[start_proxy(retired.node.get_endpoint(), |_| (), replace_block).await]);
+        client.get_verifier().add_change_proof(&retired.proof).unwrap();
+        let error = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap_err();
+        assert_eq!(error.to_string().contains("a block proof refutes"), has_proofs, "{error}");
+    }
+}
+
+/// The state of the forged anchor has no accumulator, which would leave height 1 to its certificate.
+#[tokio::test]
+async fn retired_quorum_cannot_anchor_a_block_proof() {
+    for anchor_height in [99, 100, 101] {
+        let retired = RetiredChain::new(RulesVersion::LATEST, 100).await;
+        let state = State::from_entries([([1], [1])]).unwrap();
+        let mut anchor = forge_header(&retired.chain, &retired.chain.get_block(Height(anchor_height)).block);
+        anchor.result.state_root = state.get_root();
+        let vote =
+            Vote { ballot: Ballot::Precommit(Some(anchor.compute_decision())), ..anchor.certificate.vote };
+        anchor.certificate = certify_vote(retired.chain.seed, &retired.chain.genesis.to_committee(), vote);
+        let forged = json!(jonquil_api::Encoded::from_value(&BlockProof::from_state(&state, anchor)));
+        let replace_proof =
+            move |result: &mut Value| result.get_mut("proof").into_iter().for_each(|it| *it = forged.clone());
+        let client =
+            retired
+                .chain
+                .build_client(&[start_proxy(retired.node.get_endpoint(), |_| (), replace_proof).await]);
+        client.get_verifier().add_change_proof(&retired.proof).unwrap();
+        let result = client.get_block(Some(Height(1)), BlockDetail::Header).await;
+        assert!(matches!(result, Err(ClientError::Verification { .. })), "{anchor_height}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn stream_needs_one_block_proof_for_128_heights() {
+    let (retired, proof_count) =
+        (RetiredChain::new(RulesVersion::LATEST, 300).await, Arc::new(AtomicUsize::new(0)));
+    let counter = proof_count.clone();
+    let count_proof = move |result: &mut Value| {
+        _ = counter.fetch_add(result.get("proof").is_some().into(), Ordering::Relaxed)
+    };
+    let endpoints = [start_proxy(retired.node.get_endpoint(), |_| (), count_proof).await];
+    let config = ClientConfig { request_timeout: Duration::from_secs(60), ..ClientConfig::default() };
+    let client = Client::new(&retired.chain.genesis, &endpoints, config).unwrap();
+    client.get_block(Some(Height(301)), BlockDetail::Header).await.unwrap();
+    let mut stream = client.subscribe_blocks(Some(Height(1))).await.unwrap();
+    for height in (1..=301).map(Height) {
+        assert_eq!(stream.receive_update().await.unwrap().get_height(), height);
+    }
+    assert_eq!(proof_count.load(Ordering::Relaxed), 3);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, VerificationError};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
 use jonquil_rpc::Backend;
 use jonquil_types::limits::MAX_PROOFS_PER_PAGE;
 use jonquil_types::testing::{approve_change, build_added_validator, certify_empty_block};
@@ -72,36 +72,10 @@ async fn retired_set_cannot_certify_for_a_client_that_knows_the_change() {
     // The node learns of a commit on another thread.
     let client = client.with_min_height(chain.commit_block(Vec::new()));
     assert_eq!(client.get_block(None, BlockDetail::Header).await.unwrap().header.get_height(), Height(3));
-    let Err(ClientError::Verification { error, .. }) =
-        client.get_block(Some(Height(1)), BlockDetail::Header).await
-    else {
-        panic!("expected a verification error");
-    };
-    assert_eq!(error, VerificationError::Certificate(CertificateError::BeforeCheckpoint(Height(1))));
+    let old_block = client.get_block(Some(Height(1)), BlockDetail::Header).await.unwrap();
+    assert_eq!(old_block.header.block_id, chain.get_block(Height(1)).block.get_id());
     let other_client = Client::new(&Chain::new(4).genesis, &[node.get_endpoint()], config);
     assert!(matches!(other_client, Err(ClientError::ForeignCheckpoint)));
-}
-
-#[tokio::test]
-async fn history_is_readable_back_to_a_trusted_checkpoint() {
-    let chain = Chain::new(4);
-    let node = chain.start_node().await;
-    let old_height = chain.commit_block(vec![chain.sign_transfer(1)]);
-    commit_rotation(&chain, &node, 4);
-    let new_height = chain.commit_block(vec![chain.sign_transfer(1)]);
-    let trusted_checkpoint = Some(Committee::clone(chain.history.lock().get_latest()));
-    let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
-    let client =
-        Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap().with_min_height(new_height);
-
-    let page = client.get_account_history(get_address(1), None, 10).await.unwrap().value;
-    assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.get_position().height)), [new_height]);
-    let result = client.get_account_history(get_address(1), page.next_cursor, 10).await;
-    let expected = VerificationError::Certificate(CertificateError::BeforeCheckpoint(old_height));
-    assert!(
-        matches!(&result, Err(ClientError::Verification { error, .. }) if *error == expected),
-        "{result:?}"
-    );
 }
 
 #[tokio::test]

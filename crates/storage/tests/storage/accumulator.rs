@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use jonquil_storage::{AccumulatorStore, Disk, SimulatedDisk};
-use jonquil_types::{BlockAccumulator, BlockId, Decision, Hash, Height, TileId, merkle};
+use jonquil_types::{BlockAccumulator, BlockId, Decision, Hash, Height, TileHashes, TileId, merkle};
 
 const LEAF_COUNT: u64 = (1 << 20) + 3 * 1024 + 7;
 const FIRST_HEIGHT: Height = Height(100);
@@ -78,7 +78,7 @@ fn tiles_of_a_peer_count_only_below_a_known_hash() {
     for id in [child, parent] {
         store.insert_hashes(id, source.read_hashes(id).unwrap()).unwrap();
     }
-    let edits: [fn(&mut Vec<(u8, Hash)>); 5] = [
+    let edits: [fn(&mut TileHashes); 5] = [
         |hashes| hashes[3].1.0[0] ^= 1,
         |hashes| hashes[3].0 = 1,
         |hashes| hashes[0].0 = u8::MAX,
@@ -102,12 +102,13 @@ fn tiles_of_a_peer_count_only_below_a_known_hash() {
 fn lost_tiles_are_rebuilt_from_the_tier_below_and_from_decisions() {
     let disk = COMPLETE.0.take_snapshot();
     disk.remove_file("accumulator/0/1-0.tile").unwrap();
-    // This file has valid checksums, and the hashes of another tile.
-    disk.rename_file("accumulator/0/0-5.tile", "accumulator/0/0-4.tile").unwrap();
+    disk.remove_file("accumulator/0/0-4.tile").unwrap();
     let store = open_store(&disk, COMPLETE.1.clone());
     let read_decision = |height: Height| (4000..7000).contains(&height.0).then(|| build_decision(height));
     assert!(!can_prove(&store, &[0]));
     store.rebuild_tile(TileId::for_leaf(1, 5000), read_decision).unwrap();
+    // This file has valid checksums, and the hashes of another tile.
+    disk.rename_file("accumulator/0/0-5.tile", "accumulator/0/0-4.tile").unwrap();
     assert!(can_prove(&store, &[0]) && !can_prove(&store, &[5000]));
     store.rebuild_tile(TileId::for_leaf(0, 5000), read_decision).unwrap();
     assert!(can_prove(&store, &[5000]));

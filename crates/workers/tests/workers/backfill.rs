@@ -432,7 +432,7 @@ fn scrub_verifies_a_thousand_small_commits_in_four_steps() {
 
 #[test]
 fn block_below_the_trusted_height_never_rests_on_its_certificate_alone() {
-    let chain = Chain::new(LAST_HEIGHT, 10);
+    let chain = Chain::without_accumulator(LAST_HEIGHT, 10, BLOCK_SPACING);
     let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
     let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 3));
     node.workers.backfill.set_trusted_height(Height(20));

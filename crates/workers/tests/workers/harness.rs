@@ -14,7 +14,7 @@ use jonquil_types::*;
 use jonquil_workers::*;
 
 /// The validity window spans six blocks.
-const BLOCK_SPACING: Duration = Duration::from_secs(20);
+pub const BLOCK_SPACING: Duration = Duration::from_secs(20);
 
 pub const DEPENDENT_PAYLOAD: &[u8] = b"dependent";
 
@@ -78,6 +78,7 @@ pub struct Chain {
     pub config: StorageConfig,
     pub restores_snapshots: bool,
     block_spacing: Duration,
+    rules_version: RulesVersion,
     blocks: Vec<CertifiedBlock>,
     /// The roots are indexed by height.
     roots: Vec<Hash>,
@@ -121,6 +122,20 @@ impl Chain {
         block_spacing: Duration,
         build_metadata: impl Fn(&Committee, &[CertifiedBlock]) -> Option<BlockMetadata>,
     ) -> Self {
+        Self::with_rules(RulesVersion::LATEST, block_count, entry_count, block_spacing, build_metadata)
+    }
+
+    pub fn without_accumulator(block_count: u64, entry_count: u32, block_spacing: Duration) -> Self {
+        Self::with_rules(RulesVersion::V4, block_count, entry_count, block_spacing, |_, _| None)
+    }
+
+    fn with_rules(
+        rules_version: RulesVersion,
+        block_count: u64,
+        entry_count: u32,
+        block_spacing: Duration,
+        build_metadata: impl Fn(&Committee, &[CertifiedBlock]) -> Option<BlockMetadata>,
+    ) -> Self {
         let genesis_state =
             State::from_entries((0..entry_count).map(|index| (index.to_be_bytes(), [0; 40]))).unwrap();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), genesis_state.get_root());
@@ -136,6 +151,7 @@ impl Chain {
             genesis_state,
             config,
             block_spacing,
+            rules_version,
             blocks: Vec::new(),
             restores_snapshots: true,
         };
@@ -174,7 +190,7 @@ impl Chain {
         let position = BlockPosition { height: Height(height), parent_id, time, ..Default::default() };
         Arc::new(Block::new(
             position,
-            BlockMetadata::default(),
+            BlockMetadata { rules_version: self.rules_version, ..Default::default() },
             vec![sign_transaction(chain_id, 0, height, time, payload)],
         ))
     }

@@ -3,9 +3,12 @@ use std::time::Duration;
 
 use jonquil_engine::{Event, Message, SyncRequest, SyncResponse, Verifier};
 use jonquil_storage::{HeaderArchive, SimulatedDisk};
-use jonquil_types::{Height, MAX_CHAINED_HEADERS, ValidatorIndex};
+use jonquil_types::testing::{approve_change, build_added_validator};
+use jonquil_types::{
+    BlockMetadata, Height, MAX_CHAINED_HEADERS, RulesVersion, ValidatorChange, ValidatorIndex,
+};
 
-use crate::harness::{Chain, Node};
+use crate::harness::{BLOCK_SPACING, Chain, Node};
 
 /// Returns the heights up to `last_height` for which `node` serves no verifiable header.
 fn list_missing_headers(chain: &Chain, node: &mut Node, last_height: u64) -> Vec<u64> {
@@ -22,7 +25,7 @@ fn list_missing_headers(chain: &Chain, node: &mut Node, last_height: u64) -> Vec
 
 #[test]
 fn headers_of_pruned_blocks_survive_a_power_loss_at_every_write() {
-    let mut chain = Chain::new(40, 3);
+    let mut chain = Chain::without_accumulator(40, 3, BLOCK_SPACING);
     chain.config.retained_blocks = Some(1);
     let initial_disk = chain.build_disk(24);
     for operation_count in 0.. {
@@ -44,7 +47,7 @@ fn headers_of_pruned_blocks_survive_a_power_loss_at_every_write() {
 #[test]
 fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() {
     let file_height_count = MAX_CHAINED_HEADERS as u64;
-    let mut chain = Chain::new(1200, 3);
+    let mut chain = Chain::without_accumulator(1200, 3, BLOCK_SPACING);
     (chain.config.checkpoint_interval, chain.config.segment_bytes) = (NonZeroU64::new(50), 20_000);
     let disk = chain.build_disk(1150);
     chain.config.retained_blocks = Some(1);
@@ -63,6 +66,29 @@ fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() 
 
     HeaderArchive::new(disk.to_shared()).remove_headers_below(Height(file_height_count + 1)).unwrap();
     assert_eq!(list_missing_headers(&chain, &mut node, 1200), Vec::from_iter(1..file_height_count));
+}
+
+#[test]
+fn headers_are_archived_only_to_the_end_of_the_epoch_of_the_upgrade() {
+    for (upgrade_height, expected_missing) in [(1, 1..=20), (5, 12..=20)] {
+        let mut chain = Chain::with_metadata(40, 3, BLOCK_SPACING, |committee, blocks| {
+            let height = blocks.len() + 1;
+            let added = vec![build_added_validator(0, 1, "a:1".into())];
+            let change = ValidatorChange::new(committee, Vec::new(), added);
+            Some(BlockMetadata {
+                rules_version: if height < upgrade_height { RulesVersion::V4 } else { RulesVersion::V5 },
+                validator_change: (height == 10).then(|| approve_change(0, committee, change).into()),
+                ..Default::default()
+            })
+        });
+        chain.config.retained_blocks = Some(1);
+        let mut node = chain.boot_node(&chain.build_disk(40));
+        let is_missing = |height: &u64| {
+            let response = node.workers.serving.handle_request(SyncRequest::Headers(Height(*height)));
+            matches!(response, SyncResponse::Headers { chain: None, .. })
+        };
+        assert_eq!(Vec::from_iter((1..=20).filter(is_missing)), Vec::from_iter(expected_missing));
+    }
 }
 
 /// Returns a chain with a block every second, and the disk of its node at height 200.
@@ -122,7 +148,7 @@ fn peer_that_reads_each_new_checkpoint_closes_none_of_another() {
 #[test]
 fn headers_of_an_abandoned_branch_are_replaced() {
     let [abandoned_chain, chain] = [19, 20].map(|seconds| {
-        let mut chain = Chain::with_spacing(40, 3, Duration::from_secs(seconds));
+        let mut chain = Chain::without_accumulator(40, 3, Duration::from_secs(seconds));
         chain.config.retained_blocks = Some(1);
         chain
     });

@@ -1,0 +1,100 @@
+//! What a client with a trusted checkpoint reads of the heights before it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_client::{Client, ClientConfig, ClientError, Outcome, TransactionLookup, VerificationError};
+use jonquil_rpc::Backend;
+use jonquil_types::testing::{approve_change, build_added_validator};
+use jonquil_types::*;
+
+use crate::mock_chain::*;
+
+struct CheckpointedChain {
+    chain: Arc<Chain>,
+    _node: Node,
+    client: Client,
+    /// They are at heights 1, 3 and 5.
+    payments: Vec<Transaction>,
+}
+
+impl CheckpointedChain {
+    /// Height 2 replaces all validators, and height 4 changes a parameter. The checkpoint starts at height 5.
+    async fn new(rules_version: RulesVersion) -> Self {
+        let (chain, mut payments) = (Chain::new(4), Vec::new());
+        let (node, start_time) =
+            (chain.start_node().await, Timestamp::read_system_clock() - Duration::from_secs(50));
+        *chain.rules_version.lock() = rules_version;
+        for height in 1..=5 {
+            let (time, committee) =
+                (start_time + Duration::from_secs(10 * height), chain.history.lock().get_latest().clone());
+            chain.set_block_time(Some(time));
+            if height % 2 == 1 {
+                let payment = chain.sign_expiring_transfer(height, time + Duration::from_secs(1));
+                chain.commit_block(vec![payment.clone()]);
+                payments.push(payment);
+                continue;
+            }
+            let removed = committee.validators.as_slice().iter().map(|it| it.public_key).collect();
+            let added = (4..8).map(|index| build_added_validator(chain.seed, index, "localhost:1".into()));
+            let change = match height {
+                2 => ValidatorChange::new(&committee, removed, added.collect()),
+                _ => {
+                    let parameters =
+                        ParameterChange { block_interval_us: Some(100_000), ..Default::default() };
+                    ValidatorChange::from_parameters(&committee, parameters)
+                }
+            };
+            node.backend.submit_validator_change(Arc::new(approve_change(chain.seed, &committee, change)));
+            chain.commit_block(Vec::new());
+        }
+        let trusted_checkpoint = Some(Committee::clone(chain.history.lock().get_latest()));
+        let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+        let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
+        Self { chain, _node: node, client: client.with_min_height(Height(5)), payments }
+    }
+
+    /// Returns the heights of the entries of all pages, and the error that has ended them.
+    async fn read_history(&self) -> (Vec<u64>, Option<ClientError>) {
+        let (mut heights, mut cursor) = (Vec::new(), None);
+        while heights.is_empty() || cursor.is_some() {
+            let page = match self.client.get_account_history(get_address(1), cursor, 10).await {
+                Ok(page) => page.value,
+                Err(error) => return (heights, Some(error)),
+            };
+            heights.extend(page.entries.iter().map(|entry| entry.get_position().height.0));
+            cursor = page.next_cursor;
+        }
+        (heights, None)
+    }
+}
+
+#[tokio::test]
+async fn checkpoint_hides_no_history_since_the_upgrade() {
+    assert_eq!(
+        CheckpointedChain::new(RulesVersion::LATEST).await.read_history().await,
+        (vec![5, 3, 1], None)
+    );
+}
+
+#[tokio::test]
+async fn earlier_history_is_readable_back_to_a_retired_set_and_no_node_is_blamed() {
+    let (heights, error) = CheckpointedChain::new(RulesVersion::V4).await.read_history().await;
+    let Some(ClientError::Verification { error, .. }) = error else { panic!("{error:?}") };
+    assert!(!error.to_string().contains("faulty"), "{error}");
+    let expected = VerificationError::Certificate(CertificateError::BeforeCheckpoint(Height(1)));
+    assert_eq!((heights, error), (vec![5, 3], expected));
+}
+
+#[tokio::test]
+async fn payment_before_the_checkpoint_is_found_and_an_unsent_one_expires() {
+    for rules_version in [RulesVersion::V4, RulesVersion::LATEST] {
+        let CheckpointedChain { chain, client, payments, _node } =
+            CheckpointedChain::new(rules_version).await;
+        let unsent = chain.sign_expiring_transfer(100, payments[1].get_window().expires_at);
+        assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+        assert_eq!(expect_confirmed(client.resolve_transaction(&payments[1]).await).get_height(), Height(3));
+        let lookup = client.get_transaction(payments[1].get_id()).await;
+        assert!(matches!(lookup, Ok(TransactionLookup::Confirmed(_))), "{lookup:?}");
+    }
+}
