@@ -1,7 +1,7 @@
 //! One WebSocket connection to one node.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -50,6 +50,11 @@ pub(crate) enum Purpose {
 
 pub(crate) type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
+/// The peer accepted the TCP connection, but no node answered the handshake: a load balancer reached no backend.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(crate) struct GatewayError(ConnectError);
+
 pub(crate) struct Connection {
     client: json_rpc::Client,
     endpoint_name: String,
@@ -58,6 +63,7 @@ pub(crate) struct Connection {
     /// The `sequence` of the next `sendTransactions` call.
     pub next_sequence: AtomicU64,
     received_bytes: Arc<AtomicU64>,
+    is_replaced: AtomicBool,
 }
 
 struct NamedParameters<T>(T);
@@ -125,7 +131,8 @@ impl Connection {
                 WsHandshakeError::Rejected { status_code: 429 } => {
                     parse_refusal(first_bytes.get().map_or(&[], Vec::as_slice)).into()
                 }
-                error => ConnectError::from(error),
+                WsHandshakeError::Rejected { status_code: ..500 } => ConnectError::from(error),
+                error => GatewayError(error.into()).into(),
             })?;
         let request_timeout = config.request_timeout;
         let client = json_rpc::Client::builder()
@@ -134,7 +141,8 @@ impl Connection {
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
             .build_with_tokio(FlushingSender { sender, flush_handle }, receiver);
         let names = methods::CONFIRMATIONS;
-        let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
+        let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await;
+        let subscription = subscription.map_err(|error| GatewayError(error.into()))?;
         let connection = Self {
             client,
             purpose,
@@ -142,8 +150,18 @@ impl Connection {
             endpoint_name: endpoint_name.to_owned(),
             next_sequence: 0.into(),
             received_bytes,
+            is_replaced: false.into(),
         };
         Ok((Arc::new(connection), subscription))
+    }
+
+    /// Whether its endpoint has changed to a connection with a better backend.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Acquire)
+    }
+
+    pub fn mark_replaced(&self) {
+        self.is_replaced.store(true, Ordering::Release);
     }
 
     pub fn get_received_bytes(&self) -> u64 {

@@ -1,18 +1,27 @@
 //! Opens the connections to one node when they are first needed.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use jonquil_api::locks::Mutex;
 use jonquil_api::{ConfirmationBatch, RpcError};
 use jonquil_dial::HostDialer;
+use jonquil_types::Backoff;
 use jsonrpsee::client_transport::ws::Url;
 use jsonrpsee::core::client::Subscription;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{Connection, Purpose};
-use crate::{ClientConfig, ClientError};
+use crate::ClientError;
+use crate::client::Context;
+use crate::connection::{ConnectError, Connection, GatewayError, Purpose};
 
-type Confirmations = Subscription<ConfirmationBatch>;
+/// The pause before a handshake is repeated.
+const HANDSHAKE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(800));
+
+pub(crate) type Confirmations = Subscription<ConfirmationBatch>;
 
 pub(crate) struct Connector {
     name: String,
@@ -20,6 +29,8 @@ pub(crate) struct Connector {
     dialer: HostDialer,
     /// The slots are indexed by `Purpose`.
     slots: [Slot; 2],
+    /// Connections that were closed or replaced.
+    closed_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -44,11 +55,19 @@ impl Connector {
             .map_err(|reason| ClientError::InvalidEndpoint { endpoint: name.to_owned(), reason })?;
         let port = url.port_or_known_default().unwrap_or_default();
         let dialer = HostDialer::new(format!("{}:{port}", url.host_str().unwrap_or_default()));
-        Ok(Self { name: name.to_owned(), url, dialer, slots: Default::default() })
+        Ok(Self { name: name.to_owned(), url, dialer, slots: Default::default(), closed_count: 0.into() })
     }
 
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    pub fn get_closed_count(&self) -> u64 {
+        self.closed_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_open_connection(&self, purpose: Purpose) -> Option<Arc<Connection>> {
+        self.slots[purpose as usize].connection.lock().clone()
     }
 
     pub fn is_open(&self, connection: &Arc<Connection>) -> bool {
@@ -57,11 +76,21 @@ impl Connector {
             .any(|slot| slot.connection.lock().as_ref().is_some_and(|it| Arc::ptr_eq(it, connection)))
     }
 
-    /// Returns the purpose of `connection`, or `None` if it was already closed.
-    pub fn close_connection(&self, connection: &Weak<Connection>) -> Option<Purpose> {
+    /// Puts `successor` in the slot of `connection`. Returns the purpose of that, or `None` if it was already closed.
+    pub fn replace_connection(
+        &self,
+        connection: &Weak<Connection>,
+        successor: Option<&Arc<Connection>>,
+    ) -> Option<Purpose> {
         [Purpose::Interactive, Purpose::Bulk].into_iter().find(|&purpose| {
             let mut current = self.slots[purpose as usize].connection.lock();
-            current.take_if(|current| Arc::as_ptr(current) == connection.as_ptr()).is_some()
+            let is_match =
+                current.as_ref().is_some_and(|current| Arc::as_ptr(current) == connection.as_ptr());
+            if is_match {
+                *current = successor.cloned();
+                self.closed_count.fetch_add(1, Ordering::Relaxed);
+            }
+            is_match
         })
     }
 
@@ -69,7 +98,7 @@ impl Connector {
     pub async fn get_connection(
         &self,
         purpose: Purpose,
-        config: &ClientConfig,
+        context: &Context,
         start_receiver: impl FnOnce(&Arc<Connection>, Confirmations),
     ) -> Result<Arc<Connection>, ClientError> {
         let slot = &self.slots[purpose as usize];
@@ -85,7 +114,7 @@ impl Connector {
             return Err(error.clone());
         }
         // Boxed, so that this rare path does not enlarge the future of every read.
-        let result = Box::pin(self.open_connection(purpose, config)).await;
+        let result = Box::pin(self.open_connection(purpose, context)).await;
         let (connection, confirmations) =
             result.inspect_err(|error| *last_failure = Some((Instant::now(), error.clone())))?;
         *slot.connection.lock() = Some(connection.clone());
@@ -96,34 +125,77 @@ impl Connector {
     /// Returns the interactive connection if it is open, or else one that closes when the caller drops it.
     pub async fn borrow_connection(
         &self,
-        config: &ClientConfig,
+        context: &Context,
     ) -> Result<(Arc<Connection>, Option<Confirmations>), ClientError> {
-        if let Some(connection) = self.slots[Purpose::Interactive as usize].connection.lock().clone() {
+        if let Some(connection) = self.get_open_connection(Purpose::Interactive) {
             return Ok((connection, None));
         }
-        let (connection, confirmations) = self.open_connection(Purpose::Interactive, config).await?;
+        let (connection, confirmations) = self.open_connection(Purpose::Interactive, context).await?;
         Ok((connection, Some(confirmations)))
     }
 
-    async fn open_connection(
+    /// Returns a connection that is in no slot.
+    pub async fn open_connection(
         &self,
         purpose: Purpose,
-        config: &ClientConfig,
+        context: &Context,
     ) -> Result<(Arc<Connection>, Confirmations), ClientError> {
-        let handshake = |stream| async {
-            timeout(
-                config.connect_timeout,
-                Connection::connect_to(stream, &self.url, &self.name, purpose, config),
-            )
-            .await
-            .unwrap_or_else(|_| Err(format!("no handshake within {:?}", config.connect_timeout).into()))
-        };
-        let result = self.dialer.dial_host(config.connect_timeout, handshake).await;
-        result.map_err(|reason| match reason.downcast::<RpcError>() {
+        self.dial_with_retries(purpose, context).await.map_err(|reason| match reason.downcast::<RpcError>() {
             Ok(error) => ClientError::ConnectionRefused { endpoint: self.name.clone(), error: *error },
             Err(reason) => {
                 ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() }
             }
         })
+    }
+
+    /// A load balancer that has yet to notice a stopped backend fails a handshake, or holds it while it retries that
+    /// backend. So further attempts start within `connect_timeout`: after a failure, and beside a slow one. A client
+    /// with another endpoint fails over instead.
+    async fn dial_with_retries(
+        &self,
+        purpose: Purpose,
+        context: &Context,
+    ) -> Result<(Arc<Connection>, Confirmations), ConnectError> {
+        let connect_timeout = context.config.connect_timeout;
+        let (started_at, mut backoff) = (Instant::now(), HANDSHAKE_BACKOFF);
+        let can_retry_after = |delay| {
+            context.has_single_endpoint() && started_at.elapsed().saturating_add(delay) < connect_timeout
+        };
+        let mut attempts = FuturesUnordered::from_iter([self.dial_node(purpose, context)]);
+        let slow_attempt_delay = connect_timeout / 2;
+        let mut delay = slow_attempt_delay;
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => {
+                    delay = backoff.record_failure();
+                    match result {
+                        Err(error) if error.is::<GatewayError>() && (!attempts.is_empty() || can_retry_after(delay)) => {}
+                        result => return result,
+                    }
+                }
+                () = sleep(delay), if attempts.is_empty() || can_retry_after(delay) => {
+                    attempts.push(self.dial_node(purpose, context));
+                    delay = slow_attempt_delay;
+                }
+            }
+        }
+    }
+
+    async fn dial_node(
+        &self,
+        purpose: Purpose,
+        context: &Context,
+    ) -> Result<(Arc<Connection>, Confirmations), ConnectError> {
+        let connect_timeout = context.config.connect_timeout;
+        let handshake = |stream| async {
+            timeout(
+                connect_timeout,
+                Connection::connect_to(stream, &self.url, &self.name, purpose, &context.config),
+            )
+            .await
+            .unwrap_or_else(|_| Err(format!("no handshake within {:?}", connect_timeout).into()))
+        };
+        self.dialer.dial_host(connect_timeout, handshake).await
     }
 }

@@ -1,5 +1,7 @@
 //! One node as the client sees it: two lazy connections, and the calls that the router asks for.
 
+mod backends;
+
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,10 +17,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::backends::BackendSearch;
+pub(crate) use self::backends::is_unhealthy_answer;
 use crate::client::Context;
 use crate::confirmations::receive_confirmations;
 use crate::connection::{Connection, Purpose};
-use crate::connector::Connector;
+use crate::connector::{Confirmations, Connector};
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, LINGER_FACTOR, Reply};
 use crate::verification::HeaderMap;
@@ -30,9 +34,12 @@ const MAX_CONCURRENT_READS: usize = 1024;
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
 /// A retry hint covers one call, but all concurrent lookups wait for it.
 const MIN_LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Connections on which one read is tried, if the client has no other endpoint.
+const MAX_READ_CONNECTION_COUNT: usize = 3;
 
 pub(crate) struct EndpointState {
-    connector: Connector,
+    pub connector: Connector,
+    backend_search: BackendSearch,
     pauses: MethodPauses,
     read_permits: Semaphore,
     pub linking_lock: Mutex<()>,
@@ -54,6 +61,7 @@ impl EndpointState {
         let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
         Ok(Self {
             connector: Connector::new(name)?,
+            backend_search: BackendSearch::new(),
             pauses: MethodPauses::default(),
             read_permits,
             linking_lock: Mutex::default(),
@@ -87,18 +95,36 @@ impl Endpoint {
 
     /// Drops `connection`, unless a newer connection has replaced it.
     pub fn close_connection(&self, connection: &Weak<Connection>) {
-        if self.get_state().connector.close_connection(connection) == Some(Purpose::Interactive) {
+        if self.get_state().connector.replace_connection(connection, None) == Some(Purpose::Interactive) {
             self.report_fault(Fault::Disconnected);
         }
     }
 
+    /// Replaces `connection` with `successor`, unless it is already closed. Its calls in progress continue.
+    pub fn swap_connection(
+        &self,
+        connection: &Arc<Connection>,
+        successor: Arc<Connection>,
+        confirmations: Confirmations,
+    ) {
+        let purpose =
+            self.get_state().connector.replace_connection(&Arc::downgrade(connection), Some(&successor));
+        connection.mark_replaced();
+        self.start_receiver(&successor, confirmations);
+        if purpose == Some(Purpose::Interactive) {
+            self.report_fault(Fault::Disconnected);
+        }
+    }
+
+    fn start_receiver(&self, connection: &Arc<Connection>, confirmations: Confirmations) {
+        let (context, connection) = (Arc::downgrade(&self.context), Arc::downgrade(connection));
+        tokio::spawn(receive_confirmations(context, self.index, connection, confirmations));
+    }
+
     pub async fn get_connection(&self, purpose: Purpose) -> Result<Arc<Connection>, ClientError> {
-        let start_receiver = |connection: &Arc<Connection>, subscription| {
-            let (context, connection) = (Arc::downgrade(&self.context), Arc::downgrade(connection));
-            tokio::spawn(receive_confirmations(context, self.index, connection, subscription));
-        };
-        let result =
-            self.get_state().connector.get_connection(purpose, &self.context.config, start_receiver).await;
+        let start_receiver =
+            |connection: &Arc<Connection>, confirmations| self.start_receiver(connection, confirmations);
+        let result = self.get_state().connector.get_connection(purpose, &self.context, start_receiver).await;
         result.inspect_err(|_| self.report_fault(Fault::Unresponsive))
     }
 
@@ -107,21 +133,43 @@ impl Endpoint {
         &self,
         purpose: Purpose,
         method: &str,
-        parameters: impl Serialize + Send,
+        parameters: impl Serialize + Send + Sync,
     ) -> Result<R, ClientError> {
         let (state, request_timeout) = (self.get_state(), self.context.config.request_timeout);
         let permit = timeout(request_timeout, state.read_permits.acquire()).await;
         let _permit = permit.map_err(|_| ClientError::QueueFull { endpoint: self.get_name() })?;
         state.pauses.check_method(method)?;
-        let connection = self.get_connection(purpose).await?;
-        self.call_on_connection(&connection, method, parameters).await.inspect_err(|error| {
-            let is_overloaded =
-                matches!(error, ClientError::NoResponse { .. }) && state.connector.is_open(&connection);
-            let retry_after = error.get_rpc_error().and_then(|error| error.retry_after);
-            if let Some(delay) = retry_after.or(is_overloaded.then_some(request_timeout)) {
-                state.pauses.pause_method(method, error, delay);
+        let (mut connection, mut connection_count) = (self.get_connection(purpose).await?, 1);
+        loop {
+            let error = match self.call_on_connection(&connection, method, &parameters).await {
+                Ok(result) => return Ok(result),
+                Err(error) => error,
+            };
+            let (is_unanswered, rpc_error) =
+                (matches!(error, ClientError::NoResponse { .. }), error.get_rpc_error());
+            let has_successor = if rpc_error.is_some_and(is_unhealthy_answer) {
+                self.search_backends().await;
+                connection.is_replaced()
+            } else {
+                // A call that has timed out has used up its time.
+                is_unanswered && error != connection.build_timeout_error()
+            };
+            if has_successor
+                && self.context.has_single_endpoint()
+                && connection_count < MAX_READ_CONNECTION_COUNT
+            {
+                connection = self.get_connection(purpose).await.map_err(|_| error)?;
+                connection_count += 1;
+                continue;
             }
-        })
+            let is_overloaded = is_unanswered && state.connector.is_open(&connection);
+            if let Some(delay) =
+                rpc_error.and_then(|it| it.retry_after).or(is_overloaded.then_some(request_timeout))
+            {
+                state.pauses.pause_method(method, &error, delay);
+            }
+            return Err(error);
+        }
     }
 
     async fn call_on_connection<R: DeserializeOwned>(
@@ -143,6 +191,9 @@ impl Endpoint {
         sent_at: Instant,
         byte_count: u64,
     ) {
+        if error.get_rpc_error().is_some_and(is_unhealthy_answer) {
+            self.start_backend_search();
+        }
         let ClientError::NoResponse { .. } = error else { return };
         let request_timeout = self.context.config.request_timeout;
         // A node that still sends is overloaded, and a new connection would cost it more than the call.
@@ -165,7 +216,12 @@ impl Endpoint {
         let result = self.call_on_connection(&connection, methods::GET_BLOCK, parameters).await?;
         let block = self
             .verify_answer(|verifier| verifier.verify_block(None, min_height, detail, Clone::clone(&result)));
-        Ok(block.await?.header)
+        let header = block.await?.header;
+        let newest = self.context.chain.verifier.get_highest_header();
+        if newest.is_some_and(|newest| self.context.is_superseded(&header, &newest)) {
+            self.start_backend_search();
+        }
+        Ok(header)
     }
 
     pub async fn watch_certificates(&self) -> Result<bool, ClientError> {
@@ -175,8 +231,7 @@ impl Endpoint {
 
     /// Leaves no new connection open, because most of the nodes that are asked become no standby.
     pub async fn fetch_region(&self) -> Result<String, ClientError> {
-        let (connection, _subscription) =
-            self.get_state().connector.borrow_connection(&self.context.config).await?;
+        let (connection, _subscription) = self.get_state().connector.borrow_connection(&self.context).await?;
         Ok(connection.call_method::<NodeStatus>(methods::GET_STATUS, [(); 0]).await?.region)
     }
 
@@ -207,6 +262,17 @@ impl Endpoint {
         };
         if results.len() != transactions.len() {
             return Err(self.reject_answer(VerificationError::WrongSubject("another number of results")));
+        }
+        if results
+            .iter()
+            .any(|result| matches!(result, SubmissionResult::Error(error) if is_unhealthy_answer(error)))
+        {
+            self.search_backends().await;
+            if connection.is_replaced() {
+                // The router resends after this error, whereas it would report the refusal.
+                let reason = "the node is stalled or behind, and its connection was replaced".into();
+                return Err(ClientError::NoResponse { endpoint: self.get_name(), reason });
+            }
         }
         if results.iter().any(is_omitted_confirmation) {
             _ = timeout(

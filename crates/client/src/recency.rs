@@ -14,6 +14,7 @@ use jonquil_types::Timestamp;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::client::Context;
 use crate::{Client, ClientError, VerifiedHeader};
 
 /// A poll that has found a recent block is replaced after this time, because the chain has moved on.
@@ -33,6 +34,13 @@ type TipPoll = watch::Receiver<Result<Option<Tip>, ClientError>>;
 #[derive(Default)]
 pub(crate) struct TipPolls(Mutex<VecDeque<(Instant, TipPoll)>>);
 
+impl Context {
+    /// Whether `tip` is newer than `header` by more than `max_block_age`.
+    pub fn is_superseded(&self, header: &VerifiedHeader, tip: &VerifiedHeader) -> bool {
+        tip.header.time - header.header.time > self.get_max_block_age()
+    }
+}
+
 impl Client {
     /// Whether `header` is older than `max_block_age` by the local clock. For the result of a read, that means
     /// that the chain has stalled, that every reachable endpoint is behind, or that the clock is ahead.
@@ -40,23 +48,33 @@ impl Client {
         Timestamp::read_system_clock() - header.header.time > self.context.get_max_block_age()
     }
 
-    /// Runs `read`, which reads at the latest height. Repeats it if another endpoint proves its answer outdated.
+    /// Runs `read`, which reads at the latest height. Repeats it if its answer is outdated, and another endpoint or
+    /// another backend of a load balancer is newer.
     pub(crate) async fn read_recent<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         read: impl Fn(Self) -> F,
         get_header: impl Fn(&T) -> &Arc<VerifiedHeader>,
     ) -> Result<T, ClientError> {
-        let answer = read(self.clone()).await?;
+        let endpoint = self.context.get_endpoint(*self.route.watch_activations().borrow());
+        let connector = &endpoint.get_state().connector;
+        let closed_count = connector.get_closed_count();
+        let mut answer = read(self.clone()).await?;
+        if self.is_outdated(get_header(&answer)) {
+            endpoint.search_backends().await;
+            if connector.get_closed_count() != closed_count {
+                answer = read(self.clone()).await?;
+            }
+        }
         let header = get_header(&answer);
         let Some(mut poll) = self.start_tip_poll(header) else { return Ok(answer) };
         // A recent block may be too close to the answer to supersede it, and an outdated one may be superseded itself.
         let is_decisive =
-            |tip: &Tip| self.is_superseded(header, &tip.header) && !self.is_outdated(&tip.header);
+            |tip: &Tip| self.context.is_superseded(header, &tip.header) && !self.is_outdated(&tip.header);
         _ = poll
             .wait_for(|found| found.as_ref().map_or(true, |tip| tip.as_ref().is_some_and(is_decisive)))
             .await;
         let newest = poll.borrow().clone()?;
-        let Some(tip) = newest.filter(|tip| self.is_superseded(header, &tip.header)) else {
+        let Some(tip) = newest.filter(|tip| self.context.is_superseded(header, &tip.header)) else {
             return Ok(answer);
         };
         read(self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
@@ -65,11 +83,10 @@ impl Client {
     /// Whether a much newer block than `header` is known to exist. It does not wait for the poll that it may start.
     pub(crate) fn is_lagging(&self, header: &VerifiedHeader) -> bool {
         self.start_tip_poll(header).is_some()
-            && self.get_verifier().get_highest_header().is_some_and(|tip| self.is_superseded(header, &tip))
-    }
-
-    fn is_superseded(&self, header: &VerifiedHeader, tip: &VerifiedHeader) -> bool {
-        tip.header.time - header.header.time > self.context.get_max_block_age()
+            && self
+                .get_verifier()
+                .get_highest_header()
+                .is_some_and(|tip| self.context.is_superseded(header, &tip))
     }
 
     /// Returns a poll that began less than `max_block_age` ago, unless `header` needs none. Polls overlap, so that

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::{Connection, MIN_TRANSFER_BYTES, Purpose, TRANSFER_INTERVAL};
+use crate::endpoint::is_unhealthy_answer;
 use crate::notification_queue::{NotificationQueue, SubscriptionEnd};
 use crate::routing::{EndpointIndex, Fault};
 use crate::topics::Topic;
@@ -178,10 +179,15 @@ impl<T> Stream<T> {
             Some(source) => source.endpoint_index,
             None => self.select_endpoint().await?,
         };
-        let update = self
-            .receive_from(index)
-            .await
-            .or_else(|error| self.record_failure(index, error).map(|()| None))?;
+        let update = match self.receive_from(index).await {
+            Ok(update) => update,
+            Err(error) => {
+                if error.get_rpc_error().is_none_or(is_unhealthy_answer) {
+                    self.client.context.get_endpoint(index).start_backend_search();
+                }
+                return self.record_failure(index, error).map(|()| None);
+            }
+        };
         Ok(update.inspect(|update| {
             (self.next_height, self.outage) = (update.get_height() + 1, None);
             self.client.raise_highest_height(update.get_height());
@@ -297,6 +303,7 @@ impl<T> Stream<T> {
         let (endpoint, timeout) =
             (self.client.context.get_endpoint(index), self.get_timeout(self.get_round_count()));
         let transfer_timeout = self.get_transfer_timeout(timeout);
+        self.source.take_if(|source| source.connection.is_replaced());
         let source = match &mut self.source {
             Some(source) => source,
             None => match self.open_source(index).await? {
@@ -346,6 +353,12 @@ impl<T> Stream<T> {
                     |it: &mut Source| it.record_update(wait_duration, block_time, is_lagging) > max_delay;
                 if self.source.take_if(is_slow).is_some() {
                     endpoint.report_fault(Fault::Unresponsive);
+                }
+                // A replay has old blocks too, but the stream does not wait for them.
+                if wait_duration >= self.client.get_block_interval() / MIN_CATCH_UP_SPEED
+                    && self.client.is_outdated(&update.header)
+                {
+                    endpoint.start_backend_search();
                 }
                 endpoint.report_height(update.get_height());
                 Ok(Some(update))

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::index::{IndexWriter, TransactionIndex};
 use crate::service::Service;
 use crate::tip::ChainTip;
-use crate::transport::{accept_connections, bind_listener};
+use crate::transport::{Drain, accept_connections, bind_listener};
 use crate::{Backend, Feed, RpcLimits};
 
 #[derive(Clone, Debug)]
@@ -47,6 +47,7 @@ pub struct RpcServer {
     feed: Feed,
     /// Accept connections, watch the membership and measure the delay.
     tasks: JoinSet<()>,
+    drain: Drain,
     index_writer: IndexWriter,
 }
 
@@ -70,12 +71,12 @@ impl RpcServer {
         .map_err(|error| StartError::Index { directory: config.index_directory.clone(), error })?;
         let service = Arc::new(Service::new(&config, backend, tip, index));
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
-        let mut tasks = JoinSet::new();
-        tasks.spawn(accept_connections(listener, service.clone()));
+        let (mut tasks, drain) = (JoinSet::new(), Drain::default());
+        tasks.spawn(accept_connections(listener, service.clone(), drain.clone()));
         tasks.spawn(service.clone().watch_membership());
         let probed = service.clone();
         tasks.spawn(async move { probed.state.get_shedder().probe_sockets(probe_sockets).await });
-        Ok(Self { local_address, feed, tasks, index_writer })
+        Ok(Self { local_address, feed, tasks, drain, index_writer })
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -84,6 +85,11 @@ impl RpcServer {
 
     pub fn get_feed(&self) -> Feed {
         self.feed.clone()
+    }
+
+    /// Closes the port, and each connection once its calls in progress are answered. Waits up to 5 s for that.
+    pub async fn drain_connections(&self) {
+        self.drain.drain_connections().await;
     }
 
     /// Closes the port, every connection and the index.

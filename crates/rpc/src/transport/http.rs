@@ -1,13 +1,15 @@
 //! HTTP/1.1: one JSON-RPC request for each POST, and the WebSocket handshake.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
-use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::upgrade::{OnUpgrade, Upgraded};
@@ -19,6 +21,7 @@ use parking_lot::Mutex;
 use soketto::handshake::http::{Server, is_upgrade_request};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
 use crate::limits::{MAX_HEADER_BYTES, TRANSFER_TIMEOUT};
@@ -26,6 +29,9 @@ use crate::memory::Json;
 use crate::message::{InputBuffer, Message};
 use crate::request::{CallError, INVALID_REQUEST, Request, Transport};
 use crate::service::Service;
+
+/// In a shutdown, an idle connection stays open this long for a request that is already on its way.
+const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>>;
@@ -48,6 +54,7 @@ pub async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     service: &Arc<Service>,
     connection: &Arc<Connection>,
+    drain_signal: &CancellationToken,
 ) -> Option<TokioIo<Upgraded>> {
     let upgrade = Mutex::new(None);
     let handle_request = |request: HttpRequest| async {
@@ -55,7 +62,12 @@ pub async fn serve_requests(
         let result = if is_upgrade_request(&request) {
             accept_websocket(request, &upgrade)
         } else {
-            answer_post(request, service, connection).await
+            answer_post(request, service, connection).await.map(|mut response| {
+                if drain_signal.is_cancelled() {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response
+            })
         };
         io::Result::Ok(result.unwrap_or_else(|(status, error)| {
             let mut message = connection.create_message();
@@ -69,8 +81,21 @@ pub async fn serve_requests(
         .max_buf_size(MAX_HEADER_BYTES)
         .writev(true)
         .serve_connection(TokioIo::new(socket), service_fn(handle_request));
-    served.with_upgrades().await.ok()?;
-    upgrade.into_inner()?.await.ok().map(TokioIo::new)
+    let mut served = pin!(served.with_upgrades());
+    let wait_for_drain = async {
+        drain_signal.cancelled().await;
+        tokio::time::sleep(IDLE_DRAIN_TIMEOUT).await;
+    };
+    tokio::select! {
+        biased;
+        result = &mut served => result.ok()?,
+        () = wait_for_drain => {
+            served.as_mut().graceful_shutdown();
+            served.await.ok()?
+        }
+    }
+    let upgrade = upgrade.lock().take()?;
+    upgrade.await.ok().map(TokioIo::new)
 }
 
 fn build_refusal(status: StatusCode, message: impl ToString) -> Refusal {

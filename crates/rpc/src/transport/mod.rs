@@ -1,6 +1,7 @@
 //! Accepts connections and serves HTTP/1.1 and WebSocket on them. There is no HTTP/2, whose streams would evade
 //! the limits on connections.
 
+mod drain;
 mod frames;
 mod http;
 mod websocket;
@@ -19,6 +20,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::io::InspectWriter;
 use tokio_util::sync::CancellationToken;
 
+pub use self::drain::Drain;
 use crate::connection::Connection;
 use crate::limits::{REFUSED_CONNECTION_DIVISOR, TRANSFER_TIMEOUT};
 use crate::quota::count_reserved_descriptors;
@@ -72,13 +74,13 @@ async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: Owne
     let _ = tokio::time::timeout(LINGER_TIMEOUT, respond).await;
 }
 
-/// Never returns. Dropping the future closes every connection.
-pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+/// Never returns, but closes `listener` when `drain` begins. Dropping the future closes every connection.
+pub async fn accept_connections(listener: TcpListener, service: Arc<Service>, drain: Drain) {
     let refusal_permits = Arc::new(Semaphore::new(count_reserved_descriptors() / REFUSED_CONNECTION_DIVISOR));
     let stop_signal = CancellationToken::new();
     let _stop_guard = stop_signal.clone().drop_guard();
-    loop {
-        let Ok((stream, peer_address)) = listener.accept().await else {
+    while let Some(accepted) = drain.signal.run_until_cancelled(listener.accept()).await {
+        let Ok((stream, peer_address)) = accepted else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
@@ -94,21 +96,33 @@ pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         let close_signal = stop_signal.child_token();
         let memory = service.memory.open_account(permit.buffered_bytes.clone(), close_signal.clone());
         let connection = Arc::new(Connection::new(memory, permit));
-        tokio::spawn(close_signal.run_until_cancelled_owned(serve_connection(
+        drain.connections.spawn(close_signal.run_until_cancelled_owned(serve_connection(
             stream,
             service.clone(),
             connection,
+            // Each poll locks the token, so the connections do not share one.
+            drain.signal.child_token(),
         )));
     }
+    drop(listener);
+    drain.connections.close();
+    std::future::pending().await
 }
 
-async fn serve_connection(stream: TcpStream, service: Arc<Service>, connection: Arc<Connection>) {
+async fn serve_connection(
+    stream: TcpStream,
+    service: Arc<Service>,
+    connection: Arc<Connection>,
+    drain_signal: CancellationToken,
+) {
     let Ok(()) = configure_stream(&stream) else { return };
     let memory = connection.memory.clone();
     let inspect = move |bytes: &[u8]| memory.record_sent_bytes(bytes.len());
     let mut socket = TimeoutWriter::new(InspectWriter::new(stream, inspect));
     socket.set_timeout(Some(TRANSFER_TIMEOUT));
-    if let Some(socket) = Box::pin(http::serve_requests(Box::pin(socket), &service, &connection)).await {
-        websocket::serve_messages(socket, service, connection).await;
+    if let Some(socket) =
+        Box::pin(http::serve_requests(Box::pin(socket), &service, &connection, &drain_signal)).await
+    {
+        websocket::serve_messages(socket, service, connection, &drain_signal).await;
     }
 }

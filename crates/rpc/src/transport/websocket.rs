@@ -13,6 +13,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LINGER_TIMEOUT;
@@ -33,6 +34,7 @@ pub async fn serve_messages(
     socket: impl AsyncRead + AsyncWrite,
     service: Arc<Service>,
     connection: Arc<Connection>,
+    drain_signal: &CancellationToken,
 ) {
     let (reader, writer) = tokio::io::split(socket);
     let ((submission_sender, mut submissions), (read_sender, reads)) =
@@ -46,7 +48,7 @@ pub async fn serve_messages(
     // Not biased: a socket that always has input would use up the budget of each poll, and the calls would keep the
     // disk permits that they have been handed.
     tokio::select! {
-        _ = receive_requests(reader, &connection, [submission_sender, read_sender]) => {}
+        _ = receive_requests(reader, &connection, [submission_sender, read_sender], drain_signal) => {}
         () = run_requests(submissions, service, connection.clone()) => {}
         _ = send_messages(writer, &connection) => {}
     }
@@ -57,11 +59,15 @@ async fn receive_requests(
     reader: impl AsyncRead + Unpin,
     connection: &Connection,
     queues: [UnboundedSender<QueuedRequest>; 2],
+    drain_signal: &CancellationToken,
 ) -> io::Result<()> {
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
     let window = Arc::new(Semaphore::new(INPUT_WINDOW_BYTES));
     // A connection may be idle between messages, so the timeout starts at the first byte of one.
-    while !reader.fill_buf().await?.is_empty() {
+    while let Some(input) = drain_signal.run_until_cancelled(reader.fill_buf()).await {
+        if input?.is_empty() {
+            return Ok(());
+        }
         let request = timeout(TRANSFER_TIMEOUT, read_request(&mut reader, connection)).await??;
         if let Some(request) = request.filter(|_| !connection.outbox.is_closed()) {
             let permit = window.clone().acquire_many_owned(request.get_size() as u32).await;
@@ -69,7 +75,17 @@ async fn receive_requests(
             queue.send((request, permit.map_err(io::Error::other)?)).map_err(io::Error::other)?;
         }
     }
-    Ok(())
+    // A response holds the permit of its request until it is written.
+    let close_when_answered = async {
+        let _permit = window.acquire_many(INPUT_WINDOW_BYTES as u32).await;
+        connection.outbox.close_with_reason("the node is stopping");
+        std::future::pending().await
+    };
+    let mut sink = tokio::io::sink();
+    tokio::select! {
+        result = tokio::io::copy_buf(&mut reader, &mut sink) => result.map(drop),
+        result = close_when_answered => result,
+    }
 }
 
 fn pace_reads(

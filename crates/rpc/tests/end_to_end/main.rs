@@ -15,6 +15,7 @@ mod history;
 mod huge_blocks;
 mod index_coverage;
 mod index_rebuild;
+mod load_balancers;
 mod lost_replies;
 mod lying_nodes;
 mod markets;

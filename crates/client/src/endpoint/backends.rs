@@ -1,0 +1,130 @@
+//! Replaces the connections of an endpoint whose node is stalled or behind, because the endpoint may be a load
+//! balancer with a better backend.
+//!
+//! A *search* opens trial connections, and keeps one only if it reaches another process whose status is better. In a
+//! stall of the whole chain no connection is therefore replaced, and the searches back off. A status is a claim, but it
+//! only selects a connection, whose answers are verified like any others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use jonquil_api::{ErrorKind, NodeStatus, RpcError, methods};
+use jonquil_types::{Backoff, NodePhase};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::ClientError;
+use crate::client::Context;
+use crate::connection::{Connection, Purpose};
+use crate::endpoint::Endpoint;
+
+/// The pause after a search that replaced nothing. Up to half of it is added at random, which spreads the clients.
+const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), MAX_SEARCH_PAUSE);
+const MAX_SEARCH_PAUSE: Duration = Duration::from_secs(16);
+/// Trial connections per search of a client's only endpoint. A balancer without health checks may select the same
+/// backend again.
+const SINGLE_ENDPOINT_TRIAL_COUNT: usize = 3;
+/// A backend is better if it is ahead by the blocks of more than this time, whatever the other one claims.
+const MAX_LAG: Duration = Duration::from_secs(1);
+
+/// The lock is held during a search.
+pub(crate) struct BackendSearch(Arc<Mutex<SearchSchedule>>);
+
+struct SearchSchedule {
+    backoff: Backoff,
+    next_search_at: Instant,
+}
+
+impl BackendSearch {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(SearchSchedule { backoff: SEARCH_BACKOFF, next_search_at: Instant::now() })))
+    }
+}
+
+/// Whether a node says with `error` that it is stalled or behind.
+pub(crate) fn is_unhealthy_answer(error: &RpcError) -> bool {
+    matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind)
+}
+
+/// `started_at` tells two processes apart.
+fn is_better(candidate: &NodeStatus, current: &NodeStatus, block_interval: Duration) -> bool {
+    let max_lag = MAX_LAG.div_duration_f64(block_interval).ceil() as u64;
+    let is_ahead = candidate.engine.height.0.saturating_sub(current.engine.height.0) > max_lag;
+    let is_only_active =
+        candidate.engine.phase == NodePhase::Active && current.engine.phase != NodePhase::Active;
+    candidate.started_at != current.started_at && (is_ahead || is_only_active)
+}
+
+async fn fetch_status(connection: &Connection) -> Result<NodeStatus, ClientError> {
+    connection.call_method(methods::GET_STATUS, [(); 0]).await
+}
+
+impl Context {
+    /// Without another endpoint, a failed call can only continue on a new connection.
+    pub fn has_single_endpoint(&self) -> bool {
+        self.endpoints.len() == 1
+    }
+}
+
+impl Endpoint {
+    /// Starts a search, unless one is running or the last one has failed too recently.
+    pub fn start_backend_search(&self) {
+        let Ok(mut schedule) = self.get_state().backend_search.0.clone().try_lock_owned() else { return };
+        if Instant::now() < schedule.next_search_at {
+            return;
+        }
+        if schedule.next_search_at.elapsed() > MAX_SEARCH_PAUSE {
+            schedule.backoff.reset_delay();
+        }
+        let config = &self.context.config;
+        let max_duration = config.connect_timeout.saturating_add(config.request_timeout);
+        let search = timeout(max_duration, self.clone().replace_connections());
+        tokio::spawn(async move {
+            if search.await != Ok(true) {
+                let pause = schedule.backoff.record_failure().mul_f64(1.0 + rand::random::<f64>() / 2.0);
+                schedule.next_search_at = Instant::now() + pause;
+            }
+        });
+    }
+
+    /// As [`Self::start_backend_search`]. A client without another endpoint also waits for the end of the search.
+    pub async fn search_backends(&self) {
+        self.start_backend_search();
+        if self.context.has_single_endpoint() {
+            drop(self.get_state().backend_search.0.lock().await);
+        }
+    }
+
+    /// Returns whether a connection was replaced. The future is boxed, because a new connection can start a search.
+    fn replace_connections(self) -> BoxFuture<'static, bool> {
+        async move {
+            let (interactive, bulk) = tokio::join!(
+                self.replace_connection(Purpose::Interactive),
+                self.replace_connection(Purpose::Bulk)
+            );
+            interactive == Ok(true) || bulk == Ok(true)
+        }
+        .boxed()
+    }
+
+    async fn replace_connection(&self, purpose: Purpose) -> Result<bool, ClientError> {
+        let connector = &self.get_state().connector;
+        let Some(current) = connector.get_open_connection(purpose) else { return Ok(false) };
+        // They stay open until the search ends, so that a balancer that counts connections selects another backend.
+        let mut rejected_trials = Vec::new();
+        for _ in 0..if self.context.has_single_endpoint() { SINGLE_ENDPOINT_TRIAL_COUNT } else { 1 } {
+            let (candidate, confirmations) = connector.open_connection(purpose, &self.context).await?;
+            let (candidate_status, current_status) =
+                tokio::try_join!(fetch_status(&candidate), fetch_status(&current))?;
+            if is_better(&candidate_status, &current_status, self.context.get_block_interval()) {
+                tracing::info!(endpoint = self.get_name(), "changing to a better backend");
+                self.swap_connection(&current, candidate, confirmations);
+                return Ok(true);
+            }
+            rejected_trials.push((candidate, confirmations));
+        }
+        Ok(false)
+    }
+}
