@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
-use jonquil_node::{initialize_logging, report_failure, run_node};
+use jonquil_node::{exit_with_failure, initialize_logging, run_node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum LogFormat {
@@ -24,8 +24,8 @@ pub struct NodeArguments {
 
 /// A failure exits the process, so that it is reported once and in the format of the log.
 pub fn run_node_command(arguments: &NodeArguments) {
-    initialize_logging(arguments.log_format == LogFormat::Json);
+    let _log_guard = initialize_logging(arguments.log_format == LogFormat::Json);
     if let Err(error) = run_node(&arguments.home) {
-        std::process::exit(report_failure(&error));
+        exit_with_failure(&error);
     }
 }

@@ -19,7 +19,7 @@ use crate::introduction::Introductions;
 use crate::mailbox::Mailbox;
 use crate::session::{MAX_ACCEPTED_CONNECTIONS, PeerEventHandler, PeerSessions, SharedState};
 use crate::tls::{PinnedKeys, TlsIdentity};
-use crate::{NetworkConfig, NetworkCounters, Peer};
+use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat};
 
 /// A peer dials two channels on each of at most two addresses.
 const PENDING_HANDSHAKES_PER_PEER: usize = 4;
@@ -66,7 +66,8 @@ impl Connector {
         Ok(Self { runtime })
     }
 
-    pub(crate) fn run_until_stopped(self, stop_signal: oneshot::Receiver<()>) {
+    pub(crate) fn run_until_stopped(self, stop_signal: oneshot::Receiver<()>, heartbeat: ThreadHeartbeat) {
+        self.runtime.spawn(heartbeat.record_beats());
         let _ = self.runtime.block_on(stop_signal);
         // A name lookup in progress cannot be cancelled, and must not delay the shutdown.
         self.runtime.shutdown_background();

@@ -16,7 +16,7 @@ use crate::frame_budget::{FrameBudget, IncompleteFrame};
 use crate::framing::is_small_frame;
 use crate::mailbox::{Command, Mailbox};
 use crate::quota::InboundQuota;
-use crate::{FrameHandler, NetworkConfig, NetworkCounters};
+use crate::{FrameHandler, NetworkConfig, NetworkCounters, ThreadHeartbeat};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS_PER_POLL: usize = 1024;
@@ -105,7 +105,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         self.mailbox.clone()
     }
 
-    pub(crate) fn run_until_stopped(mut self) {
+    pub(crate) fn run_until_stopped(mut self, heartbeat: &ThreadHeartbeat) {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_POLL);
         let (mut commands, mut peer_indexes) = (Vec::new(), Vec::new());
         loop {
@@ -135,6 +135,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             self.read_connections(now, &mut peer_indexes);
             // `polled_at`, not `now`: silence is only proven up to the start of the last poll.
             if polled_at >= self.next_maintenance_at {
+                heartbeat.record_beat();
                 self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
                 (0..self.slots.len()).for_each(|index| self.maintain_connection(index, polled_at));
             }

@@ -18,6 +18,7 @@ mod introduction;
 mod mailbox;
 mod quota;
 mod session;
+mod thread_heartbeat;
 mod tls;
 
 use std::io;
@@ -38,6 +39,7 @@ pub use crate::introduction::{MAX_INTRODUCTION_BYTES, ProofExchange};
 pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
 pub use crate::quota::InboundPermit;
+pub use crate::thread_heartbeat::ThreadHeartbeat;
 
 /// The array is indexed by `channel as usize`.
 const CHANNELS: [Channel; 2] = [Channel::Consensus, Channel::Bulk];
@@ -143,6 +145,7 @@ pub struct Network {
     membership: Membership,
     stop_connector: Option<oneshot::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
+    heartbeats: Vec<ThreadHeartbeat>,
 }
 
 /// Changes the nodes of a running mesh.
@@ -185,17 +188,30 @@ impl Network {
             membership: Membership(peer_sender),
             stop_connector: Some(stop_connector),
             threads: Vec::new(),
+            heartbeats: Vec::new(),
         };
         for (name, event_loop) in ["net-consensus", "net-bulk"].into_iter().zip(event_loops) {
-            network.spawn_thread(name, move || event_loop.run_until_stopped())?;
+            network.spawn_thread(name, move |heartbeat| event_loop.run_until_stopped(&heartbeat))?;
         }
-        network.spawn_thread("net-connector", move || connector.run_until_stopped(stop_signal))?;
+        network.spawn_thread("net-connector", move |heartbeat| {
+            connector.run_until_stopped(stop_signal, heartbeat)
+        })?;
         Ok(network)
     }
 
-    fn spawn_thread(&mut self, name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(run)?);
+    fn spawn_thread(
+        &mut self,
+        name: &'static str,
+        run: impl FnOnce(ThreadHeartbeat) + Send + 'static,
+    ) -> io::Result<()> {
+        let heartbeat = ThreadHeartbeat::new(name);
+        self.heartbeats.push(heartbeat.clone());
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(|| run(heartbeat))?);
         Ok(())
+    }
+
+    pub fn get_thread_heartbeats(&self) -> &[ThreadHeartbeat] {
+        &self.heartbeats
     }
 
     pub fn create_sender(&self) -> FrameSender {

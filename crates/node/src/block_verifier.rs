@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, select_biased};
 use jonquil_engine::{Event, TransactionSource, Verifier};
+use jonquil_network::ThreadHeartbeat;
 use jonquil_types::{BlockId, CachingVerifier, Certificate, Transaction};
 
 use crate::inbox::Inbox;
@@ -22,8 +23,9 @@ pub(crate) struct BlockVerifier {
 }
 
 impl BlockVerifier {
-    pub(crate) fn verify_until_closed(&self) {
+    pub(crate) fn verify_until_closed(&self, heartbeat: &ThreadHeartbeat) {
         loop {
+            heartbeat.record_beat();
             select_biased! {
                 recv(self.certificate_jobs) -> job => {
                     let Ok(job) = job else { return };
@@ -31,8 +33,9 @@ impl BlockVerifier {
                 }
                 recv(self.repair_jobs) -> job => {
                     let Ok(job) = job else { return };
-                    self.verify_repairs(job);
+                    self.verify_repairs(job, heartbeat);
                 }
+                default(ThreadHeartbeat::INTERVAL) => {}
             }
         }
     }
@@ -43,7 +46,7 @@ impl BlockVerifier {
     }
 
     /// Verifies `first_job` together with small jobs that wait behind it.
-    fn verify_repairs(&self, first_job: (TransactionSource, Vec<Transaction>)) {
+    fn verify_repairs(&self, first_job: (TransactionSource, Vec<Transaction>), heartbeat: &ThreadHeartbeat) {
         let (mut transactions, mut sources) = (Vec::new(), Vec::new());
         for (source, mut job_transactions) in iter::once(first_job).chain(self.repair_jobs.try_iter()) {
             sources.push((source, job_transactions.len()));
@@ -53,6 +56,7 @@ impl BlockVerifier {
             }
         }
         let mut all_results = transactions.chunks(REPAIR_BATCH_SIGNATURES).flat_map(|batch| {
+            heartbeat.record_beat();
             self.certificate_jobs.try_iter().for_each(|job| self.verify_certificate(job));
             self.transaction_verifier.verify_transactions(batch.to_vec())
         });

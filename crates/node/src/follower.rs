@@ -78,6 +78,8 @@ impl Node {
         // From here an error drops `node`, which stops the threads that have started.
         let (mut node, observers) = base.start_serving(home, &workers, role)?;
         let Observers { feed, monitor, publisher, status } = observers;
+        handle.spawn(monitor.watchdog.watch_thread("feed").record_beats());
+        let forwarding_heartbeat = monitor.watchdog.watch_thread("forwarding");
         // Each result answers a job, so the queues of the jobs bound it.
         let (result_sender, results) = mpsc::unbounded_channel();
         let (threads, send_result) = (&mut node.threads, move |event| _ = result_sender.send(event));
@@ -118,7 +120,12 @@ impl Node {
         .with_trusted_height(trusted_height)
         .with_stored_height(workers.block_reader.find_stored_height(Height(u64::MAX)));
         node.spawn_task_thread("engine", &handle, &stop_signal, ports.drive_follower(follower, clock))?;
-        node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
+        node.spawn_task_thread("forwarding", &handle, &stop_signal, async {
+            tokio::select! {
+                result = forwarder.forward_submissions() => result,
+                never = forwarding_heartbeat.record_beats() => match never {},
+            }
+        })?;
         let rpc_address = node.get_rpc_address();
         tracing::info!(upstreams = ?config.upstreams, %chain_id, %rpc_address, "started as a follower");
         Ok(node)

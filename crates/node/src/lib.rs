@@ -20,6 +20,7 @@ mod heap;
 mod home;
 mod inbound;
 mod inbox;
+mod logging;
 mod memory_check;
 mod mesh;
 mod monitoring;
@@ -31,6 +32,7 @@ mod published_status;
 mod request_queue;
 mod threads;
 mod validator;
+mod watchdog;
 mod workers;
 
 /// The parts of a validator's threads that need no I/O. The simulator drives them on virtual time.
@@ -47,6 +49,7 @@ pub use home::*;
 pub use jonquil_follower::{FeedConfig, FollowerConfig};
 pub use jonquil_types::key_file::*;
 pub use jonquil_types::{write_json_file, write_text_file};
+pub use logging::{LogGuard, initialize_logging};
 pub use node::Node;
 pub use process::*;
 pub use protocol::{Protocol, ResponseFilter};

@@ -123,7 +123,7 @@ impl NodeBase {
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };
         let node = Node {
             close_queues,
-            threads: ThreadSet::new(),
+            threads: ThreadSet::new(observers.monitor.watchdog.clone()),
             rpc_address: rpc_server.get_local_address(),
             rpc_server: Some(rpc_server),
             runtime,
@@ -147,6 +147,10 @@ impl Node {
                 error = self.threads.wait_for_failure() => Err(error),
             }
         });
+        // The calls in progress need the engine.
+        if let (Ok(()), Some(rpc_server)) = (&result, &self.rpc_server) {
+            self.runtime.block_on(rpc_server.drain_connections());
+        }
         result.and(self.stop_threads())
     }
 

@@ -1,6 +1,5 @@
-//! What belongs to the whole process: signals, the panic policy and logging.
+//! What belongs to the whole process: signals, the panic policy and the exit code.
 
-use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,16 +11,14 @@ use jonquil_types::testing::parse_network_seed;
 use jonquil_workers::WorkerError;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
-use tracing_subscriber::EnvFilter;
 
+use crate::logging::close_log;
 use crate::{Home, Node, Protocol, load_home, load_keyless_home};
 
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
 /// `deploy/jonquil.service` does not restart a node after this code.
 const STATE_MISMATCH_EXIT_CODE: i32 = 3;
-/// The storage engine of the transaction index logs each of its steps at `info`.
-const DEFAULT_LOG_FILTER: &str = "info,lsm_tree=error";
 
 /// Runs the validator or follower in `directory` until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in
 /// any thread exits the process. Call it outside a Tokio runtime.
@@ -50,30 +47,20 @@ fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>)
     node.run_until(async { Ok(stop_signal.await?) })
 }
 
-/// Logs the error that stopped a node, and returns the exit code for it.
-pub fn report_failure(error: &anyhow::Error) -> i32 {
+/// Logs the error that stopped a node, and exits with the code for it.
+pub fn exit_with_failure(error: &anyhow::Error) -> ! {
     tracing::error!("{error:#}");
     let is_mismatch = error.is::<HaltReason>()
         || matches!(
             error.downcast_ref(),
             Some(WorkerError::Apply(ApplyError::ResultMismatch { .. }) | WorkerError::Halt(_))
         );
-    if is_mismatch { STATE_MISMATCH_EXIT_CODE } else { 1 }
+    exit_process(if is_mismatch { STATE_MISMATCH_EXIT_CODE } else { 1 })
 }
 
-/// Sends `tracing` output to standard error, as text or as JSON Lines, filtered by `RUST_LOG` (default
-/// `info`). Does nothing if the process already has a subscriber.
-pub fn initialize_logging(is_json: bool) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    // No filter may hide why the process ends.
-    let filter = filter.add_directive(format!("{}=info", module_path!()).parse().expect("a valid directive"));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // With internal errors on, the subscriber panics once standard error is closed or its disk is full.
-    let builder = builder.log_internal_errors(false);
-    let _ = match is_json {
-        true => builder.json().flatten_event(true).try_init(),
-        false => builder.with_ansi(io::stderr().is_terminal()).try_init(),
-    };
+fn exit_process(code: i32) -> ! {
+    close_log();
+    std::process::exit(code)
 }
 
 /// Returns a receiver of the first SIGTERM or SIGINT. Until `is_started` is set, such a signal exits the process
@@ -95,7 +82,7 @@ fn listen_for_signals(is_started: Arc<AtomicBool>) -> Result<oneshot::Receiver<(
         };
         tracing::info!("stopping on {signal_name}");
         if !is_started.load(Ordering::SeqCst) {
-            std::process::exit(0);
+            exit_process(0);
         }
         let _ = sender.send(());
     };
@@ -109,7 +96,7 @@ fn exit_on_panic() {
         let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
         tracing::error!(thread = thread.name(), %backtrace, "{information}");
         if !jonquil_rpc::index::is_panic_caught() {
-            std::process::exit(PANIC_EXIT_CODE);
+            exit_process(PANIC_EXIT_CODE);
         }
     }));
 }

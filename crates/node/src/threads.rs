@@ -1,10 +1,14 @@
 //! Named threads whose failure stops the node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Error, Result, anyhow};
+use jonquil_network::ThreadHeartbeat;
 use tokio::sync::mpsc;
+
+use crate::watchdog::Watchdog;
 
 /// The discriminant is the nice value.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,15 +22,27 @@ pub(crate) enum ThreadPriority {
 
 pub(crate) struct ThreadSet {
     handles: Vec<JoinHandle<()>>,
+    watchdog: Arc<Watchdog>,
     failure_sender: mpsc::Sender<Error>,
     /// Holds the first failure; later ones are its consequences and are dropped.
     failures: mpsc::Receiver<Error>,
 }
 
 impl ThreadSet {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(watchdog: Arc<Watchdog>) -> Self {
         let (failure_sender, failures) = mpsc::channel(1);
-        Self { handles: Vec::new(), failure_sender, failures }
+        Self { handles: Vec::new(), watchdog, failure_sender, failures }
+    }
+
+    /// The health checks fail while `run` records no beat.
+    pub(crate) fn spawn_watched_thread(
+        &mut self,
+        name: &'static str,
+        priority: ThreadPriority,
+        run: impl FnOnce(&ThreadHeartbeat) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let heartbeat = self.watchdog.watch_thread(name);
+        self.spawn_thread(name, priority, move || run(&heartbeat))
     }
 
     pub(crate) fn spawn_thread(

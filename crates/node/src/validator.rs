@@ -35,6 +35,7 @@ impl Node {
         let proofs =
             Arc::new(MeshProofs { history: table.get_history().clone().into(), inbox: inbox.clone() });
         let network = start_network(home, &table, &verifier, &inbox, &proofs)?;
+        let network_heartbeats = network.get_thread_heartbeats().to_vec();
         let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
         let role = build_role(&table, network, &inbox);
@@ -44,6 +45,7 @@ impl Node {
         // From here an error drops `node`, which stops the threads that have started.
         let (mut node, observers) = base.start_serving(home, &workers, role)?;
         let Observers { feed, monitor, publisher, status } = observers;
+        monitor.watchdog.add_heartbeats(&network_heartbeats);
         let (clock, config, key) = (
             Clock::new(),
             jonquil_engine::EngineConfig {

@@ -13,7 +13,7 @@ use jonquil_engine::{BackfillJob, Event, ExecutionJob, Message, SyncRequest, Tra
 use jonquil_exchange::Exchange;
 use jonquil_follower::Publisher;
 use jonquil_mempool::FeeJob;
-use jonquil_network::FrameSender;
+use jonquil_network::{FrameSender, ThreadHeartbeat};
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
 use jonquil_types::{
@@ -33,6 +33,7 @@ use crate::monitoring::Monitor;
 use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{self, Background, Idle, Normal};
 use crate::threads::ThreadSet;
+use crate::watchdog::receive_jobs;
 
 /// Capacity of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
 /// execution must slow the node, not fill its memory.
@@ -104,7 +105,9 @@ pub(crate) fn spawn_storage(
     handle_event: impl Fn(Event) + Clone + Send + 'static,
 ) -> Result<StorageQueues> {
     let ((record_sender, records), handle_sync) = (bounded(MAX_QUEUED_BLOCK_JOBS), handle_event.clone());
-    threads.spawn_thread("block-log", Normal, move || run_block_log(block_log, &records, handle_sync))?;
+    threads.spawn_watched_thread("block-log", Normal, move |heartbeat| {
+        run_block_log(block_log, &records, heartbeat, handle_sync)
+    })?;
 
     // It has the priority of execution, because it holds the lock of the state for which a commit waits.
     let (job_sender, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
@@ -121,9 +124,9 @@ pub(crate) fn spawn_execution(
     handle_event: impl Fn(Event) + Send + 'static,
 ) -> Result<Sender<ExecutionJob>> {
     let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
-    threads.spawn_thread("execution", priority, move || {
+    threads.spawn_watched_thread("execution", priority, move |heartbeat| {
         start_execution_helpers()?;
-        jobs.iter().try_for_each(|job| stage.perform_job(job, &handle_event))
+        receive_jobs(&jobs, heartbeat).try_for_each(|job| stage.perform_job(job, &handle_event))
     })?;
     Ok(queue)
 }
@@ -161,7 +164,9 @@ pub(crate) fn spawn_workers(
     } = context;
 
     let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
-    threads.spawn_thread("vote-log", Normal, move || run_vote_log(workers.vote_log, &states, &inbox))?;
+    threads.spawn_watched_thread("vote-log", Normal, move |heartbeat| {
+        run_vote_log(workers.vote_log, &states, heartbeat, &inbox)
+    })?;
 
     let inbox = shared_inbox.clone();
     let (block_log, checkpoints) =
@@ -178,7 +183,9 @@ pub(crate) fn spawn_workers(
     let backfill = spawn_backfill(threads, workers.backfill, move |event| inbox.push_event(event))?;
 
     let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    threads.spawn_thread("fees", Normal, move || run_fee_checks(workers.fees, &jobs, &inbox))?;
+    threads.spawn_watched_thread("fees", Normal, move |heartbeat| {
+        run_fee_checks(workers.fees, receive_jobs(&jobs, heartbeat), &inbox)
+    })?;
 
     let mut spawn_queue = |name, priority, thread_count| {
         spawn_verification(threads, (name, priority, thread_count), &transaction_verifier, &shared_inbox)
@@ -191,8 +198,8 @@ pub(crate) fn spawn_workers(
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let block_verifier =
         BlockVerifier { transaction_verifier, verifier, inbox: shared_inbox, certificate_jobs, repair_jobs };
-    threads.spawn_thread("verify-block", Normal, move || {
-        block_verifier.verify_until_closed();
+    threads.spawn_watched_thread("verify-block", Normal, move |heartbeat| {
+        block_verifier.verify_until_closed(heartbeat);
         Ok(())
     })?;
 
@@ -234,8 +241,8 @@ fn spawn_verification(
 ) -> Result<VerificationQueue> {
     let (queue, jobs): (VerificationQueue, _) = bounded(MAX_QUEUED_SMALL_JOBS);
     for (jobs, verifier, inbox) in iter::repeat_n((jobs, verifier.clone(), inbox.clone()), thread_count) {
-        threads.spawn_thread(name, priority, move || {
-            for (source, transactions) in jobs {
+        threads.spawn_watched_thread(name, priority, move |heartbeat| {
+            for (source, transactions) in receive_jobs(&jobs, heartbeat) {
                 let event = Event::TransactionsVerified {
                     source,
                     results: verifier.verify_transactions(transactions),
@@ -251,9 +258,10 @@ fn spawn_verification(
 fn run_vote_log(
     mut worker: VoteLogWorker,
     states: &Receiver<(u64, SigningState)>,
+    heartbeat: &ThreadHeartbeat,
     inbox: &Inbox,
 ) -> Result<()> {
-    while let Ok(first) = states.recv() {
+    for first in receive_jobs(states, heartbeat) {
         if let Some(event) =
             worker.write_states(iter::once(first).chain(states.try_iter().take(states.len())))?
         {
@@ -263,8 +271,12 @@ fn run_vote_log(
     Ok(())
 }
 
-fn run_fee_checks(mut worker: FeeWorker<Exchange>, jobs: &Receiver<FeeJob>, inbox: &Inbox) -> Result<()> {
-    for event in jobs.iter().map(|job| worker.handle_job(job)) {
+fn run_fee_checks(
+    mut worker: FeeWorker<Exchange>,
+    jobs: impl Iterator<Item = FeeJob>,
+    inbox: &Inbox,
+) -> Result<()> {
+    for event in jobs.map(|job| worker.handle_job(job)) {
         inbox.push_inputs([(Lane::for_fee_event(&event), Input::Event(event, None))]);
     }
     Ok(())
@@ -273,12 +285,13 @@ fn run_fee_checks(mut worker: FeeWorker<Exchange>, jobs: &Receiver<FeeJob>, inbo
 fn run_block_log(
     mut worker: BlockLogWorker,
     records: &Receiver<(u64, BlockRecord)>,
+    heartbeat: &ThreadHeartbeat,
     handle_event: impl Fn(Event),
 ) -> Result<()> {
     let mut queue = VecDeque::new();
     loop {
         if queue.is_empty() {
-            let Ok(record) = records.recv() else { return Ok(()) };
+            let Some(record) = receive_jobs(records, heartbeat).next() else { return Ok(()) };
             queue.push_back(record);
         }
         queue.extend(records.try_iter().take(MAX_QUEUED_BLOCK_JOBS - queue.len()));

@@ -53,7 +53,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         wait_for_signal,
         flood_sizes,
     } = arguments;
-    initialize_logging(false);
+    let _log_guard = initialize_logging(false);
     let home = load_home(&home)?;
     if let Some(behavior) = behavior {
         return run_lying_node(

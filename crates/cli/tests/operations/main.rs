@@ -1,5 +1,7 @@
 //! The procedures of `docs/operations.md`, on real processes.
 
+#[cfg(target_os = "linux")]
+mod health;
 mod monitoring;
 mod network;
 mod offline_recovery;

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, ExitStatus};
+use std::process::{Child, Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -74,7 +74,15 @@ impl Operator {
         let mut command = workspace.build_command(&format!("node --home {} --log-format json", self.home));
         let log =
             File::create(self.log_path.insert(workspace.get_path(&self.home).join("node.log"))).unwrap();
-        assert!(self.process.replace(command.stderr(log).spawn().unwrap()).is_none());
+        self.start_process(command.stderr(log));
+    }
+
+    pub fn start_process(&mut self, command: &mut Command) {
+        assert!(self.process.replace(command.spawn().unwrap()).is_none());
+    }
+
+    pub fn get_process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
     }
 
     pub fn send_sigterm(&self) {

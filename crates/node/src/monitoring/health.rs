@@ -6,7 +6,7 @@ use jonquil_api::NodeStatus;
 use jonquil_types::metrics::{BackfillMetrics, UpstreamMetrics};
 use jonquil_types::{EngineStatus, Height, NodePhase};
 
-/// An older status may still say `Active` while a disk blocks the node.
+/// Far above the longest job of a thread that keeps up with the chain.
 const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
 /// Long, because a supervisor restarts a node that is not live.
 const MAX_LIVE_HEARTBEAT_AGE: Duration = Duration::from_secs(60);
@@ -14,7 +14,9 @@ const MAX_LIVE_HEARTBEAT_AGE: Duration = Duration::from_secs(60);
 pub(super) struct Health {
     /// Absent until the chain is recovered from the disk.
     pub(super) status: Option<NodeStatus>,
-    pub(super) heartbeat_age: Duration,
+    pub(super) engine_heartbeat_age: Duration,
+    /// The thread name and the age.
+    pub(super) oldest_heartbeat: Option<(&'static str, Duration)>,
     /// Describes a block time that is far from the system clock.
     pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
@@ -36,7 +38,7 @@ pub(super) enum NodeRole {
 impl Health {
     /// A stalled chain is live: restarting its nodes would not help.
     pub(super) fn check_liveness(&self) -> Result<(), String> {
-        self.check_heartbeat(MAX_LIVE_HEARTBEAT_AGE)
+        check_heartbeat("engine", self.engine_heartbeat_age, MAX_LIVE_HEARTBEAT_AGE)
     }
 
     /// Succeeds if the node is current and accepts submissions.
@@ -67,7 +69,12 @@ impl Health {
         if self.is_stopping {
             return Err("stopping: the node has received a signal".into());
         }
-        self.check_heartbeat(MAX_READY_HEARTBEAT_AGE)?;
+        // Installing a snapshot is one job, whose duration grows with the state.
+        let is_recovering = self.status.as_ref().is_some_and(|it| it.engine.phase == NodePhase::Recovering);
+        if let Some((thread_name, age)) = self.oldest_heartbeat {
+            let max_age = if is_recovering { MAX_LIVE_HEARTBEAT_AGE } else { MAX_READY_HEARTBEAT_AGE };
+            check_heartbeat(thread_name, age, max_age)?;
+        }
         let NodeStatus { engine: status, validator_index, .. } =
             self.status.as_ref().ok_or("starting: reading the chain from the disk")?;
         let (height, round, reachable_count) =
@@ -94,13 +101,16 @@ impl Health {
             }
         })
     }
+}
 
-    fn check_heartbeat(&self, max_age: Duration) -> Result<(), String> {
-        if self.heartbeat_age > max_age {
-            return Err(format!("blocked: the engine has not run for {} s", self.heartbeat_age.as_secs()));
-        }
-        Ok(())
+fn check_heartbeat(thread_name: &str, age: Duration, max_age: Duration) -> Result<(), String> {
+    if age > max_age {
+        return Err(format!(
+            "blocked: the {thread_name} thread has made no progress for {} s",
+            age.as_secs()
+        ));
     }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -130,7 +140,8 @@ mod tests {
             let status = Some(NodeStatus { engine, ..NodeStatus::default() });
             let health = Health {
                 status,
-                heartbeat_age: Duration::ZERO,
+                engine_heartbeat_age: Duration::ZERO,
+                oldest_heartbeat: None,
                 clock_fault: None,
                 is_stopping: false,
                 lacks_recent_index: false,
@@ -150,7 +161,8 @@ mod tests {
     fn blocked_engine_fails_readiness_before_liveness() {
         let build_health = |seconds| Health {
             status: None,
-            heartbeat_age: Duration::from_secs(seconds),
+            engine_heartbeat_age: Duration::from_secs(seconds),
+            oldest_heartbeat: Some(("engine", Duration::from_secs(seconds))),
             clock_fault: None,
             is_stopping: false,
             lacks_recent_index: false,

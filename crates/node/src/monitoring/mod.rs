@@ -24,6 +24,7 @@ use axum::routing::get;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use jonquil_engine::compute_max_active_lag;
+use jonquil_network::ThreadHeartbeat;
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
 use jonquil_types::{NodePhase, Timestamp};
@@ -39,6 +40,7 @@ pub(crate) use self::metrics::Metrics;
 use self::status_collector::StatusCollector;
 use self::timed_disk::TimedDisk;
 use crate::Home;
+use crate::watchdog::Watchdog;
 
 /// A further connection closes the oldest, so that idle ones cannot keep a health check out.
 const MAX_CONNECTIONS: usize = 64;
@@ -59,7 +61,8 @@ pub(crate) struct Monitor {
     pub(crate) started_at: Instant,
     /// Absent until the chain is recovered from the disk.
     feed: OnceLock<Feed>,
-    heartbeat_at: Mutex<Option<Instant>>,
+    pub(crate) watchdog: Arc<Watchdog>,
+    engine_heartbeat: ThreadHeartbeat,
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
     role: NodeRole,
@@ -86,7 +89,7 @@ impl Monitor {
             last_commit.map_or(0.0, |times| times.compute_offset_seconds(phase, block_interval, now));
         self.metrics.block_time_offset_seconds.set(offset_seconds);
         self.clock_check.lock().record_offset(offset_seconds, phase, block_interval);
-        *self.heartbeat_at.lock() = Some(Instant::now());
+        self.engine_heartbeat.record_beat();
     }
 
     /// Returns `disk` with its fsyncs measured.
@@ -102,7 +105,8 @@ impl Monitor {
     fn read_health(&self) -> Health {
         Health {
             status: self.feed.get().and_then(Feed::get_status),
-            heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
+            engine_heartbeat_age: self.engine_heartbeat.get_age(),
+            oldest_heartbeat: self.watchdog.find_oldest_heartbeat(),
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             lacks_recent_index: self.feed.get().is_some_and(Feed::lacks_recent_index),
@@ -115,11 +119,13 @@ impl Monitor {
 impl MonitoringServer {
     /// Listens only if `monitoring.listen_address` is set.
     pub(crate) fn start_serving<Key>(home: &Home<Key>) -> Result<Self> {
+        let watchdog = Arc::new(Watchdog::default());
         let monitor = Arc::new(Monitor {
             metrics: Metrics::new(&home.config),
             started_at: Instant::now(),
             feed: OnceLock::new(),
-            heartbeat_at: Mutex::default(),
+            engine_heartbeat: watchdog.watch_thread("engine"),
+            watchdog,
             clock_check: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             role: match &home.config.follower {

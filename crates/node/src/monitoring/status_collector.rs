@@ -12,6 +12,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 
 use super::Monitor;
+use crate::logging::count_dropped_lines;
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);
 
@@ -41,6 +42,8 @@ impl Collector for StatusCollector {
         let health = self.0.read_health();
         let is_ready = i64::from(health.check_readiness().is_ok());
         encode_metric(&mut encoder, "ready", "1 if /readyz succeeds.", ConstGauge::new(is_ready))?;
+        let dropped_lines = ConstCounter::new(count_dropped_lines());
+        encode_metric(&mut encoder, "dropped_log_lines", "Log lines that were not written.", dropped_lines)?;
         if let Ok(volume) = rustix::fs::statvfs(&self.0.data_directory) {
             let free_bytes = ConstGauge::new(volume.f_bavail as f64 * volume.f_frsize as f64);
             encode_metric(&mut encoder, "disk_free_bytes", "Free space for the data directory.", free_bytes)?;

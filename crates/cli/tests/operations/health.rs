@@ -1,0 +1,85 @@
+//! Health checks and the exit, with a stuck thread or a blocked log.
+
+use std::io::{BufRead, BufReader};
+
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+use rustix::process::Signal;
+
+use crate::network::{Network, Operator, VALIDATOR_COUNT};
+use crate::support::wait_until;
+
+/// Keeps one thread of a node stopped, as a debugger does, until it is dropped.
+struct StoppedThread(Pid);
+
+impl Drop for StoppedThread {
+    fn drop(&mut self) {
+        _ = ptrace::detach(self.0, None);
+    }
+}
+
+fn stop_thread(operator: &Operator, thread_name: &str) -> StoppedThread {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", operator.get_process_id())).unwrap();
+    let is_match = |task: &std::fs::DirEntry| {
+        std::fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.trim_end() == thread_name)
+    };
+    let task = tasks.flatten().find(is_match).expect(thread_name);
+    let thread_id = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
+    ptrace::attach(thread_id).unwrap();
+    waitpid(thread_id, Some(WaitPidFlag::__WALL)).unwrap();
+    StoppedThread(thread_id)
+}
+
+fn check_stuck_threads(operator: &Operator, thread_names: &[&str]) {
+    for thread_name in thread_names {
+        operator.wait_for_readiness("ok");
+        let _stopped = stop_thread(operator, thread_name);
+        // The engine may be named instead, if it waits for a lock of the stopped thread.
+        operator.wait_for_readiness("blocked: the ");
+    }
+    operator.wait_for_readiness("ok");
+}
+
+#[test]
+fn readiness_fails_while_a_thread_of_a_validator_is_stuck() {
+    let mut network = Network::create_homes_with_interval("500ms");
+    network.start_nodes(0..VALIDATOR_COUNT);
+    let thread_names = "net-connector net-bulk net-consensus verify-submit verify-mempool verify-proposal \
+                        verify-block fees execution block-log vote-log engine";
+    check_stuck_threads(&network.operators[0], &Vec::from_iter(thread_names.split(' ')));
+}
+
+#[test]
+fn readiness_fails_while_a_thread_of_a_follower_is_stuck() {
+    let mut network = Network::create_homes_with_interval("500ms");
+    let (mut follower, workspace) = (Operator::new("follower"), &network.workspace);
+    follower
+        .run_init(workspace, &format!("--follower --upstreams 127.0.0.1:{}", network.operators[0].feed_port));
+    workspace.run_json("genesis install --home follower --from net");
+    follower.start_node(workspace);
+    network.start_nodes(0..VALIDATOR_COUNT);
+    check_stuck_threads(&follower, &["forwarding", "feed", "execution", "block-log", "engine"]);
+}
+
+#[test]
+fn validator_with_a_blocked_log_votes_counts_dropped_lines_and_exits() {
+    let mut network = Network::create_homes();
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut command = network.workspace.build_command("node --home v0");
+    network.operators[0].start_process(command.stdout(writer.try_clone().unwrap()).stderr(writer));
+    let mut lines = BufReader::new(reader).lines();
+    assert!(lines.any(|line| line.unwrap().contains("started")));
+    // Each SIGHUP logs a line.
+    wait_until("the pipe and the queue of the log are full", || {
+        for _ in 0..1000 {
+            network.operators[0].send_signal(Signal::HUP);
+            std::thread::sleep(std::time::Duration::from_micros(20));
+        }
+        network.operators[0].read_metric("dropped_log_lines_total") > Some(0.0)
+    });
+    network.start_nodes([1, 2]);
+    network.operators[1].wait_for_metric("height", 10.0);
+    network.operators[0].wait_for_readiness("ok");
+    network.operators[0].stop_node();
+}
