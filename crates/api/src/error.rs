@@ -4,30 +4,36 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The discriminant is the JSON-RPC error code, and the variant is the name. Neither may change.
+/// The variant is the name. Neither that nor the JSON-RPC error code may change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[repr(i32)]
+#[non_exhaustive]
 pub enum ErrorKind {
-    ChainStalled = 1001,
-    NodeBehind = 1002,
-    MempoolFull = 1003,
-    RateLimited = 1004,
-    HistoryPruned = 1005,
-    InvalidTransaction = 1006,
-    SlowSubscriber = 1007,
-    PredecessorMissing = 1008,
-    InvalidParams = -32602,
-    InternalError = -32603,
+    ChainStalled,
+    NodeBehind,
+    MempoolFull,
+    RateLimited,
+    HistoryPruned,
+    InvalidTransaction,
+    SlowSubscriber,
+    PredecessorMissing,
+    InvalidParams,
+    InternalError,
+    /// An error of a later release, whose name is in the message. It does not show that a transaction was refused.
+    Unknown {
+        code: i32,
+        retry: RetryHint,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum RetryHint {
     /// The request is at fault. A transaction with a contested nonce or a future window may still execute.
     Never,
     /// Waiting does not help on this node.
     OtherNode,
-    /// Another node may succeed now, and this node later.
+    /// Another node may succeed now, and this node later. A hint of a later release is decoded as this.
+    #[serde(other)]
     Later,
 }
 
@@ -42,13 +48,20 @@ pub struct RpcError {
 }
 
 /// The `data` member of a JSON-RPC error object.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ErrorData {
-    pub name: ErrorKind,
-    pub retry: RetryHint,
+    name: ErrorName,
+    retry: RetryHint,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub retry_after_ms: Option<u64>,
+    retry_after_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+enum ErrorName {
+    Known(ErrorKind),
+    Unknown(String),
 }
 
 /// An error inside a result has the same shape as the error of a call.
@@ -61,7 +74,19 @@ struct ErrorObject {
 
 impl ErrorKind {
     pub fn get_code(self) -> i32 {
-        self as i32
+        match self {
+            Self::ChainStalled => 1001,
+            Self::NodeBehind => 1002,
+            Self::MempoolFull => 1003,
+            Self::RateLimited => 1004,
+            Self::HistoryPruned => 1005,
+            Self::InvalidTransaction => 1006,
+            Self::SlowSubscriber => 1007,
+            Self::PredecessorMissing => 1008,
+            Self::InvalidParams => -32602,
+            Self::InternalError => -32603,
+            Self::Unknown { code, .. } => code,
+        }
     }
 
     pub fn get_retry_hint(self) -> RetryHint {
@@ -74,6 +99,7 @@ impl ErrorKind {
             | Self::RateLimited
             | Self::SlowSubscriber
             | Self::PredecessorMissing => RetryHint::Later,
+            Self::Unknown { retry, .. } => retry,
         }
     }
 
@@ -84,7 +110,17 @@ impl ErrorKind {
 
 impl RpcError {
     pub fn from_data(data: ErrorData, message: String) -> Self {
-        Self { kind: data.name, message, retry_after: data.retry_after_ms.map(Duration::from_millis) }
+        Self::from_object(ErrorKind::InternalError.get_code(), data, message)
+    }
+
+    pub fn from_object(code: i32, data: ErrorData, message: String) -> Self {
+        let (kind, message) = match data.name {
+            ErrorName::Known(kind) => (kind, message),
+            ErrorName::Unknown(name) => {
+                (ErrorKind::Unknown { code, retry: data.retry }, format!("{name}: {message}"))
+            }
+        };
+        Self { kind, message, retry_after: data.retry_after_ms.map(Duration::from_millis) }
     }
 
     /// Returns the error for a committed transaction whose confirmation exceeds a limit of the call. Only it has a
@@ -103,7 +139,7 @@ impl RpcError {
 
     pub fn to_data(&self) -> ErrorData {
         let retry_after_ms = self.retry_after.map(|delay| delay.as_nanos().div_ceil(1_000_000) as u64);
-        ErrorData { name: self.kind, retry: self.kind.get_retry_hint(), retry_after_ms }
+        ErrorData { name: ErrorName::Known(self.kind), retry: self.kind.get_retry_hint(), retry_after_ms }
     }
 }
 
@@ -115,6 +151,6 @@ impl From<RpcError> for ErrorObject {
 
 impl From<ErrorObject> for RpcError {
     fn from(object: ErrorObject) -> Self {
-        Self::from_data(object.data, object.message)
+        Self::from_object(object.code, object.data, object.message)
     }
 }

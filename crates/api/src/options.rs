@@ -3,7 +3,6 @@
 const OMIT_OUTCOMES: (&str, &str) = ("outcomes", "false");
 const SPLIT_CONFIRMATIONS: (&str, &str) = ("splitConfirmations", "true");
 const EARLY_RECEIPTS: (&str, &str) = ("earlyReceipts", "true");
-const PREDECESSOR_ERRORS: (&str, &str) = ("predecessorErrors", "true");
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ConnectionOptions {
@@ -17,16 +16,11 @@ pub struct ConnectionOptions {
     /// commit out of the latency. Off by default, because a client could mistake an unproven receipt for a
     /// confirmation; set it in a client that verifies proofs. See `journal/early-receipts.md`.
     pub has_early_receipts: bool,
-    /// Lets a call without `predecessors` get `PredecessorMissing` instead of `RateLimited`, so that the client does not
-    /// assume an overload. Off by default, because an earlier library cannot decode that error; set it in a client that
-    /// can. See `journal/bug-old-library-rejects-predecessor-missing.md`.
-    pub has_predecessor_errors: bool,
 }
 
 impl ConnectionOptions {
     /// The names and values that the client library sets.
-    pub const LIBRARY_QUERY: [(&str, &str); 4] =
-        [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS, PREDECESSOR_ERRORS];
+    pub const LIBRARY_QUERY: [(&str, &str); 3] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS];
 
     pub fn from_query(query: &str) -> Self {
         let has_pair = |pair| query.split('&').any(|option| option.split_once('=') == Some(pair));
@@ -34,7 +28,6 @@ impl ConnectionOptions {
             has_outcomes: !has_pair(OMIT_OUTCOMES),
             splits_confirmations: has_pair(SPLIT_CONFIRMATIONS),
             has_early_receipts: has_pair(EARLY_RECEIPTS),
-            has_predecessor_errors: has_pair(PREDECESSOR_ERRORS),
         }
     }
 }

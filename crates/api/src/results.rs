@@ -70,7 +70,7 @@ pub enum TransactionStatus {
 pub struct TransactionResult {
     pub id: TransactionId,
     pub status: TransactionStatus,
-    /// The committed height of the node.
+    /// The height of the including block, or else the height up to which no block includes the transaction.
     pub height: Height,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmation: Option<ConfirmationBatch>,
@@ -84,7 +84,7 @@ pub struct TransactionResult {
 pub struct SendAndWaitResult {
     pub id: TransactionId,
     pub status: TransactionStatus,
-    /// The height of the including block, or else the committed height of the node.
+    /// As in [`TransactionResult`].
     pub height: Height,
     /// The decoded receipt of a confirmed transaction.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -96,7 +96,6 @@ pub struct SendAndWaitResult {
 impl SendAndWaitResult {
     pub fn new(TransactionResult { id, status, height, confirmation, .. }: TransactionResult) -> Self {
         let outcome = confirmation.as_ref().and_then(|batch| batch.transactions.first()?.outcome.clone());
-        let height = confirmation.as_ref().map_or(height, |batch| batch.height);
         Self { id, status, height, outcome, confirmation }
     }
 }

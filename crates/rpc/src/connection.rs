@@ -16,7 +16,6 @@ use crate::memory::{Json, MemoryAccount};
 use crate::message::Message;
 use crate::outbox::{Outbox, Priority};
 use crate::quota::{ClientQuota, ConnectionPermit};
-use crate::submission::SignerOrder;
 
 /// Lives as long as the connection is served. The tracker refers to it weakly.
 pub struct Connection {
@@ -24,7 +23,6 @@ pub struct Connection {
     pub id: u64,
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
-    pub signer_order: SignerOrder,
     /// Set by each HTTP request, the last of which may open a WebSocket.
     options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
@@ -61,7 +59,6 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             memory,
             outbox: Outbox::default(),
-            signer_order: SignerOrder::default(),
             options: Mutex::default(),
             subscriptions: Mutex::default(),
             next_sequence: watch::Sender::new(0),

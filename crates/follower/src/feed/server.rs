@@ -373,7 +373,7 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<OrderedTransaction>) ->
         count <= MAX_BATCH_TRANSACTIONS,
         "{count} transactions exceed the limit of {MAX_BATCH_TRANSACTIONS}"
     );
-    transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
+    transactions.iter().try_for_each(jonquil_exchange::check_transaction)?;
     let (reply, receiver) = oneshot::channel();
     match Refusal::from_phase(backend.get_phase()) {
         None => backend.submit_with_source(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal, RefusalMeaning};
 use jonquil_types::{Height, TokenBucket};
@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::DropGuard;
 
+use super::item::Item;
 use crate::Upstreams;
-use crate::wire::OrderedTransaction;
 
 /// The timeout is below half of the client's request timeout, so that the answer of a second upstream is still in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
@@ -33,10 +33,8 @@ pub(super) struct Dispatcher {
 pub(super) struct Delivery {
     /// The highest height at which an upstream claims to have refused a transaction.
     pub claimed_height: Height,
-    /// For each transaction, the upstream that has or may have accepted it and its answer, or else the refusal.
+    /// For each item, the upstream that has or may have accepted it and its answer, or else the refusal.
     pub results: Vec<Result<(usize, Inserted), Refusal>>,
-    /// The refusal of each transaction, by index, that only a silent upstream may have accepted.
-    pub hidden_refusals: HashMap<usize, Refusal>,
 }
 
 /// Says whether the upstream left an attempt unanswered, once its transactions have gone to the next upstream.
@@ -72,11 +70,6 @@ fn is_overload(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::Overloaded | Refusal::Refused(MempoolFull | AccountLimit | PredecessorMissing))
 }
 
-/// Whether `refusal` is about the transaction, so that a retry does not help.
-pub(super) fn is_final(refusal: &Refusal) -> bool {
-    !is_overload(refusal) && !is_unavailability(refusal)
-}
-
 /// Whether `refusal` is about the upstream, and so says less than any other.
 fn is_unavailability(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::NodeBehind | Refusal::ChainStalled | Refusal::ChainHalted)
@@ -97,16 +90,18 @@ fn is_superseded(earlier: &Refusal, later: Refusal) -> bool {
             && !is_overload(earlier))
 }
 
-/// Whether each of `transactions` names a predecessor that the upstream lacks. Anyone can cause that at an honest upstream,
+/// Whether each of `items` has a predecessor that the upstream lacks. Anyone can cause that at an honest upstream,
 /// by sending the predecessor only to another.
-fn lacks_only_predecessors<'a>(
-    transactions: impl Iterator<Item = &'a OrderedTransaction>,
-    admission: &Admission,
-) -> bool {
+fn lacks_only_predecessors<'a>(items: impl Iterator<Item = &'a Item>, admission: &Admission) -> bool {
     let missing = Err(AdmissionError::PredecessorMissing.into());
-    transactions
-        .zip(&admission.results)
-        .all(|((_, predecessor), result)| predecessor.is_some() && *result == missing)
+    items.zip(&admission.results).all(|(item, result)| item.has_predecessor() && *result == missing)
+}
+
+/// Returns `admission` with one result for each of `items`.
+fn remove_skip_results<'a>(items: impl Iterator<Item = &'a Item>, admission: Admission) -> Admission {
+    let mut results = admission.results.into_iter();
+    let results = items.filter_map(|item| results.nth(item.count_transactions() - 1)).collect();
+    Admission { height: admission.height, results }
 }
 
 impl Dispatcher {
@@ -119,42 +114,44 @@ impl Dispatcher {
     }
 
     /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
-    /// A transaction at one of `held_indexes` that cannot pay goes to no further upstream, because it is submitted
-    /// again. `first_attempt_guard` is dropped before a second attempt.
+    /// An item that gets the refusal at its index in `expected_refusals` goes to no further upstream.
+    /// `first_attempt_guard` is dropped before a second attempt.
     pub fn deliver_transactions(
         self: Arc<Self>,
-        transactions: Vec<OrderedTransaction>,
-        held_indexes: HashSet<usize>,
+        items: Vec<Item>,
+        expected_refusals: HashMap<usize, Refusal>,
         avoided_upstream: Option<usize>,
         first_attempt_guard: DropGuard,
     ) -> impl Future<Output = Delivery> + use<> {
         let mut order = self.upstreams.list_preferred();
         order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
         let mut order = order.into_iter();
-        let results = vec![Err(Refusal::NodeBehind); transactions.len()];
-        let mut delivery = Delivery { claimed_height: Height(0), results, ..Delivery::default() };
-        let mut next_attempt =
-            self.start_attempt(&mut order, &transactions, (0..transactions.len()).collect());
+        let results = vec![Err(Refusal::NodeBehind); items.len()];
+        let mut delivery = Delivery { claimed_height: Height(0), results };
+        let mut next_attempt = self.start_attempt(&mut order, &items, (0..items.len()).collect());
         async move {
             let (mut refusing_upstream, mut first_attempt_guard) = (None, Some(first_attempt_guard));
             while let Some((mut attempt, end_sender)) = next_attempt {
                 let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
                 let admission = attempt.receive_admission(order.len() > 0).await;
                 let is_unanswered = admission.is_none();
-                let is_excused = admission.as_ref().is_some_and(|admission| {
-                    lacks_only_predecessors(
-                        attempt.indexes.iter().map(|index| &transactions[*index]),
-                        admission,
-                    )
-                });
-                let (open_indexes, accepted_count) =
-                    self.record_attempt(upstream, attempt.indexes, admission, &held_indexes, &mut delivery);
+                let iter_sent = || attempt.indexes.iter().map(|index| &items[*index]);
+                let admission = admission.map(|it| remove_skip_results(iter_sent(), it));
+                let is_excused =
+                    admission.as_ref().is_some_and(|it| lacks_only_predecessors(iter_sent(), it));
+                let (open_indexes, accepted_count) = self.record_attempt(
+                    upstream,
+                    attempt.indexes,
+                    admission,
+                    &expected_refusals,
+                    &mut delivery,
+                );
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
                     self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
                 }
                 refusing_upstream = (accepted_count == 0 && !is_excused).then_some(upstream);
-                next_attempt = self.start_attempt(&mut order, &transactions, open_indexes);
+                next_attempt = self.start_attempt(&mut order, &items, open_indexes);
                 first_attempt_guard.take_if(|_| next_attempt.is_some());
                 _ = end_sender.send(is_unanswered);
             }
@@ -166,13 +163,14 @@ impl Dispatcher {
     fn start_attempt(
         &self,
         order: &mut impl Iterator<Item = usize>,
-        transactions: &[OrderedTransaction],
+        items: &[Item],
         indexes: Vec<usize>,
     ) -> Option<(Attempt, oneshot::Sender<bool>)> {
         if indexes.is_empty() {
             return None;
         }
-        let select_transactions = || indexes.iter().map(|index| transactions[*index].clone()).collect();
+        let select_transactions =
+            || indexes.iter().flat_map(|index| items[*index].iter_wire_items()).collect();
         let (upstream, receiver) = order.find_map(|upstream| {
             Some((upstream, self.upstreams.send_transactions(upstream, select_transactions())?))
         })?;
@@ -206,15 +204,14 @@ impl Dispatcher {
         upstream: usize,
         indexes: Vec<usize>,
         admission: Option<Admission>,
-        held_indexes: &HashSet<usize>,
+        expected_refusals: &HashMap<usize, Refusal>,
         delivery: &mut Delivery,
     ) -> (Vec<usize>, usize) {
         let Some(admission) = admission else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
             // They may commit, so a client must not hear that they were refused.
             for index in &indexes {
-                let earlier = std::mem::replace(&mut delivery.results[*index], Ok((upstream, Inserted::New)));
-                delivery.hidden_refusals.extend(earlier.err().map(|refusal| (*index, refusal)));
+                delivery.results[*index] = Ok((upstream, Inserted::New));
             }
             return (indexes, 0);
         };
@@ -224,13 +221,12 @@ impl Dispatcher {
             let refusal = match verdict {
                 Ok(inserted) => {
                     (*result, accepted_count) = (Ok((upstream, inserted)), accepted_count + 1);
-                    delivery.hidden_refusals.remove(&index);
                     continue;
                 }
                 Err(refusal) => refusal,
             };
-            let is_held = refusal == AdmissionError::InsufficientFee.into() && held_indexes.contains(&index);
-            if !is_held && (!is_overload(&refusal) || self.take_retry_token()) {
+            let is_expected = expected_refusals.get(&index) == Some(&refusal);
+            if !is_expected && (!is_overload(&refusal) || self.take_retry_token()) {
                 open_indexes.push(index);
             }
             // This node has verified the signature.
@@ -238,11 +234,6 @@ impl Dispatcher {
             if is_plausible && result.as_ref().is_err_and(|earlier| is_superseded(earlier, refusal)) {
                 delivery.claimed_height = delivery.claimed_height.max(admission.height);
                 *result = Err(refusal);
-            } else if is_plausible && result.is_ok() {
-                let hidden = delivery.hidden_refusals.entry(index).or_insert(refusal);
-                if is_superseded(hidden, refusal) {
-                    *hidden = refusal;
-                }
             }
         }
         (open_indexes, accepted_count)
@@ -270,16 +261,16 @@ mod tests {
         results: Vec<Result<Inserted, Refusal>>,
         held_indexes: &[usize],
     ) -> (Delivery, Vec<usize>) {
-        let (indexes, held_indexes) = ((0..results.len()).collect(), held_indexes.iter().copied().collect());
-        let mut delivery = Delivery {
-            claimed_height: Height(0),
-            results: vec![Err(Refusal::NodeBehind); results.len()],
-            ..Delivery::default()
-        };
+        let (indexes, expected_refusals) = (
+            (0..results.len()).collect(),
+            held_indexes.iter().map(|index| (*index, AdmissionError::InsufficientFee.into())).collect(),
+        );
+        let mut delivery =
+            Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); results.len()] };
         let (dispatcher, admission) =
             (build_forwarder().dispatcher, Admission { height: Height(1), results });
         let open_indexes =
-            dispatcher.record_attempt(0, indexes, Some(admission), &held_indexes, &mut delivery).0;
+            dispatcher.record_attempt(0, indexes, Some(admission), &expected_refusals, &mut delivery).0;
         (delivery, open_indexes)
     }
 
@@ -300,7 +291,7 @@ mod tests {
             0,
             indexes,
             admission,
-            &HashSet::default(),
+            &HashMap::default(),
             &mut delivery,
         );
         assert_eq!(delivery.results, [Err(unpaid)]);
@@ -341,20 +332,19 @@ mod tests {
             1,
             vec![0],
             admission,
-            &HashSet::default(),
+            &HashMap::default(),
             &mut delivery,
         );
         assert_eq!(delivery.results, [Err(Refusal::Overloaded)]);
     }
 
     #[tokio::test]
-    async fn a_silent_upstream_hides_a_refusal_only_from_the_client() {
+    async fn a_silent_upstream_hides_the_refusal_of_the_next() {
         let (dispatcher, refusal) = (build_forwarder().dispatcher, AdmissionError::InsufficientFee.into());
         let mut delivery = Delivery { results: vec![Ok((0, Inserted::New)); 2], ..Delivery::default() };
         let admission = Admission { height: Height(1), results: vec![Err(refusal), Ok(Inserted::New)] };
-        dispatcher.record_attempt(1, vec![0, 1], Some(admission), &HashSet::default(), &mut delivery);
+        dispatcher.record_attempt(1, vec![0, 1], Some(admission), &HashMap::default(), &mut delivery);
         assert_eq!(delivery.results, [Ok((0, Inserted::New)), Ok((1, Inserted::New))]);
-        assert_eq!(Vec::from_iter(delivery.hidden_refusals), [(0, refusal)]);
     }
 
     #[tokio::test]
@@ -366,7 +356,7 @@ mod tests {
             1,
             vec![0, 1],
             admission,
-            &HashSet::default(),
+            &HashMap::default(),
             &mut delivery,
         );
         assert_eq!(delivery.results, [Err(AdmissionError::NonceUsed.into()), Err(Refusal::Overloaded)]);

@@ -1,15 +1,23 @@
-//! The nonces that this follower has seen in use. A refusal for a nonce is final, and an upstream may lie about it.
+//! The nonces and session floors that this follower has seen. A refusal for them is final, and an upstream may lie.
 
 use foldhash::HashMap;
 use jonquil_mempool::{AdmissionError, ReplaySet};
 use jonquil_rpc::Refusal;
-use jonquil_types::{Block, NonceKey, Transaction};
+use jonquil_types::{Block, NonceKey, Timestamp, Transaction};
+
+/// Two transactions conflict if they have one nonce, or one session and `valid_from`.
+type ConflictKey = (NonceKey, Option<Timestamp>);
+
+fn get_conflict_key(transaction: &Transaction) -> ConflictKey {
+    let valid_from = transaction.is_in_session().then(|| transaction.get_window().valid_from);
+    (transaction.get_nonce_key(), valid_from)
+}
 
 pub(super) struct KnownNonces {
     /// Lacks the blocks that the forwarder has not seen.
     committed: ReplaySet,
-    /// The number of unconfirmed transactions with each nonce.
-    unconfirmed_counts: HashMap<NonceKey, u32>,
+    /// The number of unconfirmed transactions with each key.
+    unconfirmed_counts: HashMap<ConflictKey, u32>,
 }
 
 impl KnownNonces {
@@ -19,31 +27,47 @@ impl KnownNonces {
 
     pub fn record_block(&mut self, block: &Block) {
         self.committed.advance_time(block.get_header().time);
-        for transaction in block.get_transactions() {
-            self.committed.insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
-        }
+        block
+            .get_transactions()
+            .iter()
+            .for_each(|transaction| self.committed.insert_transaction(transaction));
     }
 
     pub fn add_unconfirmed(&mut self, transaction: &Transaction) {
-        *self.unconfirmed_counts.entry(transaction.get_nonce_key()).or_default() += 1;
+        *self.unconfirmed_counts.entry(get_conflict_key(transaction)).or_default() += 1;
     }
 
     pub fn remove_unconfirmed(&mut self, transaction: &Transaction) {
-        let key = transaction.get_nonce_key();
+        let key = get_conflict_key(transaction);
         if let Some(count @ 2..) = self.unconfirmed_counts.remove(&key) {
             self.unconfirmed_counts.insert(key, count - 1);
         }
     }
 
+    /// Returns a lower bound of the committed floor of the session of `transaction`.
+    pub fn get_floor(&self, transaction: &Transaction) -> Option<Timestamp> {
+        self.committed.get_session_floor(transaction.get_nonce_key(), self.committed.get_committed_time())
+    }
+
+    /// Whether no later block can include `transaction`. A used nonce can be released, but a floor only rises.
+    pub fn is_excluded(&self, transaction: &Transaction) -> bool {
+        transaction.get_window().expires_at <= self.committed.get_committed_time()
+            || transaction.is_in_session() && self.committed.is_replayed(transaction)
+    }
+
+    /// Whether the unconfirmed `transaction` conflicts with another.
+    pub fn has_rival(&self, transaction: &Transaction) -> bool {
+        self.unconfirmed_counts.get(&get_conflict_key(transaction)).is_some_and(|count| *count > 1)
+    }
+
     /// Returns `refusal` of the unconfirmed `transaction`, or what this node knows if `refusal` is about the nonce.
     pub fn verify_refusal(&self, transaction: &Transaction, refusal: Refusal) -> Refusal {
         use AdmissionError::{NonceConflict, NonceUnverified, NonceUsed};
-        let key = transaction.get_nonce_key();
         if !matches!(refusal, Refusal::Refused(NonceUsed | NonceConflict | NonceUnverified)) {
             refusal
-        } else if self.committed.is_nonce_used(key, self.committed.get_committed_time()) {
+        } else if self.committed.is_replayed(transaction) {
             NonceUsed.into()
-        } else if self.unconfirmed_counts.get(&key).is_some_and(|count| *count > 1) {
+        } else if self.has_rival(transaction) {
             NonceConflict.into()
         } else {
             NonceUnverified.into()

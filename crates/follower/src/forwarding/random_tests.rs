@@ -1,10 +1,8 @@
 //! The forwarder against model upstreams that refuse, pause and crash, on virtual time. Times are in milliseconds.
 //!
-//! Its clients name no predecessor, and never resend.
-//! 1. No transaction executes after a later one of its signer, unless it was invalid at some time.
-//! 2. No upstream admits a transaction from a send that followed an admitted send that had passed it.
-//! 3. No transaction is refused and executes.
-//! 4. Once the faults have ended, each valid transaction executes within `MAX_LATENCY`, whatever precedes it.
+//! Its clients sign version 1, and never resend. The simulator runs the forwarder with sessions.
+//! 1. No transaction is refused and executes.
+//! 2. Once the faults have ended, each valid transaction executes within `MAX_LATENCY`, whatever precedes it.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -21,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use super::tests::build_connected_forwarder;
 use super::*;
 use crate::upstream::testing::TestSession;
+use crate::wire::OrderedTransaction;
 
 const STEP: u64 = 5;
 const BLOCK_INTERVAL: u64 = 100;
@@ -53,7 +52,6 @@ enum Mode {
 }
 
 struct Request {
-    sent_at: u64,
     transactions: Vec<OrderedTransaction>,
     reply: oneshot::Sender<Admission>,
 }
@@ -72,10 +70,6 @@ struct Record {
     submitted_at: u64,
     /// Its nonce and its window are its own.
     is_regular: bool,
-    /// An upstream has refused or dropped it for its fee, its nonce or its window.
-    was_invalid: bool,
-    /// The time of the first admitted send in which a later transaction has passed it.
-    passed_at: Option<u64>,
     executed_at: Option<u64>,
 }
 
@@ -83,7 +77,6 @@ struct Account {
     key: SigningKey,
     /// Only a cancel is valid meanwhile. Its execution or a deposit ends that.
     is_unfunded: bool,
-    last_executed: Sequence,
 }
 
 struct Model {
@@ -128,8 +121,6 @@ impl Model {
             transaction: transaction.clone(),
             submitted_at: TIME.get(),
             is_regular: kind > 4,
-            was_invalid: false,
-            passed_at: None,
             executed_at: None,
         });
         transaction
@@ -187,44 +178,19 @@ impl Model {
         } else {
             return Ok(());
         };
-        let record = &mut self.records[self.sequences[&transaction.get_id()]];
-        record.was_invalid |= record.executed_at.is_none();
         Err(error)
     }
 
-    fn admit_transaction(
-        &mut self,
-        index: usize,
-        (transaction, predecessor): OrderedTransaction,
-        sent_at: u64,
-    ) -> Result<Inserted, Refusal> {
+    fn admit_transaction(&mut self, index: usize, transaction: Transaction) -> Result<Inserted, Refusal> {
         let sequence = self.sequences[&transaction.get_id()];
         match self.find_pending(index, transaction.get_nonce_key()) {
             Some(pending) if *pending == transaction => return Ok(Inserted::AlreadyPending),
-            Some(_) => {
-                self.records[sequence].was_invalid = true;
-                return Err(AdmissionError::NonceConflict.into());
-            }
+            Some(_) => return Err(AdmissionError::NonceConflict.into()),
             None => self.check_validity(&transaction)?,
         }
         if matches!(self.nodes[index].mode, Mode::Overloaded(probability) if self.rng.random_bool(probability))
         {
             return Err(Refusal::Overloaded);
-        }
-        let is_named = |other: &Transaction| predecessor == Some(PredecessorId::from_transaction(other));
-        if let Some(PredecessorId { nonce, expires_at, .. }) = predecessor
-            && let key = NonceKey::from_nonce(transaction.get_signer(), nonce)
-            && !self.find_pending(index, key).is_some_and(is_named)
-            && self.find_used_expiry(key) != expires_at
-        {
-            return Err(AdmissionError::PredecessorMissing.into());
-        }
-        let is_passed = self.records[sequence].passed_at.is_some_and(|time| time < sent_at);
-        assert!(!is_passed, "seed {}: {sequence} is resent after it was passed", self.seed);
-        let earlier = self.records[..sequence].iter_mut().rev();
-        let own = earlier.filter(|other| other.transaction.get_signer() == transaction.get_signer());
-        for other in own.take_while(|other| !is_named(&other.transaction)) {
-            other.passed_at = Some(other.passed_at.map_or(sent_at, |time| time.min(sent_at)));
         }
         self.nodes[index].pool.push(sequence);
         Ok(Inserted::New)
@@ -233,21 +199,21 @@ impl Model {
     fn run_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         while let Some((transactions, reply)) = node.session.as_mut().and_then(TestSession::take_submission) {
-            node.requests.push_back(Request { sent_at: TIME.get(), transactions, reply });
+            node.requests.push_back(Request { transactions, reply });
         }
         while self.nodes[index].mode != Mode::Paused
             && self.rng.random_bool(0.6)
-            && let Some(Request { sent_at, transactions, reply }) = self.nodes[index].requests.pop_front()
+            && let Some(Request { transactions, reply }) = self.nodes[index].requests.pop_front()
         {
             let results =
-                transactions.into_iter().map(|item| self.admit_transaction(index, item, sent_at)).collect();
+                transactions.into_iter().map(|item| self.admit_transaction(index, item.0)).collect();
             _ = reply.send(Admission { height: Height(0), results });
         }
     }
 
     /// The transactions of a node execute in its order, and those of different nodes in any.
     fn commit_block(&mut self) {
-        let (time, seed, mut transactions) = (TIME.get(), self.seed, Vec::new());
+        let (time, mut transactions) = (TIME.get(), Vec::new());
         self.block_time = read_model_clock();
         for index in 0..self.nodes.len() {
             if self.nodes[index].mode == Mode::Paused || time < FAULT_DURATION && self.rng.random_bool(0.5) {
@@ -258,11 +224,7 @@ impl Model {
                 if self.check_validity(&transaction).is_err() {
                     continue;
                 }
-                let (was_invalid, account) =
-                    (self.records[sequence].was_invalid, self.get_account(&transaction));
-                let last = account.last_executed;
-                assert!(last <= sequence || was_invalid, "seed {seed}: {sequence} executes after {last}");
-                (account.last_executed, account.is_unfunded) = (last.max(sequence), false);
+                self.get_account(&transaction).is_unfunded = false;
                 self.records[sequence].executed_at = Some(time);
                 self.replay_set.insert(transaction.get_nonce_key(), transaction.get_window().expires_at);
                 transactions.push(transaction);
@@ -296,8 +258,7 @@ async fn check_run(seed: u64) {
     TIME.set(0);
     let upstream_count = 1 + seed as usize % 3;
     let forwarder = Forwarder { read_clock: read_model_clock, ..build_connected_forwarder(upstream_count) };
-    let build_account =
-        |index| Account { key: derive_account_key(0, index), is_unfunded: false, last_executed: 0 };
+    let build_account = |index| Account { key: derive_account_key(0, index), is_unfunded: false };
     let mut model = Model {
         seed,
         rng: ChaCha8Rng::seed_from_u64(seed),
@@ -339,7 +300,7 @@ async fn check_run(seed: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn order_holds_and_irregular_transactions_delay_no_valid_one() {
+async fn no_refused_transaction_executes_and_irregular_transactions_delay_no_valid_one() {
     for seed in 0..200 {
         check_run(seed).await;
     }

@@ -1,7 +1,7 @@
 use futures_util::FutureExt;
 use jonquil_engine::Verifier;
-use jonquil_types::testing::{build_genesis, sign_transaction};
-use jonquil_types::{ChainId, Hash, ValidatorHistory};
+use jonquil_types::testing::{build_genesis, derive_account_key, sign_transaction};
+use jonquil_types::{BlockPosition, ChainId, Hash, SessionPosition, ValidatorHistory, ValidityWindow};
 
 use super::*;
 
@@ -83,7 +83,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
 
         forwarder.complete_batch(
             first_batch,
-            Delivery { claimed_height: Height(0), results: vec![upstream_result], ..Delivery::default() },
+            Delivery { claimed_height: Height(0), results: vec![upstream_result] },
         );
         while forwarder.replies.next().await.is_some() {}
         replies[..2].iter_mut().for_each(|reply| assert_eq!(reply.try_recv().unwrap().results, [expected]));
@@ -155,8 +155,9 @@ async fn answer_batch(
     results: &[Result<Inserted, Refusal>],
 ) -> Vec<(u64, Option<u64>)> {
     let (batch, mut delivery) = forwarder.deliveries.next().await.unwrap();
-    let items =
-        Vec::from_iter(batch.transactions.iter().map(|item| (item.0.get_nonce(), item.1.map(|it| it.nonce))));
+    let items = Vec::from_iter(
+        batch.items.iter().map(|item| (item.transaction.get_nonce(), item.predecessor.map(|it| it.nonce))),
+    );
     assert_eq!(items.len(), results.len(), "{items:?}");
     delivery.results = results.iter().map(|result| result.map(|inserted| (0, inserted))).collect();
     forwarder.complete_batch(batch, delivery);
@@ -166,7 +167,6 @@ async fn answer_batch(
 
 const ACCEPTED: Result<Inserted, Refusal> = Ok(Inserted::New);
 const MISSING: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::PredecessorMissing));
-const UNPAID: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::InsufficientFee));
 
 #[tokio::test]
 async fn a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones() {
@@ -175,49 +175,8 @@ async fn a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones() {
     answer_batch(&mut forwarder, &[ACCEPTED; 2]).await;
     assert!(forwarder.select_upstream(Some(1)));
     submit_nonces(&mut forwarder, &[(4, None)]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(5, None), (3, Some(5))]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(4, Some(3))]);
-}
-
-#[tokio::test]
-async fn transactions_behind_a_refused_one_are_sent_again_without_it() {
-    let mut forwarder = build_forwarder();
-    let mut first = submit_nonces(&mut forwarder, &[(0, None), (1, None), (2, None)]);
-    let mut second = submit_nonces(&mut forwarder, &[(3, None)]);
-    answer_batch(&mut forwarder, &[ACCEPTED, UNPAID, MISSING]).await;
-    let mut third = submit_nonces(&mut forwarder, &[(4, None)]);
-    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(3, Some(2))]);
-    answer_batch(&mut forwarder, &[]).await;
-    let items = answer_batch(&mut forwarder, &[ACCEPTED; 3]).await;
-    assert_eq!(items, [(2, Some(0)), (3, Some(2)), (4, Some(3))]);
-    assert_eq!(first.try_recv().unwrap().results, [ACCEPTED, UNPAID, ACCEPTED]);
-    assert_eq!([second.try_recv().unwrap().results, third.try_recv().unwrap().results], [[ACCEPTED]; 2]);
-}
-
-#[tokio::test]
-async fn a_lost_predecessor_is_resent_and_holds_back_nothing_after_a_final_refusal() {
-    let mut forwarder = build_forwarder();
-    submit_nonces(&mut forwarder, &[(0, None)]);
-    answer_batch(&mut forwarder, &[ACCEPTED]).await;
-    let mut reply = submit_nonces(&mut forwarder, &[(1, None)]);
-    answer_batch(&mut forwarder, &[MISSING]).await;
-    assert_eq!(answer_batch(&mut forwarder, &[UNPAID, MISSING]).await, [(0, None), (1, Some(0))]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(1, None)]);
-    assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED]);
-}
-
-#[tokio::test]
-async fn a_transaction_is_refused_while_no_upstream_takes_its_pending_predecessor() {
-    let mut forwarder = build_forwarder();
-    submit_nonces(&mut forwarder, &[(0, None)]);
-    answer_batch(&mut forwarder, &[ACCEPTED]).await;
-    let mut reply = submit_nonces(&mut forwarder, &[(1, None)]);
-    answer_batch(&mut forwarder, &[MISSING]).await;
-    for _ in 0..MAX_PREDECESSOR_RETRY_COUNT {
-        let items = answer_batch(&mut forwarder, &[Err(Refusal::Overloaded), MISSING]).await;
-        assert_eq!(items, [(0, None), (1, Some(0))]);
-    }
-    assert_eq!(reply.try_recv().unwrap().results, [Err(Refusal::Overloaded)]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(5, None), (3, None)]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(4, None)]);
 }
 
 #[tokio::test]
@@ -241,61 +200,6 @@ async fn a_false_predecessor_decides_neither_another_submission_nor_a_resend() {
     answer_batch(&mut forwarder, &[Ok(Inserted::AlreadyPending)]).await;
     assert!(forwarder.select_upstream(Some(1)));
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
-}
-
-#[tokio::test]
-async fn a_pending_predecessor_that_turns_out_invalid_is_replaced_by_its_own() {
-    let mut forwarder = build_forwarder();
-    submit_nonces(&mut forwarder, &[(0, None), (1, Some(0)), (2, Some(1))]);
-    let (batch, _) = forwarder.deliveries.next().await.unwrap();
-    let hidden_refusals =
-        [(1, UNPAID), (2, MISSING)].into_iter().map(|it| (it.0, it.1.unwrap_err())).collect();
-    let results = vec![Ok((0, Inserted::New)); 3];
-    forwarder.complete_batch(batch, Delivery { claimed_height: Height(0), results, hidden_refusals });
-    let (invalid, later) =
-        (sign_transaction(ChainId::default(), 0, 1, Timestamp(1 << 40), b""), sign_current_transaction());
-    let named = Some(PredecessorId::from_transaction(&invalid));
-    assert_eq!(forwarder.unconfirmed.choose_predecessor(&later, named), named);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, Some(0))]);
-    // The invalid one would execute after its successor.
-    assert!(forwarder.select_upstream(Some(1)));
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(0, None), (2, Some(0))]);
-    submit_nonces(&mut forwarder, &[(1, Some(0))]);
-    answer_batch(&mut forwarder, &[ACCEPTED]).await;
-    assert!(forwarder.select_upstream(Some(2)));
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 3]).await[1], (2, Some(1)));
-}
-
-#[tokio::test]
-async fn a_transaction_with_a_repeated_nonce_is_no_predecessor_until_the_first_is_refused() {
-    let mut forwarder = build_forwarder();
-    let sign_item = |(nonce, offset): (u64, u64)| {
-        sign_transaction(ChainId::default(), 0, nonce, Timestamp((1 << 40) + offset), b"")
-    };
-    let transactions = [(0, 0), (1, 1), (1, 2), (2, 3), (2, 4)].map(sign_item).to_vec();
-    let first_holder = PredecessorId::from_transaction(&transactions[1]);
-    let successor_of_conflict = transactions[3].clone();
-    forwarder.forward_transactions(SubmissionSource::Client, transactions, Vec::new(), oneshot::channel().0);
-    assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor_of_conflict), Some(first_holder));
-    let conflict = Err(AdmissionError::NonceConflict.into());
-    let items = answer_batch(&mut forwarder, &[ACCEPTED, ACCEPTED, conflict, UNPAID, MISSING]).await;
-    assert_eq!(items, [(0, None), (1, Some(0)), (1, Some(1)), (2, Some(1)), (2, Some(2))]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, Some(1))]);
-    let successor = sign_item((3, 5));
-    forwarder.unconfirmed.begin_delivery(&successor, None, Timestamp(1 << 40));
-    forwarder.unconfirmed.join_order(&successor);
-    assert_eq!(forwarder.unconfirmed.find_implied_predecessor(&successor).map(|it| it.nonce), Some(2));
-}
-
-#[tokio::test]
-async fn a_refused_transaction_is_not_resent_once_its_submitter_has_passed_it() {
-    let mut forwarder = build_forwarder();
-    for (item, result) in [((1, Some(0)), ACCEPTED), ((1, Some(0)), UNPAID), ((2, None), ACCEPTED)] {
-        submit_nonces(&mut forwarder, &[item]);
-        answer_batch(&mut forwarder, &[result]).await;
-    }
-    assert!(forwarder.select_upstream(Some(1)));
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(2, None)]);
 }
 
 #[tokio::test]
@@ -337,17 +241,98 @@ async fn an_upstream_is_not_suspended_for_lack_of_a_named_predecessor() {
     }
 }
 
+const SESSION_START: Timestamp = Timestamp(1 << 40);
+
+/// `offset` and `after_offset` are microseconds since `SESSION_START`. An empty `payload` gives a skip.
+fn sign_in_session(offset: u64, after_offset: Option<u64>, payload: &[u8]) -> Transaction {
+    let to_time = |offset| SESSION_START + Duration::from_micros(offset);
+    let position = SessionPosition { session_id: 7, after: after_offset.map(to_time) };
+    let window = ValidityWindow { valid_from: to_time(offset), expires_at: to_time(60_000_000) };
+    Transaction::sign_in_session(&derive_account_key(0, 0), ChainId::default(), position, window, payload)
+        .unwrap()
+}
+
+fn submit_transactions(
+    forwarder: &mut Forwarder,
+    transactions: &[Transaction],
+) -> oneshot::Receiver<Admission> {
+    let (sender, receiver) = oneshot::channel();
+    forwarder.forward_transactions(SubmissionSource::Client, transactions.to_vec(), Vec::new(), sender);
+    receiver
+}
+
+fn commit_transactions(forwarder: &mut Forwarder, transactions: &[Transaction]) {
+    let time = SESSION_START + Duration::from_secs(1);
+    let position = BlockPosition { height: forwarder.height + 1, time, ..Default::default() };
+    forwarder.handle_commit(&Block::new(position, Default::default(), transactions.to_vec()));
+}
+
 #[tokio::test]
-async fn a_resend_keeps_the_chain_sum_of_its_predecessor() {
-    let (mut forwarder, predecessor) = (build_forwarder(), "7:30+5".parse().ok());
-    let transactions = vec![sign_current_transaction()];
-    forwarder.forward_transactions(
-        SubmissionSource::Client,
-        transactions,
-        vec![predecessor],
-        oneshot::channel().0,
-    );
+async fn a_skip_is_retried_and_resent_with_its_successor_and_shares_its_result() {
+    let mut forwarder = build_connected_forwarder(2);
+    let mut sessions = [0, 1].map(|index| forwarder.dispatcher.upstreams.connect_test_session(index));
+    let transactions = [sign_in_session(1, None, b""), sign_in_session(2, Some(1), b"cancel")];
+    let mut reply = submit_transactions(&mut forwarder, &transactions);
+    let stale = Err(AdmissionError::NonceUsed.into());
+    for (session, results) in
+        sessions.iter_mut().zip([[ACCEPTED, Err(Refusal::Overloaded)], [stale, ACCEPTED]])
+    {
+        let (sent, sender) = session.take_submission().unwrap();
+        assert!(sent.iter().map(|item| &item.0).eq(&transactions));
+        sender.send(Admission { height: Height(0), results: results.to_vec() }).unwrap();
+        if let Some((batch, delivery)) = forwarder.deliveries.next().now_or_never().flatten() {
+            forwarder.complete_batch(batch, delivery);
+        }
+    }
+    forwarder.replies.next().await;
+    assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED; 2]);
+    assert!(forwarder.select_upstream(Some(0)));
+    let (resent, _) = sessions.iter_mut().find_map(|session| session.take_submission()).unwrap();
+    assert!(resent.iter().map(|item| &item.0).eq(&transactions));
+}
+
+#[tokio::test]
+async fn a_submission_with_a_skip_does_not_share_the_open_delivery_without_it() {
+    let mut forwarder = build_forwarder();
+    let transactions = [sign_in_session(1, None, b""), sign_in_session(2, Some(1), b"cancel")];
+    let mut replies = [1, 0].map(|start| submit_transactions(&mut forwarder, &transactions[start..]));
+    answer_batch(&mut forwarder, &[MISSING]).await;
     answer_batch(&mut forwarder, &[ACCEPTED]).await;
-    assert!(forwarder.select_upstream(Some(1)));
-    assert_eq!(forwarder.deliveries.next().await.unwrap().0.transactions[0].1, predecessor);
+    assert_eq!(
+        replies.each_mut().map(|it| it.try_recv().unwrap().results),
+        [vec![MISSING], vec![ACCEPTED; 2]]
+    );
+}
+
+#[tokio::test]
+async fn a_refusal_in_a_session_is_final_only_below_the_known_floor_or_beside_a_rival() {
+    use AdmissionError::{NonceConflict, NonceUnverified, NonceUsed};
+    let mut forwarder = build_forwarder();
+    commit_transactions(&mut forwarder, &[sign_in_session(2, None, b"committed")]);
+    submit_transactions(&mut forwarder, &[sign_in_session(3, Some(2), b"pending")]);
+    answer_batch(&mut forwarder, &[ACCEPTED]).await;
+    let mut reply =
+        submit_transactions(&mut forwarder, &[1, 2, 3, 4].map(|it| sign_in_session(it, None, b"new")));
+    answer_batch(&mut forwarder, &[Err(NonceUsed.into()); 4]).await;
+    let expected = [NonceUsed, NonceUsed, NonceConflict, NonceUnverified];
+    assert_eq!(reply.try_recv().unwrap().results, expected.map(|error| Err(error.into())));
+}
+
+#[tokio::test]
+async fn an_upstream_is_not_suspended_for_a_superseded_or_blocked_transaction() {
+    // The floor becomes 2, so the transaction is superseded, blocked or dropped.
+    for (offset, after_offset, resent_count, expected_order) in
+        [(1, None, 0, [0, 1]), (4, Some(3), 1, [0, 1]), (3, Some(2), 1, [1, 0])]
+    {
+        let mut forwarder = Forwarder { read_clock: || SESSION_START, ..build_connected_forwarder(2) };
+        let _sessions = [0, 1].map(|index| forwarder.dispatcher.upstreams.connect_test_session(index));
+        let item = Item::from(sign_in_session(offset, after_offset, b"pending"));
+        forwarder.unconfirmed.begin_delivery(&item, SESSION_START);
+        forwarder.unconfirmed.end_delivery(item, Some(0), Height(0), SESSION_START);
+        commit_transactions(&mut forwarder, &[sign_in_session(2, None, b"committed")]);
+        forwarder.read_clock = || SESSION_START + Duration::from_secs(1);
+        (0..4).for_each(|_| commit_transactions(&mut forwarder, &[]));
+        assert_eq!(forwarder.queue.resent_count.load(Relaxed), resent_count, "offset {offset}");
+        assert_eq!(forwarder.dispatcher.upstreams.list_preferred(), expected_order, "offset {offset}");
+    }
 }

@@ -132,6 +132,8 @@ pub enum AdmissionError {
     /// Only a follower reports it.
     #[error("an upstream refuses the nonce, but this node has seen no other transaction with it")]
     NonceUnverified,
+    #[error("a skip is accepted only directly before an accepted transaction whose after is its valid_from")]
+    SkipWithoutSuccessor,
 }
 
 /// What a transaction takes of the two resources that limit admission.

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::Exchange;
 use jonquil_mempool::AdmissionError;
@@ -15,13 +16,12 @@ use jonquil_types::{Height, Timestamp, Transaction, verify_transactions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::signer_order::OrderedCall;
 use super::{Candidate, Submissions};
-use crate::SubmissionSource;
 use crate::barrier::{BarrierResult, start_barrier};
 use crate::limits::MAX_HELD_BYTES;
 use crate::outbox::Priority;
 use crate::shares::{SharedLimit, SharedPermit};
+use crate::{Inserted, Refusal, SubmissionSource};
 
 /// A transaction counts as at least this size, which also bounds the repeated submissions per block.
 const MIN_CHARGED_BYTES: usize = 2048;
@@ -59,6 +59,30 @@ pub struct FeeHold<'a> {
 /// Returns `error` of a hold, with the refusal that has caused the hold.
 pub fn build_hold_error(cause: AdmissionError, error: &RpcError) -> RpcError {
     error.kind.with_message(format!("{cause}, and {}", error.message))
+}
+
+/// Extends the hold to each transaction of the call whose missing predecessor may be held, and to the skip of each held
+/// transaction. `decisions` has one item for each of `candidates`.
+pub(super) fn hold_dependents(candidates: &mut [Candidate<'_>], decisions: &[Result<Inserted, Refusal>]) {
+    let (missing, mut held_signers) = (AdmissionError::PredecessorMissing, HashSet::default());
+    for (index, decision) in decisions.iter().enumerate().take(candidates.len()) {
+        let (earlier, later) = candidates.split_at_mut(index);
+        let candidate = &mut later[0];
+        if decision.is_ok() || candidate.transaction.is_skip() {
+            continue;
+        }
+        if *decision == Err(missing.into()) && held_signers.contains(&candidate.transaction.get_signer()) {
+            candidate.hold_cause = Some(missing);
+        }
+        if candidate.hold_cause.is_none() {
+            continue;
+        }
+        held_signers.insert(candidate.transaction.get_signer());
+        if let Some(skip) = earlier.last_mut().filter(|it| it.transaction.is_skip_for(&candidate.transaction))
+        {
+            skip.hold_cause = candidate.hold_cause;
+        }
+    }
 }
 
 fn build_lag_error() -> RpcError {
@@ -139,16 +163,9 @@ impl<'a> FeeHold<'a> {
         check.await.ok().filter(|verdicts| verdicts.len() == count).unwrap_or_else(|| vec![false; count])
     }
 
-    /// Waits until the `held` transactions of `call` may be submitted. `sizes` has the bytes of those that the
-    /// latest submission has refused. Returns whether a follower may refuse them all again without asking an upstream,
-    /// which saves a round trip. An error answers all of them, and allows a retry.
-    pub(super) async fn wait_for_retry(
-        &mut self,
-        sizes: &[usize],
-        held: &[Candidate<'_>],
-        call: &OrderedCall<'_>,
-    ) -> Result<bool, RpcError> {
-        // A call that waits behind another also starts it, so that their barriers do not add up.
+    /// Waits until the `held` transactions may be submitted again. Returns whether a follower may refuse them all for
+    /// the fee without asking an upstream, which saves a round trip. An error answers all of them, and allows a retry.
+    pub(super) async fn wait_for_retry(&mut self, held: &[Candidate<'_>]) -> Result<bool, RpcError> {
         if matches!(self.barrier, Barrier::NotStarted) {
             self.barrier = Barrier::Started(
                 start_barrier(&*self.submissions.backend),
@@ -157,22 +174,16 @@ impl<'a> FeeHold<'a> {
         }
         let deadline = self.deadline;
         let wait = async {
-            let unpaid_count =
-                held.iter().filter(|it| it.hold_cause == AdmissionError::InsufficientFee).count();
-            if !sizes.is_empty() {
-                self.charge_bytes(sizes)?;
-                self.wait_for_progress(unpaid_count > 0).await?;
+            let is_unpaid = |it: &Candidate| it.hold_cause == Some(AdmissionError::InsufficientFee);
+            self.charge_bytes(held)?;
+            self.wait_for_progress(held.iter().any(is_unpaid)).await?;
+            self.submission_height = self.submissions.tip.get_dispatched_height();
+            if !self.submissions.backend.is_forwarding() || !held.iter().all(is_unpaid) {
+                return Ok(false);
             }
-            let checked_height = self.submissions.tip.get_dispatched_height();
-            let is_unpayable = self.submissions.backend.is_forwarding()
-                && [sizes.len(), unpaid_count] == [held.len(); 2]
-                && !self
-                    .find_unpayable(held.iter().map(|it| it.transaction.clone()).collect())
-                    .await
-                    .contains(&false);
-            call.wait_for_turn().await;
-            self.submission_height = checked_height;
-            Ok(is_unpayable)
+            let transactions =
+                held.iter().map(|it| it.transaction.clone()).filter(|it| !it.is_skip()).collect();
+            Ok(!self.find_unpayable(transactions).await.contains(&false))
         };
         match deadline {
             Some(deadline) => timeout_at(deadline, wait).await.unwrap_or_else(|_| Err(build_lag_error())),
@@ -180,9 +191,10 @@ impl<'a> FeeHold<'a> {
         }
     }
 
-    fn charge_bytes(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
+    fn charge_bytes(&mut self, held: &[Candidate<'_>]) -> Result<(), RpcError> {
         if self.permit.is_none() {
-            let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
+            let byte_count: usize =
+                held.iter().map(|it| MIN_CHARGED_BYTES.max(it.transaction.get_size())).sum();
             let held_bytes = &self.submissions.hold_capacity.held_bytes;
             let permit =
                 held_bytes.try_acquire(byte_count.min(MAX_HELD_BYTES) as u32, |shares| &shares.held_bytes);

@@ -45,7 +45,7 @@ impl Submissions {
         let status = match result.map(|(_, verdict)| verdict) {
             Ok(Verdict::Confirmed(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
-                return Ok(build_confirmed_result(&inclusion, height, needs_header, has_outcomes));
+                return Ok(build_confirmed_result(&inclusion, needs_header, has_outcomes));
             }
             Ok(Verdict::Expired) => TransactionStatus::Expired,
             Ok(Verdict::Absent) if window.is_some() => TransactionStatus::Pending,

@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -13,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::certificates::ExecutionNumber;
+use super::refused::RefusedSet;
 use crate::connection::Connection;
 use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_TRACKED_TRANSACTIONS};
 use crate::quota::ClientId;
@@ -22,10 +24,13 @@ const SHARD_COUNT: usize = 32;
 const MAX_SHARD_WEIGHT: usize = MAX_TRACKED_TRANSACTIONS / SHARD_COUNT;
 /// An eviction visits the whole shard, so it frees room for many registrations.
 const EVICTED_SHARD_WEIGHT: usize = MAX_SHARD_WEIGHT / 16;
+/// Past this limit, the connection with the most refused transactions is closed.
+const MAX_SHARD_REFUSALS: usize = MAX_SHARD_WEIGHT;
 
 #[derive(Default)]
 pub struct Tracker {
     shards: [Mutex<Shard>; SHARD_COUNT],
+    sweep_count: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -36,6 +41,9 @@ struct Shard {
     expired: HashMap<TransactionId, ValidityWindow>,
     expiry_order: VecDeque<TransactionId>,
     registration_count: u64,
+    refused: RefusedSet,
+    /// The block time of the last expiry sweep.
+    block_time: Timestamp,
 }
 
 struct Tracked {
@@ -65,7 +73,7 @@ impl Subscriber {
     }
 }
 
-/// One open call for one transaction. Dropping it forgets a transaction that was never accepted.
+/// One open call for one transaction. Dropping it keeps only the subscribers of one that was never accepted.
 pub struct Registration<'a> {
     tracker: &'a Tracker,
     id: TransactionId,
@@ -86,6 +94,27 @@ impl Tracked {
 }
 
 impl Shard {
+    fn add_refused(&mut self, id: &TransactionId, expires_at: Timestamp, connection: Weak<Connection>) {
+        if expires_at <= self.block_time {
+            return;
+        }
+        if self.refused.get_subscriber_count() >= MAX_SHARD_REFUSALS {
+            let reason = "this connection has too many refused transactions; reconnect and resend";
+            self.expire_refused();
+            let max_count = MAX_SHARD_REFUSALS - EVICTED_SHARD_WEIGHT;
+            self.refused.evict_connections(
+                max_count,
+                |it| it.get_quota().id,
+                |it| it.end_confirmations(reason),
+            );
+        }
+        self.refused.add_subscriber(id, expires_at, connection);
+    }
+
+    fn expire_refused(&mut self) {
+        self.refused.retain_subscribers(|_, expires_at| expires_at > self.block_time);
+    }
+
     /// Evicts from the clients with the most entries, latest `valid_from` first. The mempool does not report what it
     /// drops, so a refusal instead would let one client's dropped transactions exclude all other clients.
     #[cold]
@@ -151,6 +180,12 @@ impl Tracker {
         Registration { tracker: self, id, is_accepted: false, number: tracked.number }
     }
 
+    /// Takes a transaction that is refused without a registration.
+    pub fn register_refused(&self, transaction: &Transaction, connection: &Arc<Connection>) {
+        let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
+        self.get_shard(&id).lock().add_refused(&id, expires_at, Arc::downgrade(connection));
+    }
+
     /// Returns the window of a transaction that this node has accepted, and that no dispatched block has included since.
     pub fn get_accepted_window(&self, id: &TransactionId) -> Option<ValidityWindow> {
         let shard = self.get_shard(id).lock();
@@ -186,11 +221,14 @@ impl Tracker {
         let mut shards = self.lock_shards();
         let lacks_receipt = |it: &Subscriber| number.is_none() || it.execution_number != number;
         for (index, id) in ids.iter().enumerate() {
-            if let Some(tracked) = shards[get_shard_index(id)].pending.remove(id) {
-                subscribers.extend(
-                    tracked.subscribers.into_iter().filter(lacks_receipt).map(|it| (index, it.connection)),
-                );
+            let Shard { pending, refused, .. } = &mut *shards[get_shard_index(id)];
+            let registered = pending.remove(id).map(|tracked| tracked.subscribers).unwrap_or_default();
+            for connection in refused.get_subscribers(id) {
+                if !registered.iter().any(|it| it.connection.ptr_eq(connection)) {
+                    subscribers.push((index, connection.clone()));
+                }
             }
+            subscribers.extend(registered.into_iter().filter(lacks_receipt).map(|it| (index, it.connection)));
         }
     }
 
@@ -203,7 +241,13 @@ impl Tracker {
     /// their subscribers with `reason`.
     pub fn remove_valid_transactions(&self, block_time: Timestamp, reason: &'static str) {
         for shard in &self.shards {
-            let pending = &mut shard.lock().pending;
+            let Shard { pending, refused, block_time: swept_time, .. } = &mut *shard.lock();
+            refused.retain_subscribers(|connection, expires_at| {
+                if expires_at > *swept_time {
+                    connection.end_confirmations(reason);
+                }
+                false
+            });
             let removed = pending.extract_if(|_, tracked| tracked.window.valid_from <= block_time);
             removed.for_each(|(_, tracked)| tracked.end_subscriptions(reason));
         }
@@ -211,8 +255,15 @@ impl Tracker {
 
     /// Marks as expired what no block at `block_time` or later can include.
     pub fn expire_transactions(&self, block_time: Timestamp) {
-        for shard in &self.shards {
-            let Shard { pending, weight_bound, expired, expiry_order, .. } = &mut *shard.lock();
+        let sweep_index = self.sweep_count.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
+        for (index, shard) in self.shards.iter().enumerate() {
+            let shard = &mut *shard.lock();
+            shard.block_time = block_time;
+            // One shard at a time, so that the refusals of an overload do not delay confirmations.
+            if index == sweep_index {
+                shard.expire_refused();
+            }
+            let Shard { pending, weight_bound, expired, expiry_order, .. } = shard;
             *weight_bound = 0;
             let is_expired = |_: &_, item: &mut Tracked| {
                 let is_expired = item.open_call_count == 0 && item.window.expires_at <= block_time;
@@ -234,7 +285,7 @@ impl Tracker {
 }
 
 impl Registration<'_> {
-    pub fn record_decision(mut self, is_accepted: bool) {
+    pub fn record_decision(&mut self, is_accepted: bool) {
         self.is_accepted = is_accepted;
     }
 }
@@ -249,7 +300,10 @@ impl Drop for Registration<'_> {
             tracked.is_accepted |= self.is_accepted;
             tracked.open_call_count -= 1;
             if !tracked.is_accepted && tracked.open_call_count == 0 {
-                entry.remove();
+                let Tracked { window, subscribers, .. } = entry.remove();
+                subscribers
+                    .into_iter()
+                    .for_each(|it| shard.add_refused(&self.id, window.expires_at, it.connection));
             }
         }
     }
@@ -267,12 +321,13 @@ mod tests {
         for has_gap in [false, true] {
             let (tracker, transaction) =
                 (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
-            let (registration, window) =
+            let (mut registration, window) =
                 (tracker.register_transaction(&transaction, 0, None), transaction.get_window());
             if has_gap {
                 tracker.remove_valid_transactions(window.valid_from, "");
             }
             registration.record_decision(true);
+            drop(registration);
             tracker.expire_transactions(window.expires_at);
             assert_eq!(tracker.get_accepted_window(&transaction.get_id()), (!has_gap).then_some(window));
         }
@@ -282,11 +337,12 @@ mod tests {
     fn an_acceptance_from_before_the_commit_does_not_apply_to_a_resend() {
         let (tracker, transaction) =
             (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
-        let first = tracker.register_transaction(&transaction, 0, None);
+        let mut first = tracker.register_transaction(&transaction, 0, None);
         tracker.remove_committed(&[transaction.get_id()], None, &mut Vec::new());
-        let resend = tracker.register_transaction(&transaction, 0, None);
+        let mut resend = tracker.register_transaction(&transaction, 0, None);
         first.record_decision(true);
         resend.record_decision(false);
+        drop((first, resend));
         assert_eq!(tracker.get_accepted_window(&transaction.get_id()), None);
     }
 

@@ -131,8 +131,6 @@ async fn every_connection_that_sent_a_transaction_gets_its_confirmation() {
 }
 
 #[tokio::test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "the confirmation omits the refused transaction")]
 async fn a_refused_transaction_that_commits_is_confirmed_on_its_connection() {
     let chain = Chain::new(1);
     let (node, refused) = (chain.start_node().await, chain.sign_transfer(1));

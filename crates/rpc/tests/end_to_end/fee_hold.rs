@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use jonquil_exchange::Operation;
+use jonquil_exchange::{Operation, Payload};
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Backend;
-use jonquil_types::{Timestamp, ValidityWindow};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{SessionPosition, Timestamp, Transaction, ValidityWindow};
 use serde_json::json;
 
 use crate::mock_chain::*;
@@ -100,35 +101,34 @@ pub async fn start_refusing_node(chain: &std::sync::Arc<Chain>) -> Node {
 }
 
 #[tokio::test]
-async fn a_later_transaction_of_the_signer_waits_behind_a_held_one() {
+async fn a_held_transaction_is_submitted_again_with_its_skip_and_its_blocked_successor() {
     let chain = Chain::new(4);
-    let node = start_refusing_node(&chain).await;
-    let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
-    let transactions: Vec<_> = (0..20).map(|_| chain.sign_transfer(1)).collect();
-    let other_signer = chain.build_signer(2);
-    for (index, transaction) in transactions.iter().enumerate() {
-        let parameters = json!({"transaction": encode_transaction(transaction)});
-        client
-            .send_json(json!({"jsonrpc": "2.0", "id": 2, "method": "sendTransaction", "params": parameters}))
-            .await;
-        if index == 9 {
-            client.call_method("getStatus", json!({})).await;
-            wait_until(async || !node.backend.submitted_ids.lock().is_empty()).await;
-            node.backend.behavior.lock().drops_submissions = false;
-            node.backend.behavior.lock().refusal = None;
-        }
-    }
-    // Another signer does not wait.
-    let other = other_signer.sign_operation(build_transfer(1), &[]).unwrap();
-    let response =
-        client.call_method("sendTransaction", json!({"transaction": encode_transaction(&other)})).await;
-    assert_eq!(response["result"]["id"], json!(other.get_id()), "{response}");
-
     chain.commit_block(Vec::new());
-    for _ in &transactions {
-        assert_eq!(client.receive_json().await["result"]["status"], "pending");
-    }
-    assert_eq!(chain.get_block(chain.commit_block(Vec::new())).block.get_transactions(), transactions);
+    let (node, now) = (chain.start_node().await, Timestamp::read_system_clock());
+    let transactions = [0, 1, 2].map(|index| {
+        let valid_from = Timestamp(now.0 - 3 + index);
+        let position =
+            SessionPosition { session_id: 1, after: (index > 0).then_some(Timestamp(valid_from.0 - 1)) };
+        let window = ValidityWindow { valid_from, expires_at: now + Duration::from_secs(100) };
+        let payload = if index == 0 { Vec::new() } else { Payload::from(build_transfer(1)).to_bytes() };
+        let chain_id = chain.genesis.compute_chain_id();
+        Transaction::sign_in_session(&derive_account_key(0, 0), chain_id, position, window, &payload).unwrap()
+    });
+    node.backend.behavior.lock().open_barriers = Some(Vec::new());
+    node.backend.behavior.lock().drops_submissions = true;
+    node.backend.behavior.lock().unpaid_id = Some(transactions[1].get_id());
+    node.backend.behavior.lock().refusal = Some(AdmissionError::PredecessorMissing.into());
+    let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transactions": transactions.each_ref().map(encode_transaction)});
+    let (response, ()) = tokio::join!(client.call_method("sendTransactions", parameters), async {
+        wait_until(async || !node.backend.submitted_ids.lock().is_empty()).await;
+        node.backend.behavior.lock().unpaid_id = None;
+        node.backend.behavior.lock().refusal = None;
+        chain.commit_block(Vec::new());
+    });
+    (0..3)
+        .for_each(|index| assert_eq!(response["result"][index]["result"]["status"], "pending", "{response}"));
+    assert_eq!(*node.backend.submitted_ids.lock(), transactions.map(|item| item.get_id()).repeat(2));
 }
 
 #[tokio::test]

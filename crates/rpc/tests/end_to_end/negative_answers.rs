@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use jonquil_api::ConnectionOptions;
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction};
 use serde_json::{Value, json};
@@ -104,33 +103,6 @@ async fn an_active_node_denies_no_transaction_that_was_confirmed_before_the_call
     let (lookup, submission, ()) = tokio::join!(lookup_call, submission_call, publish_block);
     assert_eq!(lookup["result"]["status"], "confirmed", "{lookup}");
     assert_eq!(submission["result"]["status"], "confirmed", "{submission}");
-}
-
-/// Returns the name of the error for a held transaction that the next one of its call overtakes.
-async fn fetch_overtaken_error(query: &str, mut parameters: Value) -> Value {
-    let chain = Chain::new(1);
-    let (node, transactions) = (start_indexed_node(&chain).await, [(); 2].map(|()| chain.sign_transfer(1)));
-    node.backend.behavior.lock().unpaid_id = Some(transactions[0].get_id());
-    let mut connection = RawConnection::connect_to(&format!("{}/?{query}", node.get_endpoint())).await;
-    parameters["transactions"] = json!(transactions.each_ref().map(encode_transaction));
-    let results = &connection.call_until_admitted("sendTransactions", parameters).await["result"];
-    assert_eq!(results[1]["result"]["status"], "pending", "{results}");
-    results[0]["error"]["data"]["name"].clone()
-}
-
-#[tokio::test]
-async fn a_held_transaction_that_a_later_one_has_overtaken_is_not_reported_as_an_overload() {
-    let library_query =
-        ConnectionOptions::LIBRARY_QUERY.map(|(name, value)| format!("{name}={value}")).join("&");
-    assert_eq!(fetch_overtaken_error(&library_query, json!({})).await, "PredecessorMissing");
-    assert_eq!(fetch_overtaken_error("", json!({"predecessors": [null, null]})).await, "PredecessorMissing");
-}
-
-#[tokio::test]
-async fn a_client_from_before_predecessors_gets_an_error_that_it_can_decode() {
-    for query in ["", "outcomes=false&splitConfirmations=true&earlyReceipts=true"] {
-        assert_eq!(fetch_overtaken_error(query, json!({})).await, "RateLimited");
-    }
 }
 
 #[tokio::test]

@@ -57,6 +57,22 @@ async fn the_transactions_past_the_limit_are_refused_and_the_others_admitted() {
 }
 
 #[tokio::test]
+async fn a_rate_limited_transaction_that_commits_is_confirmed_once_on_its_connection() {
+    let (chain, node) =
+        start_limited_node(|limits| limits.client_transactions_per_second = NonZeroU32::new(1)).await;
+    let transactions = [1, 2].map(|amount| chain.sign_transfer(amount));
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.call_method("subscribeConfirmations", json!({})).await;
+    let encoded = [0, 0, 1, 1].map(|index| encode_transaction(&transactions[index]));
+    let response = connection.call_method("sendTransactions", json!({"transactions": encoded})).await;
+    assert_rate_limited(&response["result"][3]["error"], "client_transactions_per_second");
+    chain.commit_block(vec![transactions[1].clone()]);
+    let confirmed = connection.receive_json().await["params"]["result"]["transactions"].take();
+    let ids = Vec::from_iter(confirmed.as_array().unwrap().iter().map(|item| item["id"].clone()));
+    assert_eq!(ids, transactions.map(|item| json!(item.get_id())));
+}
+
+#[tokio::test]
 async fn connections_and_subscriptions_are_limited_until_one_ends() {
     let (chain, node) = start_limited_node(|limits| {
         (limits.client_connections, limits.client_subscriptions) = (NonZeroU32::new(2), NonZeroU32::new(1));

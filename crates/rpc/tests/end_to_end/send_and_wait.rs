@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::mock_chain::*;
 use crate::protocol::{encode_transaction, post_request};
+use crate::proxy::RawConnection;
 
 const LONG_TIMEOUT_MS: u64 = 60_000;
 
@@ -101,5 +102,24 @@ async fn a_refusal_does_not_wait() {
     ] {
         node.backend.behavior.lock().phase = phase;
         assert_eq!(send_and_wait(&node, &transfer, timeout_ms).await["error"]["data"]["name"], expected);
+    }
+}
+
+#[tokio::test]
+async fn every_method_reports_the_height_of_the_including_block() {
+    let chain = Chain::new(1);
+    let (node, transfer) = (chain.start_node().await, chain.sign_transfer(1));
+    let (height, tip_height) = (chain.commit_block(vec![transfer.clone()]), chain.commit_block(Vec::new()));
+    let (mut connection, encoded) =
+        (RawConnection::connect_to(&node.get_endpoint()).await, encode_transaction(&transfer));
+    for (method, parameters, pointer) in [
+        ("getTransaction", json!({"id": transfer.get_id(), "minHeight": tip_height}), "/result"),
+        ("sendTransaction", json!({"transaction": encoded}), "/result"),
+        ("sendTransactionAndWait", json!({"transaction": encoded}), "/result"),
+        ("sendTransactions", json!({"transactions": [encoded]}), "/result/0/result"),
+    ] {
+        let response = connection.call_method(method, parameters).await;
+        let result = response.pointer(pointer).expect(method);
+        assert_eq!([&result["height"], &result["confirmation"]["height"]], [&json!(height); 2], "{method}");
     }
 }

@@ -1,0 +1,60 @@
+//! The unit of forwarding. A validator admits a skip only directly before its successor, so the two are sent, retried
+//! and resent together, and share the successor's result.
+
+use jonquil_types::{PredecessorId, Timestamp, Transaction, TransactionId};
+
+use crate::wire::OrderedTransaction;
+
+/// Charged on top of each transaction's size, so that the byte limits also bound the counts.
+pub(super) const TRANSACTION_OVERHEAD_BYTES: usize = 256;
+
+/// A transaction with what its submitter has attached. The signatures are verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Item {
+    pub transaction: Transaction,
+    pub predecessor: Option<PredecessorId>,
+    pub skip: Option<Transaction>,
+}
+
+/// The IDs of an item's members. The attachments decide the result, so a submission must not share the delivery of
+/// one with other attachments.
+pub(super) type DeliveryKey = (TransactionId, Option<PredecessorId>, Option<TransactionId>);
+
+pub(super) fn get_charged_size(transaction: &Transaction) -> usize {
+    transaction.get_size() + TRANSACTION_OVERHEAD_BYTES
+}
+
+impl From<Transaction> for Item {
+    fn from(transaction: Transaction) -> Self {
+        Self { transaction, predecessor: None, skip: None }
+    }
+}
+
+impl Item {
+    pub fn get_key(&self) -> DeliveryKey {
+        (self.transaction.get_id(), self.predecessor, self.skip.as_ref().map(Transaction::get_id))
+    }
+
+    pub fn get_charged_size(&self) -> usize {
+        get_charged_size(&self.transaction) + self.skip.as_ref().map_or(0, get_charged_size)
+    }
+
+    pub fn count_transactions(&self) -> usize {
+        1 + usize::from(self.skip.is_some())
+    }
+
+    /// Returns the floor that the session must reach before the item can execute.
+    pub fn get_required_floor(&self) -> Option<Timestamp> {
+        self.skip.as_ref().unwrap_or(&self.transaction).get_after()
+    }
+
+    /// Whether an honest upstream can answer `PredecessorMissing`.
+    pub fn has_predecessor(&self) -> bool {
+        self.predecessor.is_some() || self.get_required_floor().is_some()
+    }
+
+    pub fn iter_wire_items(&self) -> impl Iterator<Item = OrderedTransaction> {
+        let skip = self.skip.clone().map(|skip| (skip, None));
+        skip.into_iter().chain([(self.transaction.clone(), self.predecessor)])
+    }
+}
