@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use jonquil_consensus::compute_penalty_rotations;
-use jonquil_mempool::Mempool;
+use jonquil_mempool::{Availability, Mempool};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex, scale_block_count};
+use jonquil_types::{Block, Height, NonceKey, Now, Timestamp, ValidatorIndex, scale_block_count};
 
 use crate::context::Context;
 
@@ -49,6 +49,7 @@ pub(crate) struct Observation {
 
 /// A block with room for more transactions.
 struct PartialBlock {
+    height: Height,
     proposer: ValidatorIndex,
     completed_at: Now,
     /// Counts only gossiped transactions, so that padding with private ones hides nothing.
@@ -63,10 +64,16 @@ struct Complaint {
     good_block_count: u32,
 }
 
+struct SampledTransaction {
+    /// The index in the block.
+    index: usize,
+    valid_from: Timestamp,
+    availability: Availability,
+}
+
 /// The sampled transactions of a block that are in the mempool.
 struct Sample {
-    /// Time of arrival and `valid_from`.
-    times: Vec<(MonotonicTime, Timestamp)>,
+    transactions: Vec<SampledTransaction>,
     /// Transactions that each sampled one stands for.
     stride: usize,
     byte_count: usize,
@@ -90,10 +97,13 @@ impl Sample {
     fn new(block: &Block, mempool: &Mempool, seed: u64) -> Self {
         let transactions = block.get_transactions();
         let stride = transactions.len().div_ceil(SAMPLE_COUNT).max(1);
-        let mut sample = Self { times: Vec::new(), stride, byte_count: 0, cost: 0, work: 0 };
-        for transaction in transactions.iter().skip((seed % stride as u64) as usize).step_by(stride) {
-            if let Some(arrived_at) = mempool.get_arrival_time(&transaction.get_id()) {
-                sample.times.push((arrived_at, transaction.get_window().valid_from));
+        let mut sample = Self { transactions: Vec::new(), stride, byte_count: 0, cost: 0, work: 0 };
+        for (index, transaction) in
+            transactions.iter().enumerate().skip((seed % stride as u64) as usize).step_by(stride)
+        {
+            if let Some(availability) = mempool.get_availability(&transaction.get_id()) {
+                let valid_from = transaction.get_window().valid_from;
+                sample.transactions.push(SampledTransaction { index, valid_from, availability });
                 sample.byte_count += transaction.get_size() * stride;
                 sample.work += mempool.compute_work(transaction) * stride as u64;
                 sample.cost += mempool.compute_cost(transaction) * stride as u32;
@@ -102,9 +112,36 @@ impl Sample {
         sample
     }
 
-    fn count_older(&self, age: Duration, now: Now) -> usize {
-        let is_older = |time: &&(_, _)| time.0 + age <= now.monotonic && time.1 + age <= now.wall;
-        self.times.iter().filter(is_older).count() * self.stride
+    /// Makes each sampled transaction available no earlier than those that precede it in its client session and in
+    /// `block`. Otherwise a withheld predecessor would get the proposers blamed that could not include its successors.
+    fn apply_predecessors(&mut self, block: &Block, mempool: &Mempool) {
+        let transactions = block.get_transactions();
+        let members = self.transactions.iter().map(|it| &transactions[it.index]);
+        let keys = members.filter(|it| it.get_after().is_some()).map(|it| it.get_nonce_key());
+        let mut sessions: BTreeMap<NonceKey, Availability> =
+            keys.map(|key| (key, Default::default())).collect();
+        let missing = Availability { blocked_height: block.get_height(), ..Default::default() };
+        let mut sampled = self.transactions.iter_mut().peekable();
+        for (index, transaction) in transactions.iter().enumerate() {
+            let sampled_transaction = sampled.next_if(|it| it.index == index);
+            let Some(latest) = sessions.get_mut(&transaction.get_nonce_key()) else { continue };
+            let own = mempool.get_availability(&transaction.get_id()).unwrap_or(missing);
+            latest.arrived_at = latest.arrived_at.max(own.arrived_at);
+            latest.blocked_height = latest.blocked_height.max(own.blocked_height);
+            if let Some(sampled_transaction) = sampled_transaction {
+                sampled_transaction.availability = *latest;
+            }
+        }
+    }
+
+    /// Estimates how many transactions had been includable for `age` when `block` was complete.
+    fn count_overdue(&self, age: Duration, block: &PartialBlock) -> usize {
+        let is_overdue = |it: &&SampledTransaction| {
+            it.availability.arrived_at + age <= block.completed_at.monotonic
+                && it.valid_from + age <= block.completed_at.wall
+                && it.availability.blocked_height < block.height
+        };
+        self.transactions.iter().filter(is_overdue).count() * self.stride
     }
 }
 
@@ -136,23 +173,27 @@ impl Complaints {
         mempool: &Mempool,
     ) -> bool {
         let (height, proposer) = (block.get_height(), block.get_header().proposer);
-        let sample = Sample::new(block, mempool, self.seed);
+        let mut sample = Sample::new(block, mempool, self.seed);
+        // This reads the whole block, and most blocks have no transaction that appears overdue.
+        if self.partial_blocks.iter().any(|partial| sample.count_overdue(self.overdue_age, partial) > 0) {
+            sample.apply_predecessors(block, mempool);
+        }
         self.record_omissions(&sample, height);
         let Some(Observation { completed_at, delay, work_limit }) = observation else { return false };
-        let included_count = sample.times.len() * sample.stride;
+        let included_count = sample.transactions.len() * sample.stride;
         let has_room = sample.work < work_limit / 2
             && included_count < MAX_BLOCK_TRANSACTIONS / 2
             && sample.byte_count < MAX_BLOCK_BYTES / 2
             && sample.cost < MAX_BLOCK_COST / 2;
         if delay.is_none_or(|delay| self.record_delay(delay)) {
             self.add_complaint(proposer, height);
-            return has_room
-                && mempool.get_selectable_count() > MIN_OMITTED_COUNT + CENSORING_RATIO * included_count;
+            let max_pending_count = MIN_OMITTED_COUNT + CENSORING_RATIO * included_count;
+            return has_room && mempool.get_selectable_count() > max_pending_count + mempool.count_blocked();
         }
         self.record_good_block(proposer, height);
         if has_room {
             self.partial_blocks.truncate(self.window_block_count - 1);
-            let partial = PartialBlock { proposer, completed_at, included_count, omitted_count: 0 };
+            let partial = PartialBlock { height, proposer, completed_at, included_count, omitted_count: 0 };
             self.partial_blocks.push_front(partial);
         }
         false
@@ -161,7 +202,7 @@ impl Complaints {
     fn record_omissions(&mut self, sample: &Sample, height: Height) {
         let mut proposers = Vec::new();
         self.partial_blocks.retain_mut(|block| {
-            block.omitted_count += sample.count_older(self.overdue_age, block.completed_at);
+            block.omitted_count += sample.count_overdue(self.overdue_age, block);
             let is_excessive =
                 block.omitted_count > MIN_OMITTED_COUNT + OMISSION_RATIO * block.included_count;
             proposers.extend(is_excessive.then_some(block.proposer));

@@ -5,6 +5,7 @@
 mod pool;
 
 pub use pool::{
-    AdmissionError, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList, Inserted,
-    MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, ReplaySet, SelectionRequest, SortKey,
+    AdmissionError, Availability, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList,
+    Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, ReplaySet, SelectionRequest,
+    SortKey,
 };

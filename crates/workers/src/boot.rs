@@ -98,8 +98,7 @@ impl ChainCursor {
     ) -> Self {
         let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed)
             .with_cost_function(A::compute_cost)
-            .with_removal_function(A::is_removal)
-            .with_late_execution_function(A::may_execute_late);
+            .with_removal_function(A::is_removal);
         Self {
             history_start,
             next_height: history_start,

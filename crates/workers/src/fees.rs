@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, FeeVerdict, ScanCounts, State};
+use jonquil_state::{Application, BlockDebits, DraftVerdicts, FeeVerdict, ScanCounts, State};
 use jonquil_types::{Block, BlockId, Height, TransactionId};
 
 use crate::SharedState;
@@ -61,9 +61,7 @@ impl<A: Application> FeeWorker<A> {
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Preparation(_) => FeeReport::Preparation,
-            FeeJob::Proposal { ancestors, draft, pool_height, arrival_indexes } => {
-                self.check_draft(state, &ancestors, draft, pool_height, arrival_indexes)
-            }
+            FeeJob::Proposal { ancestors, draft } => self.check_draft(state, &ancestors, draft),
         })
     }
 
@@ -76,14 +74,7 @@ impl<A: Application> FeeWorker<A> {
         }
     }
 
-    fn check_draft(
-        &mut self,
-        state: &State,
-        ancestors: &[Arc<Block>],
-        draft: Arc<Block>,
-        pool_height: Height,
-        mut arrival_indexes: Vec<u64>,
-    ) -> FeeReport {
+    fn check_draft(&mut self, state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
         let fee = A::get_fee(state);
         self.sum_debits(ancestors, state.get_height(), fee);
         let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
@@ -100,14 +91,13 @@ impl<A: Application> FeeWorker<A> {
         }
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
-            let verdicts = A::find_unpaid(state, &ancestors, &block, pool_height, &arrival_indexes);
+            let verdicts = A::find_unpaid(state, &ancestors, &block, state.get_height(), &[]);
             if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
                 return FeeReport::Proposal { draft_id, block, unpaid_ids };
             }
             unpaid_ids.extend(iter_unpaid_ids(&block, &verdicts));
             let pairs = verdicts.into_iter().zip(A::find_changed_grants(&ancestors, &block));
             let removed_flags = pairs.map(|(verdict, is_changed)| verdict != FeeVerdict::Paid || is_changed);
-            arrival_indexes = list_remaining(&arrival_indexes, removed_flags.clone());
             block = remove_transactions(&block, removed_flags);
         }
         // The uncertain transactions stay in the pool for a later block.
@@ -121,11 +111,16 @@ fn iter_unpaid_ids(block: &Block, verdicts: &[FeeVerdict]) -> impl Iterator<Item
     pairs.filter(|(_, verdict)| **verdict == FeeVerdict::Unpaid).map(|(item, _)| item.get_id())
 }
 
-fn list_remaining<T: Clone>(items: &[T], is_removed: impl IntoIterator<Item = bool>) -> Vec<T> {
-    items.iter().zip(is_removed).filter(|(_, is_removed)| !is_removed).map(|(item, _)| item.clone()).collect()
-}
-
+/// Also removes the successors that the session rule then excludes, and the skips that have lost their successor.
 fn remove_transactions(block: &Block, is_removed: impl IntoIterator<Item = bool>) -> Arc<Block> {
-    let transactions = list_remaining(block.get_transactions(), is_removed);
+    let mut verdicts = DraftVerdicts::default();
+    for (transaction, is_removed) in block.get_transactions().iter().zip(is_removed) {
+        verdicts.check_transaction(transaction, || {
+            if is_removed { FeeVerdict::Deferred } else { FeeVerdict::Paid }
+        });
+    }
+    let pairs = block.get_transactions().iter().zip(verdicts.into_list());
+    let transactions =
+        pairs.filter(|(_, verdict)| *verdict == FeeVerdict::Paid).map(|(item, _)| item.clone()).collect();
     Arc::new(Block::new(block.get_header().get_position(), block.get_metadata().clone(), transactions))
 }

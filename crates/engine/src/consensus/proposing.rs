@@ -171,10 +171,7 @@ impl Consensus {
         }
         let ancestors = list_fee_ancestors(&slot.branch, parts.pipeline);
         self.draft = ProposalDraft::Checking(draft.clone());
-        let pool_height = parts.mempool.get_committed_height();
-        let arrival_indexes = parts.mempool.list_arrival_indexes(&draft);
-        let job = FeeJob::Proposal { ancestors, draft, pool_height, arrival_indexes };
-        parts.context.push_action(Action::CheckFees(job));
+        parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
         None
     }
 

@@ -345,9 +345,7 @@ impl Engine {
 
     fn append_block(&mut self, certified: CertifiedBlock, output: Arc<ExecutionOutput>) {
         self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
-        let mempool = self.ingress.get_mempool_mut();
-        mempool.begin_commit(certified.block.clone());
-        mempool.record_unfunded_removals(&certified.block, &output.receipts.unfunded_removal_indexes);
+        self.ingress.get_mempool_mut().begin_commit(certified.block.clone());
         self.pipeline.append_block(certified, output, &mut self.context);
         self.sync.record_appended_block(&self.context);
     }

@@ -34,6 +34,8 @@ pub(super) struct Submission {
     pub(super) ticket: Ticket,
     pub(super) connection_id: u64,
     pub(super) transaction: Transaction,
+    /// The skip that `transaction` needs. It stays directly before it in each stage.
+    pub(super) skip: Option<Box<(Ticket, Transaction)>>,
     pub(super) priority: Priority,
     pub(super) is_removal: bool,
     pub(super) arrived_at: MonotonicTime,
@@ -45,6 +47,15 @@ type AccountKey = (u64, Address);
 impl Submission {
     pub(super) fn get_account_key(&self) -> AccountKey {
         (self.connection_id, self.transaction.get_signer())
+    }
+
+    pub(super) fn get_work(&self) -> u64 {
+        self.ticket.charge.work + self.skip.as_ref().map_or(0, |skip| skip.0.charge.work)
+    }
+
+    /// Yields the skip, if any, and then the transaction.
+    pub(super) fn into_items(self) -> impl Iterator<Item = (Ticket, Transaction)> {
+        self.skip.map(|skip| *skip).into_iter().chain([(self.ticket, self.transaction)])
     }
 }
 
@@ -79,7 +90,7 @@ impl SubmissionQueue {
     }
 
     pub(super) fn push_submission(&mut self, submission: Submission) {
-        self.work += submission.ticket.charge.work;
+        self.work += submission.get_work();
         self.submissions.push(submission);
     }
 
@@ -117,7 +128,7 @@ impl SubmissionQueue {
             };
             let submission = queue.submissions.pop_front().expect("a lane holds no empty queue");
             queue.high_count -= usize::from(submission.priority == Priority::High);
-            taken_work += submission.ticket.charge.work;
+            taken_work += submission.get_work();
             taken.push(submission);
             // The cancel of a small account does not wait one round per earlier transaction.
             if queue.is_small && queue.high_count > 0 {
@@ -143,8 +154,7 @@ impl SubmissionQueue {
             BTreeMap::from_iter(removals.map(|it| (it.get_account_key(), [Prefix::default(); 2])));
         for submission in &self.submissions {
             if let Some([whole, urgent]) = accounts.get_mut(&submission.get_account_key()) {
-                *whole =
-                    Prefix { length: whole.length + 1, work: whole.work + submission.ticket.charge.work };
+                *whole = Prefix { length: whole.length + 1, work: whole.work + submission.get_work() };
                 *urgent = if submission.is_removal { *whole } else { *urgent };
             }
         }
@@ -193,7 +203,12 @@ impl SubmissionQueue {
             let account = submission.get_account_key();
             accounts.contains(&account) || is_removed(submission) && accounts.insert(account)
         };
-        let tickets: Vec<_> = self.submissions.extract_if(.., is_refused).map(|it| it.ticket).collect();
+        let tickets: Vec<_> = self
+            .submissions
+            .extract_if(.., is_refused)
+            .flat_map(Submission::into_items)
+            .map(|it| it.0)
+            .collect();
         self.work -= tickets.iter().map(|ticket| ticket.charge.work).sum::<u64>();
         tickets
     }
@@ -236,6 +251,7 @@ mod tests {
                 ticket,
                 connection_id: 0,
                 transaction,
+                skip: None,
                 priority,
                 is_removal: false,
                 arrived_at: MonotonicTime(0),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_mempool::{FeeJob, FundingList, Inserted};
+use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted};
 use jonquil_types::{Priority, Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
@@ -43,7 +43,8 @@ impl Ingress {
         let call_number = self.calls.open_call(token, transactions.len());
         let is_waiting = !self.queue.is_empty();
         self.calls.set_height(conditions.height);
-        for (index, transaction) in transactions.into_iter().enumerate() {
+        let (mut items, mut skip) = (transactions.into_iter().enumerate().peekable(), None);
+        while let Some((index, transaction)) = items.next() {
             let predecessor = predecessors.get(index).copied().flatten();
             let ticket = Ticket {
                 call_number,
@@ -53,10 +54,24 @@ impl Ingress {
                 predecessor,
             };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
-            if let Some(result) = self.mempool.find_known_result(&transaction) {
+            if let Some(result) = self.mempool.find_known_result(&transaction).filter(|_| skip.is_none()) {
                 self.mempool.accept_resend(&transaction, predecessor);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
+            } else if transaction.is_skip() {
+                let has_successor = items.peek().is_some_and(|(_, next)| {
+                    transaction.is_skip_for(next)
+                        && !matches!(self.mempool.find_known_result(next), Some(Err(_)))
+                });
+                if has_successor {
+                    skip = Some(Box::new((ticket, transaction)));
+                } else {
+                    self.calls.record_result(
+                        ticket,
+                        Err(AdmissionError::SkipWithoutSuccessor.into()),
+                        context,
+                    );
+                }
             } else {
                 let (priority, arrived_at) =
                     (self.mempool.classify_transaction(&transaction), context.now.monotonic - wait_time);
@@ -65,6 +80,7 @@ impl Ingress {
                     connection_id,
                     is_removal: priority == Priority::High && self.mempool.is_removal(&transaction),
                     transaction,
+                    skip: skip.take(),
                     priority,
                     arrived_at,
                 });
@@ -111,7 +127,7 @@ impl Ingress {
             let max_work = free_work + self.credit.compute_reserve_work(unsaturated_window, now);
             for submission in self.queue.take_removals(max_work.min(self.get_verifier_work())) {
                 let uses_reserve = removal_work >= free_work;
-                removal_work += submission.ticket.charge.work;
+                removal_work += submission.get_work();
                 self.grant_submission(submission, uses_reserve);
             }
         }
@@ -128,8 +144,10 @@ impl Ingress {
     }
 
     fn grant_submission(&mut self, mut submission: Submission, uses_reserve: bool) {
-        submission.ticket.uses_reserve = uses_reserve;
-        self.credit.charge_work(submission.ticket);
+        for ticket in submission.skip.iter_mut().map(|skip| &mut skip.0).chain([&mut submission.ticket]) {
+            ticket.uses_reserve = uses_reserve;
+            self.credit.charge_work(*ticket);
+        }
         self.granted.push_back(submission);
     }
 
@@ -171,7 +189,9 @@ impl Ingress {
                 || accounts.contains(&submission.get_account_key())
             {
                 accounts.insert(submission.get_account_key());
-                self.finish_unpublished(submission.ticket, Err(Refusal::Overloaded), context);
+                for (ticket, _) in submission.into_items() {
+                    self.finish_unpublished(ticket, Err(Refusal::Overloaded), context);
+                }
             } else {
                 self.granted.push_back(submission);
             }
@@ -189,7 +209,7 @@ impl Ingress {
             let (tickets, transactions) = self
                 .granted
                 .drain(..self.granted.len().min(MAX_JOB_SIGNATURES))
-                .map(|it| (it.ticket, it.transaction))
+                .flat_map(Submission::into_items)
                 .unzip();
             self.verifying = tickets;
             context.metrics.verification_batches += 1;
@@ -252,19 +272,29 @@ impl Ingress {
             origin,
             now,
         );
+        let mut follows_new_skip = false;
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
+            let is_new_skip = transaction.is_skip() && result == Ok(Inserted::New);
             if result == Ok(Inserted::New) {
                 self.publish_transaction(transaction.into_inner(), ticket, context);
                 self.calls.record_result(ticket, Ok(Inserted::New), context);
             } else {
-                self.record_resend(&transaction, context);
+                // The other pools may have dropped a pending successor while it was blocked.
+                if follows_new_skip {
+                    self.gossip.publish_transaction(transaction.into_inner(), now);
+                } else {
+                    self.record_resend(&transaction, context);
+                }
                 self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
             }
+            follows_new_skip = is_new_skip;
         }
     }
 
     fn record_resend(&mut self, transaction: &Transaction, context: &Context) {
-        if super::needs_ordering(transaction, context) {
+        if self.mempool.poll_republication(&transaction.get_id(), context.now.monotonic) {
+            self.gossip.publish_transaction(transaction.clone(), context.now);
+        } else if super::needs_ordering(transaction, context) {
             self.resends.record_resend(transaction, &self.mempool);
         }
     }
@@ -280,7 +310,8 @@ impl Ingress {
     }
 
     fn publish_transaction(&mut self, transaction: Transaction, ticket: Ticket, context: &Context) {
-        let is_post_dated = transaction.get_window().valid_from > context.now.wall;
+        // The successor of a skip may be post-dated.
+        let is_post_dated = transaction.get_window().valid_from > context.now.wall || transaction.is_skip();
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
         self.credit.record_publication(transaction.get_id(), ticket, release_at, context.now.monotonic);
         for resend in self.resends.take_unpublished(transaction.get_signer(), &self.mempool) {

@@ -20,7 +20,7 @@ pub(crate) struct SnapshotHistory {
     parent_id: Option<BlockId>,
     /// The last `MAX_HEIGHT_WINDOW` blocks, ascending.
     recent_blocks: VecDeque<CertifiedBlock>,
-    /// The nonces that are in use at the time of the checkpoint, each with its `expires_at`.
+    /// The nonces that are in use at the time of the checkpoint, each with its replay expiry.
     nonces: Vec<(NonceKey, Timestamp)>,
 }
 
@@ -65,8 +65,8 @@ impl SnapshotHistory {
         // A follower has no replay set.
         if context.role == Role::Validator {
             let nonces =
-                block.get_transactions().iter().map(|it| (it.get_nonce_key(), it.get_window().expires_at));
-            self.nonces.extend(nonces.filter(|(_, expires_at)| *expires_at > self.checkpoint_header.time));
+                block.get_transactions().iter().map(|it| (it.get_nonce_key(), it.get_replay_expiry()));
+            self.nonces.extend(nonces.filter(|(_, expiry)| *expiry > self.checkpoint_header.time));
         }
         if self.recent_blocks.len() == MAX_HEIGHT_WINDOW as usize {
             self.recent_blocks.pop_front();

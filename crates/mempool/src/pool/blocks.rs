@@ -1,14 +1,17 @@
-//! The pool's part in a block: the check of its nonces before a vote, and their removal after the commit.
+//! The pool's part in a block: the check of its nonces and client sessions before a vote, and their removal after the commit.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use jonquil_types::limits::MAX_BLOCK_COST;
-use jonquil_types::{Block, BlockId, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
+use jonquil_types::{
+    Block, BlockId, NonceKey, RulesVersion, SessionStatus, Timestamp, Transaction, TransactionId,
+};
 
-use super::containers::Slot;
+use super::replay::convert_expiry_to_floor;
 use super::{Mempool, PREFETCH_COUNT, compute_base_work};
 
 /// One commit expires at most this many transactions.
@@ -24,6 +27,12 @@ pub enum BlockValidityError {
     ReplayedNonce(TransactionId),
     #[error("transaction {0} has the nonce of an earlier transaction in the block")]
     DuplicateNonce(TransactionId),
+    #[error("the floor of the client session of transaction {0} is not below its valid_from")]
+    Superseded(TransactionId),
+    #[error("the floor of the client session of transaction {0} is below its after")]
+    PredecessorMissing(TransactionId),
+    #[error("transaction {0} has version 2, which needs rules version 5")]
+    UnsupportedVersion(TransactionId),
     #[error("the summed cost {0} of the transactions exceeds the limit of {MAX_BLOCK_COST}")]
     ExcessiveCost(u32),
 }
@@ -32,7 +41,7 @@ pub enum BlockValidityError {
 #[derive(Debug)]
 pub struct CheckedBlock {
     pub(super) id: BlockId,
-    /// Each nonce with its `expires_at`, under [`Mempool::hash_nonce`], so that one hash serves all ancestors.
+    /// Each nonce key with its greatest replay expiry, under [`Mempool::hash_nonce`], so that one hash serves all ancestors.
     nonces: HashTable<(NonceKey, Timestamp)>,
     /// A Bloom filter of `nonces`. Nearly every lookup fails, and in the table one in ten of those would read an entry.
     filter: Vec<u64>,
@@ -52,13 +61,18 @@ impl CheckedBlock {
     }
 
     #[inline]
-    pub(super) fn find_expiry(&self, hash: u64, key: NonceKey) -> Option<Timestamp> {
+    fn find_expiry(&self, hash: u64, key: NonceKey) -> Option<Timestamp> {
         let (index, bits) = self.locate_hash(hash);
         if self.filter[index] & bits != bits {
             return None;
         }
         self.nonces.find(hash, |item| item.0 == key).map(|item| item.1)
     }
+}
+
+/// Returns the greatest replay expiry of `key` in `blocks`.
+pub(super) fn find_branch_expiry(blocks: &[&CheckedBlock], hash: u64, key: NonceKey) -> Option<Timestamp> {
+    blocks.iter().filter_map(|block| block.find_expiry(hash, key)).max()
 }
 
 impl Mempool {
@@ -71,7 +85,7 @@ impl Mempool {
         self.check_descendant(block, &[]).map(drop)
     }
 
-    /// Checks the validity windows, nonces and cost of a block that `ancestors` connect to the last committed one.
+    /// Checks the validity windows, nonces, client sessions and cost of a block that `ancestors` connect to the last committed one.
     /// The result depends only on `block` and on its ancestors of the last 120 s, whether they are committed or not.
     pub fn check_descendant(
         &self,
@@ -85,11 +99,6 @@ impl Mempool {
             filter: vec![0; transactions.len() / NONCES_PER_FILTER_WORD + 1],
             work: 0,
         };
-        let is_used = |key: NonceKey| {
-            let hash = self.hash_nonce(key);
-            self.replay_set.is_nonce_used(key, time)
-                || ancestors.iter().any(|ancestor| ancestor.find_expiry(hash, key) > Some(time))
-        };
         let mut cost = 0;
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             chunk.iter().for_each(Transaction::prefetch_header);
@@ -100,17 +109,10 @@ impl Mempool {
                 if !transaction.get_window().contains_time(time) {
                     return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
                 }
-                let (key, expires_at) = (transaction.get_nonce_key(), transaction.get_window().expires_at);
-                let hash = self.hash_nonce(key);
-                if checked.find_expiry(hash, key).is_some() {
-                    return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
+                if transaction.is_in_session() && block.get_rules_version() < RulesVersion::V5 {
+                    return Err(BlockValidityError::UnsupportedVersion(transaction.get_id()));
                 }
-                let (index, bits) = checked.locate_hash(hash);
-                checked.filter[index] |= bits;
-                checked.nonces.insert_unique(hash, (key, expires_at), |item| self.hash_nonce(item.0));
-            }
-            if let Some(item) = chunk.iter().find(|item| is_used(item.get_nonce_key())) {
-                return Err(BlockValidityError::ReplayedNonce(item.get_id()));
+                self.check_nonce(transaction, time, &mut checked, ancestors)?;
             }
         }
         if cost > MAX_BLOCK_COST && block.get_rules_version() >= RulesVersion::V2 {
@@ -120,7 +122,47 @@ impl Mempool {
         Ok(checked)
     }
 
-    /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.
+    /// Checks the next `transaction` of a block with `time`, and adds it to `prefix`.
+    fn check_nonce(
+        &self,
+        transaction: &Transaction,
+        time: Timestamp,
+        prefix: &mut CheckedBlock,
+        ancestors: &[&CheckedBlock],
+    ) -> Result<(), BlockValidityError> {
+        let (key, expiry) = (transaction.get_nonce_key(), transaction.get_replay_expiry());
+        let hash = self.hash_nonce(key);
+        let (index, bits) = prefix.locate_hash(hash);
+        prefix.filter[index] |= bits;
+        let earlier_expiry =
+            match prefix.nonces.entry(hash, |item| item.0 == key, |item| self.hash_nonce(item.0)) {
+                Entry::Occupied(_) if !transaction.is_in_session() => {
+                    return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
+                }
+                Entry::Occupied(entry) => Some(std::mem::replace(&mut entry.into_mut().1, expiry)),
+                Entry::Vacant(entry) => {
+                    entry.insert((key, expiry));
+                    self.replay_set.find_expiry(key).max(find_branch_expiry(ancestors, hash, key))
+                }
+            };
+        // An expired record and a missing one must give the same verdict.
+        let earlier_expiry = earlier_expiry.unwrap_or(time).max(time);
+        if !transaction.is_in_session() {
+            let is_unused = earlier_expiry == time;
+            return if is_unused {
+                Ok(())
+            } else {
+                Err(BlockValidityError::ReplayedNonce(transaction.get_id()))
+            };
+        }
+        match transaction.compare_with_floor(convert_expiry_to_floor(earlier_expiry)) {
+            SessionStatus::Ready => Ok(()),
+            SessionStatus::Blocked => Err(BlockValidityError::PredecessorMissing(transaction.get_id())),
+            SessionStatus::Superseded => Err(BlockValidityError::Superseded(transaction.get_id())),
+        }
+    }
+
+    /// Records the nonces of `block`, and removes the pending transactions that they exclude or that have expired.
     /// Call it in ascending height. Heights may jump when the replay set is rebuilt.
     pub fn commit_block(&mut self, block: &Block) {
         self.record_nonces(block);
@@ -128,18 +170,16 @@ impl Mempool {
         self.remove_expired(MAX_EXPIRY_COUNT);
     }
 
-    /// Records nonces, each with its `expires_at`, that were committed by `time`, and removes the pending transactions
-    /// that have them or have expired.
+    /// Records nonces, each with its replay expiry, that were committed by `time`, and removes the pending transactions
+    /// that they exclude or that have expired.
     pub fn restore_nonces(&mut self, nonces: &[(NonceKey, Timestamp)], time: Timestamp) {
         self.replay_set.advance_time(time);
         for chunk in nonces.chunks(PREFETCH_COUNT) {
             chunk.iter().for_each(|(key, _)| self.replay_set.prefetch_nonce(*key));
-            chunk.iter().for_each(|(key, expires_at)| self.replay_set.insert_nonce(*key, *expires_at));
+            chunk.iter().for_each(|(key, expiry)| self.replay_set.insert_nonce(*key, *expiry));
         }
         if self.get_transaction_count() > 0 {
-            for (key, _) in nonces {
-                self.find_by_nonce(*key).inspect(|slot| self.remove_slot(*slot));
-            }
+            nonces.iter().for_each(|(key, expiry)| self.remove_excluded(*key, *expiry, None));
             self.remove_expired(self.get_transaction_count());
         }
     }
@@ -163,7 +203,6 @@ impl Mempool {
         if max_count < remaining.len() {
             self.removal = Some((block, start + max_count));
         } else {
-            self.remove_passed();
             self.remove_expired(MAX_EXPIRY_COUNT);
         }
     }
@@ -176,28 +215,28 @@ impl Mempool {
             self.prefetch_nonces(chunk);
             for transaction in chunk {
                 self.accepted_byte_count += transaction.get_size() as u64;
-                self.replay_set
-                    .insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
+                self.replay_set.insert_transaction(transaction);
             }
         }
         let time = block.get_header().time;
         self.committed_height = block.get_height();
-        self.chained.advance_time(time);
         self.conflicts.remove_obsolete(|item| {
-            item.get_window().expires_at <= time || self.replay_set.is_nonce_used(item.get_nonce_key(), time)
+            item.get_window().expires_at <= time || self.replay_set.is_replayed(item)
         });
     }
 
-    /// Removes the pending transactions that have the nonce of one of `transactions`.
+    /// Removes the pending transactions that the committed `transactions` exclude.
     fn remove_nonces(&mut self, transactions: &[Transaction]) {
-        self.visit_nonce_holders(transactions, Self::remove_slot);
+        self.visit_with_prefetched_holders(transactions, |mempool, item| {
+            mempool.remove_excluded(item.get_nonce_key(), item.get_replay_expiry(), Some(item.get_id()))
+        });
     }
 
-    /// Calls `visit` for each entry that has the nonce of one of `transactions`.
-    pub(super) fn visit_nonce_holders(
+    /// Calls `visit` for each of `transactions`, after prefetching the entry that has its nonce key.
+    pub(super) fn visit_with_prefetched_holders(
         &mut self,
         transactions: &[Transaction],
-        mut visit: impl FnMut(&mut Self, Slot),
+        mut visit: impl FnMut(&mut Self, &Transaction),
     ) {
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             let has_queued = self.queues.queued_count > 0;
@@ -205,7 +244,7 @@ impl Mempool {
             chunk.iter().for_each(Transaction::prefetch_envelope);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
-                if let Some(slot) = self.nonce_index.find_slots(transaction.get_nonce_key()).next() {
+                if let Some(slot) = self.nonce_index.predict_slot(transaction.get_nonce_key()) {
                     self.queues.entries.prefetch_value(slot);
                     if has_queued {
                         self.expiry_index.prefetch_slot(slot);
@@ -216,11 +255,7 @@ impl Mempool {
                 chunk.iter().for_each(|item| self.queues.prefetch_account_index(item.get_signer()));
                 chunk.iter().for_each(|item| self.queues.prefetch_account(item.get_signer()));
             }
-            for transaction in chunk {
-                if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
-                    visit(self, slot);
-                }
-            }
+            chunk.iter().for_each(|transaction| visit(self, transaction));
         }
     }
 }

@@ -72,14 +72,6 @@ impl Mempool {
         }
     }
 
-    /// Enqueues the entries whose arrival index is below `arrival_index`.
-    pub(super) fn enqueue_arrivals_before(&mut self, arrival_index: u64) {
-        let slots = self.deferred.slots.iter().flatten();
-        let count =
-            slots.take_while(|slot| self.queues.entries[**slot].arrival_index < arrival_index).count();
-        self.enqueue_deferred(count);
-    }
-
     /// Moves at most `max_count` arrivals into their accounts' queues, oldest first. An upcoming proposer calls it
     /// to shorten [`Self::select_transactions`].
     pub fn enqueue_deferred(&mut self, max_count: usize) {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use jonquil_types::{
-    Address, Funding, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
+    Funding, Height, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
 };
 
 use super::containers::Slot;
-use super::queues::{Acceptance, Entry, Location, SortKey};
+use super::queues::{Acceptance, Entry, Location};
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
 
@@ -24,6 +24,8 @@ pub(super) struct Requirements<'a> {
     /// Without it, the fee is left to audits and to the check of own blocks.
     pub funding: Option<&'a Funding>,
     pub predecessor: Option<PredecessorId>,
+    /// The `after` of the transaction must be committed or pending. Gossip may have a gap.
+    pub refuses_gap: bool,
     /// The caller has checked [`Mempool::has_gossip_space`], so only a post-dated transaction is refused for space.
     pub is_space_checked: bool,
 }
@@ -33,34 +35,43 @@ impl Mempool {
     pub(super) fn insert_entry(
         &mut self,
         transaction: VerifiedTransaction,
-        Requirements { funding, predecessor, is_space_checked }: Requirements<'_>,
+        requirements: Requirements<'_>,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
+        let entry = self.build_entry(transaction, requirements, origin, now)?;
+        Ok(self.admit_entry(entry, now))
+    }
+
+    /// Checks `transaction` and reserves its fee. Returns `None` if it is already pending.
+    pub(super) fn build_entry(
+        &mut self,
+        transaction: VerifiedTransaction,
+        Requirements { funding, predecessor, refuses_gap, is_space_checked }: Requirements<'_>,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Result<Option<Entry>, AdmissionError> {
         self.remove_expired(EXPIRIES_PER_INSERTION);
-        let (id, verdict) = (transaction.get_id(), self.check_novelty(&transaction));
+        let verdict = self.check_novelty(&transaction);
         if verdict != Ok(Inserted::New) {
-            if verdict == Err(AdmissionError::NonceConflict)
-                && self.own_index != Some(origin)
-                && self.find_conflicting(&id).is_none()
-            {
-                self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
+            if verdict == Err(AdmissionError::NonceConflict) && self.own_index != Some(origin) {
+                self.store_conflicting(transaction, origin);
             }
-            return verdict;
+            return verdict.map(|_| None);
         }
         let location = self.choose_location(&transaction, origin, is_space_checked, now)?;
         let reservation = (self.fees.as_mut().zip(funding))
             .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
             .transpose()?;
         // This check is last, because any other refusal tells the client more.
-        if !self.has_predecessor(&transaction, predecessor) {
+        if !self.has_predecessor(&transaction, predecessor) || refuses_gap && self.has_gap(&transaction) {
             if let Some((fees, reservation)) = self.fees.as_mut().zip(reservation) {
                 fees.release_reservation(reservation);
             }
             return Err(AdmissionError::PredecessorMissing);
         }
         self.arrival_count += 1;
-        self.store_entry(Entry {
+        Ok(Some(Entry {
             origin,
             acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
             priority: Priority::Normal,
@@ -68,15 +79,39 @@ impl Mempool {
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
             valid_from: transaction.get_window().valid_from,
+            blocked_height: Height(0),
+            republication_count: 0,
             location,
             reservation,
             links: Default::default(),
             transaction,
-        });
-        Ok(Inserted::New)
+        }))
     }
 
-    /// Returns the location for `transaction`, if the quota of that location admits it.
+    /// Stores the result of [`Self::build_entry`], and evicts the entry that it outranks.
+    pub(super) fn admit_entry(&mut self, entry: Option<Entry>, now: Now) -> Inserted {
+        let Some(entry) = entry else { return Inserted::AlreadyPending };
+        let session_key = entry.transaction.is_in_session().then(|| entry.transaction.get_nonce_key());
+        if let Some(slot) = session_key.and_then(|key| self.find_by_position(key, entry.valid_from)) {
+            let Entry { transaction, origin, .. } = self.take_entry(slot);
+            self.store_conflicting(transaction, origin);
+        }
+        self.store_entry(entry);
+        if let Some(key) = session_key {
+            self.update_session(key, now.wall.max(self.replay_set.get_committed_time()));
+        }
+        Inserted::New
+    }
+
+    fn store_conflicting(&mut self, transaction: VerifiedTransaction, origin: ValidatorIndex) {
+        let id = transaction.get_id();
+        if self.find_conflicting(&id).is_none() {
+            self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
+        }
+    }
+
+    /// Returns the location for `transaction`, if the quota of that location admits it. [`Self::store_entry`] assigns
+    /// the position in the `DeferredList`.
     fn choose_location(
         &mut self,
         transaction: &Transaction,
@@ -100,8 +135,7 @@ impl Mempool {
         }
         // While one account may hold all that is pending, admission does not need the account's weight.
         if is_space_checked || check_usage(&self.quota, self.quota.get_used_weight()).is_ok() {
-            self.enqueue_overdue(now.monotonic);
-            return Ok(Location::Deferred(self.deferred.get_next_position()));
+            return Ok(Location::Deferred(0));
         }
         self.enqueue_deferred(usize::MAX);
         check_usage(&self.quota, self.queues.get_account_weight(signer))?;
@@ -112,9 +146,13 @@ impl Mempool {
         if location == Location::PostDated { &mut self.post_dated_quota } else { &mut self.quota }
     }
 
-    fn store_entry(&mut self, entry: Entry) {
+    pub(super) fn store_entry(&mut self, mut entry: Entry) {
+        if let Location::Deferred(position) = &mut entry.location {
+            self.enqueue_overdue(entry.arrived_at);
+            *position = self.deferred.get_next_position();
+        }
         let Entry { ref transaction, location, origin, .. } = entry;
-        let (prefix, nonce_key) = (self.get_prefix(&transaction.get_id()), transaction.get_nonce_key());
+        let prefix = self.get_prefix(&transaction.get_id());
         let (expires_at, quota) = (transaction.get_window().expires_at, self.get_quota_mut(location));
         let weight = quota.get_weight(transaction.get_size());
         quota.add_weight(origin, weight);
@@ -126,7 +164,7 @@ impl Mempool {
         }
         let slot = self.queues.entries.insert_value(entry);
         self.prefix_index.insert_slot(prefix, slot);
-        self.nonce_index.insert_slot(nonce_key, slot);
+        self.nonce_index.insert_slot(slot, &self.queues.entries);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
@@ -157,6 +195,14 @@ impl Mempool {
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {
+        let transaction = self.take_entry(slot).transaction;
+        if transaction.is_in_session() {
+            self.update_session(transaction.get_nonce_key(), self.replay_set.get_committed_time());
+        }
+    }
+
+    /// The caller must call [`Self::update_session`] afterwards.
+    pub(super) fn take_entry(&mut self, slot: Slot) -> Entry {
         let Entry { ref transaction, location, origin, .. } = self.queues.entries[slot];
         let (size, quota) = (transaction.get_size(), self.get_quota_mut(location));
         let weight = quota.get_weight(size);
@@ -168,18 +214,18 @@ impl Mempool {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
             Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot], weight),
-            Location::Suspended => _ = self.suspended.remove(&self.get_signer_position(slot)),
-            Location::Included => {}
+            Location::Suspended | Location::Included => {}
         }
         if let Some(fees) = &mut self.fees {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
         }
-        let transaction = self.queues.entries.remove_value(slot).transaction;
-        self.prefix_index.remove_slot(self.get_prefix(&transaction.get_id()), slot);
-        self.nonce_index.remove_slot(transaction.get_nonce_key(), slot);
+        let entry = self.queues.entries.remove_value(slot);
+        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
+        self.nonce_index.remove_slot(slot, &entry);
         if !matches!(location, Location::Deferred(_) | Location::Included) {
-            self.expiry_index.remove_slot(transaction.get_window().expires_at, slot);
+            self.expiry_index.remove_slot(entry.transaction.get_window().expires_at, slot);
         }
+        entry
     }
 
     /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry stays.
@@ -196,17 +242,7 @@ impl Mempool {
             }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
             (Location::Suspended, false) => self.enqueue_slot(slot),
-            _ => return,
+            _ => {}
         }
-        if is_suspended {
-            self.suspended.insert(self.get_signer_position(slot), slot);
-        } else {
-            self.suspended.remove(&self.get_signer_position(slot));
-        }
-    }
-
-    pub(super) fn get_signer_position(&self, slot: Slot) -> (Address, SortKey) {
-        let entry = &self.queues.entries[slot];
-        (entry.transaction.get_signer(), entry.get_sort_key())
     }
 }

@@ -1,41 +1,40 @@
 //! The pool of pending transactions. No method does work in proportion to the size of the pool, except that a
-//! selection passes over the expired entries that are not removed yet, and the accounts of a flooding origin.
+//! selection passes over the expired and blocked entries that are not removed yet, and the accounts of a flooding origin.
 //!
-//! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
-//! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
+//! Invariant: the pool holds at most one transaction per version 1 nonce, and one per client session and `valid_from`.
+//! Once `remove_committed` has finished, it holds none that a committed transaction excludes. Selection relies on both.
 
 mod blocks;
-mod chained;
 mod conflicts;
 mod containers;
 mod deferred;
 mod expiry;
 mod fees;
 mod insertion;
+mod nonce_index;
 mod ordering;
 mod post_dated;
 mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod sessions;
 mod submissions;
 mod undecided;
 mod unverified;
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
-    Address, Block, Height, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId,
-    ValidatorIndex, VerifiedTransaction,
+    Block, Height, MonotonicTime, Now, Priority, Transaction, TransactionId, ValidatorIndex,
+    VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::blocks::{BlockValidityError, CheckedBlock};
-use self::chained::ChainedSet;
 use self::conflicts::ConflictStore;
 use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
@@ -43,12 +42,15 @@ use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
 use self::insertion::Requirements;
+use self::nonce_index::NonceIndex;
 use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
 pub use self::queues::SortKey;
 use self::quota::Quota;
 pub use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
+pub use self::sessions::Availability;
+use self::sessions::GapTimers;
 use self::undecided::UndecidedBlock;
 use self::unverified::UNVERIFIED_SLOT_OFFSET;
 
@@ -150,7 +152,6 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
     removal_function: fn(&[u8]) -> bool,
-    late_execution_function: fn(&[u8]) -> bool,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
@@ -158,10 +159,8 @@ pub struct Mempool {
     queues: AccountQueues,
     deferred: DeferredList,
     post_dated: PostDatedSet,
-    /// The entries in `Location::Suspended`.
-    suspended: BTreeMap<(Address, SortKey), Slot>,
     prefix_index: SlotIndex,
-    nonce_index: SlotIndex,
+    nonce_index: NonceIndex,
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
     unverified: Arena<Transaction>,
@@ -170,7 +169,7 @@ pub struct Mempool {
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
-    chained: ChainedSet,
+    gap_timers: GapTimers,
     committed_height: Height,
     quota: Quota,
     post_dated_quota: Quota,
@@ -199,7 +198,6 @@ impl Mempool {
             classify,
             cost_function: |_| 1,
             removal_function: |_| false,
-            late_execution_function: |_| false,
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
@@ -207,16 +205,15 @@ impl Mempool {
             queues: AccountQueues::new(seed),
             deferred: DeferredList::default(),
             post_dated: PostDatedSet::new(seed),
-            suspended: BTreeMap::new(),
             prefix_index: SlotIndex::new(seed),
-            nonce_index: SlotIndex::new(seed),
+            nonce_index: NonceIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(seed),
             unverified: Arena::new(),
             undecided: Vec::new(),
             removal: None,
             replay_set: ReplaySet::new(seed),
-            chained: ChainedSet::new(seed),
+            gap_timers: GapTimers::new(seed),
             committed_height: Height(0),
             quota: Quota::new(config.max_transaction_count, config.max_bytes),
             post_dated_quota: Quota::new(config.max_post_dated_count, config.max_post_dated_bytes),
@@ -235,11 +232,6 @@ impl Mempool {
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
         Self { removal_function, ..self }
-    }
-
-    /// `late_execution_function` takes the payload, and exempts it from [`Self::record_unfunded_removals`].
-    pub fn with_late_execution_function(self, late_execution_function: fn(&[u8]) -> bool) -> Self {
-        Self { late_execution_function, ..self }
     }
 
     /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
@@ -330,15 +322,20 @@ impl Mempool {
             .find(|slot| self.get_slot_transaction(*slot).get_id() == *id)
     }
 
-    fn find_by_nonce(&self, key: NonceKey) -> Option<Slot> {
-        self.nonce_index.find_slots(key).find(|slot| self.get_slot_transaction(*slot).get_nonce_key() == key)
+    /// Returns the entry with the nonce of `transaction`, or with its client session and `valid_from`.
+    fn find_holder(&self, transaction: &Transaction) -> Option<Slot> {
+        if transaction.is_in_session() {
+            self.find_by_position(transaction.get_nonce_key(), transaction.get_window().valid_from)
+        } else {
+            self.find_next_slot(transaction.get_nonce_key(), None)
+        }
     }
 
     fn find_conflicting(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
         self.conflicts.find_transactions(self.get_prefix(id)).find(|item| item.get_id() == *id)
     }
 
-    /// Also finds a recent gossiped transaction that was refused with [`AdmissionError::NonceConflict`].
+    /// Also finds a recent gossiped transaction that has lost its nonce or position to another.
     pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
         self.find_by_id(id).map(|slot| self.get_slot_transaction(slot)).or_else(|| self.find_conflicting(id))
     }
@@ -353,18 +350,20 @@ impl Mempool {
         if transaction.get_window().expires_at <= committed_time {
             return Err(AdmissionError::Expired);
         }
-        if self.replay_set.is_nonce_used(transaction.get_nonce_key(), committed_time) {
+        if self.replay_set.is_replayed(transaction) {
             return Err(AdmissionError::NonceUsed);
         }
         Ok(())
     }
 
-    /// Checks `transaction` against the pending nonces.
+    /// Checks `transaction` against the pending ones. Of two at one position of a client session a skip stays, then the
+    /// lower `after`, and then, as in version 1, the first to arrive.
     fn check_novelty(&self, transaction: &Transaction) -> Result<Inserted, AdmissionError> {
-        match self.find_by_nonce(transaction.get_nonce_key()) {
-            Some(slot) if **self.get_slot_transaction(slot) == *transaction => Ok(Inserted::AlreadyPending),
-            Some(_) => Err(AdmissionError::NonceConflict),
-            None => Ok(Inserted::New),
+        let get_rank = |item: &Transaction| (!item.is_skip(), item.get_after());
+        match self.find_holder(transaction).map(|slot| &**self.get_slot_transaction(slot)) {
+            Some(holder) if holder == transaction => Ok(Inserted::AlreadyPending),
+            Some(holder) if get_rank(holder) <= get_rank(transaction) => Err(AdmissionError::NonceConflict),
+            _ => Ok(Inserted::New),
         }
     }
 
@@ -393,12 +392,11 @@ impl Mempool {
         mut arrivals: impl Iterator<Item = (ValidatorIndex, Now)>,
         filtered_height: Height,
     ) {
-        let needs_replay_check = filtered_height != self.committed_height || self.has_awaited_removals();
+        let needs_replay_check = filtered_height != self.committed_height;
         self.visit_prefetched(transactions, needs_replay_check, |mempool, transaction| {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
             mempool.release_unverified(&transaction.get_id());
-            let is_passed = mempool.check_passed_gossip(&transaction);
-            if !is_passed && (!needs_replay_check || mempool.check_replay(&transaction).is_ok()) {
+            if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
                 let requirements = Requirements { is_space_checked: true, ..Requirements::default() };
                 _ = mempool.insert_entry(transaction, requirements, origin, arrived_at);
             }
@@ -423,8 +421,8 @@ impl Mempool {
         }
     }
 
-    /// Returns those of `transactions` for which [`Self::needs_verification`] holds, and the committed removals whose
-    /// position [`Self::insert_gossip`] needs. It calls [`Self::release_unverified`] for the others.
+    /// Returns those of `transactions` for which [`Self::needs_verification`] holds. It calls
+    /// [`Self::release_unverified`] for the others.
     pub fn filter_unverified(&mut self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
         let mut kept_count = 0;
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
@@ -432,9 +430,7 @@ impl Mempool {
             self.prefetch_nonces(&transactions[start..end]);
             transactions[start..end].iter().for_each(|item| self.prefetch_indexes(item));
             for index in start..end {
-                if self.needs_verification(&transactions[index])
-                    || self.is_awaited_removal(&transactions[index])
-                {
+                if self.needs_verification(&transactions[index]) {
                     transactions.swap(kept_count, index);
                     kept_count += 1;
                 } else {
@@ -462,7 +458,7 @@ impl Mempool {
         self.find_known_result(transaction).is_none()
     }
 
-    /// Adds `transaction`, which validator `origin` admitted. It evicts nothing, and does not check the fee.
+    /// Adds `transaction`, which validator `origin` admitted. It evicts nothing for space, and does not check the fee.
     pub fn insert_transaction(
         &mut self,
         transaction: VerifiedTransaction,
@@ -475,10 +471,11 @@ impl Mempool {
 
     /// Whether [`Self::remove_expired`] has work left. A commit removes only a few thousand expired transactions.
     pub fn may_have_expired(&self) -> bool {
-        self.expiry_index.may_have_expired(self.replay_set.get_committed_time())
+        let time = self.replay_set.get_committed_time();
+        self.expiry_index.may_have_expired(time) || self.gap_timers.find_due_session(time).is_some()
     }
 
-    /// Removes at most `max_count` transactions that have expired at the committed time.
+    /// Removes at most `max_count` transactions that have expired at the committed time, or have been blocked for too long.
     pub fn remove_expired(&mut self, max_count: usize) {
         let time = self.replay_set.get_committed_time();
         if self.deferred.may_have_expired(time) {
@@ -486,8 +483,11 @@ impl Mempool {
         }
         self.expiry_index.sort_slots(time, max_count);
         for _ in 0..max_count {
-            let Some(slot) = self.expiry_index.find_expired(time) else { return };
-            self.remove_slot(slot);
+            if let Some(slot) = self.expiry_index.find_expired(time) {
+                self.remove_slot(slot);
+            } else if !self.remove_overdue_gap() {
+                return;
+            }
         }
     }
 

@@ -44,18 +44,6 @@ impl PostDatedSet {
         self.signer_weights.get_sum(self.signer_weights.hash_key(signer)) as usize
     }
 
-    /// Returns the slots of `signer` up to `max_valid_from`, and those of the signers that share its `SignerKey`.
-    pub fn iter_signer_entries(
-        &self,
-        signer: Address,
-        max_valid_from: Timestamp,
-    ) -> impl Iterator<Item = Slot> {
-        let key = self.signer_weights.hash_key(signer);
-        self.items
-            .range((key, SortKey::default())..=(key, (max_valid_from, u64::MAX)))
-            .map(|(_, item)| item.slot)
-    }
-
     pub fn insert_slot(&mut self, slot: Slot, entry: &Entry, weight: usize) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
         let item = Item {
@@ -86,7 +74,6 @@ impl PostDatedSet {
 
 /// Progress through the entries whose validity window contains `time`. Each signer's entries ascend by `SortKey`,
 /// whatever their origins.
-#[derive(Clone)]
 pub struct MaturedCursor<'a> {
     set: &'a PostDatedSet,
     time: Timestamp,
@@ -95,21 +82,8 @@ pub struct MaturedCursor<'a> {
 }
 
 impl MaturedCursor<'_> {
-    /// Consumes the next entry of the signer of `entry` that precedes it.
-    pub fn take_predecessor(&mut self, entry: &Entry) -> Option<Slot> {
-        let signer = entry.transaction.get_signer();
-        if self.set.items.is_empty() || self.set.get_signer_weight(signer) == 0 {
-            return None;
-        }
-        Some(self.take_item(self.set.signer_weights.hash_key(signer), entry.get_sort_key())?.slot)
-    }
-
-    pub fn skip_entries(&mut self, signer: Address, max_key: SortKey) {
-        self.last_keys.insert(self.set.signer_weights.hash_key(signer), max_key);
-    }
-
-    fn take_item(&mut self, signer: SignerKey, max_key: SortKey) -> Option<Item> {
-        let max_key = max_key.min((self.time, u64::MAX));
+    fn take_item(&mut self, signer: SignerKey) -> Option<Item> {
+        let max_key = (self.time, u64::MAX);
         let start = match self.last_keys.get(&signer) {
             Some(last_key) if *last_key >= max_key => return None,
             Some(last_key) => Excluded((signer, *last_key)),
@@ -142,7 +116,7 @@ impl MaturedCursor<'_> {
                 let Reverse((origin_work, index)) = origin_turns.pop()?;
                 let (new_signers, signer_turns) = &mut schedules[index];
                 while let Some(Reverse((work, signer))) = new_signers.next().or_else(|| signer_turns.pop()) {
-                    let Some(item) = self.take_item(signer, (time, u64::MAX)) else { continue };
+                    let Some(item) = self.take_item(signer) else { continue };
                     signer_turns.push(Reverse((work + u64::from(item.work), signer)));
                     origin_turns.push(Reverse((origin_work + u64::from(item.work), index)));
                     return Some(item.slot);

@@ -3,10 +3,13 @@
 
 use std::iter;
 
-use jonquil_types::{Address, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{
+    Address, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction,
+};
 
 use super::containers::{Arena, Slot, SlotIndex};
 use super::fees::Reservation;
+use super::sessions::Availability;
 
 /// Queue entries that each arrival allows its account to search for the positions of late arrivals. Without a
 /// limit, an account that shuffles `valid_from` would cost quadratic time.
@@ -26,9 +29,9 @@ pub enum Location {
     Queue,
     /// The `PostDatedSet`, which the entry leaves only with the pool.
     PostDated,
-    /// `Mempool::suspended` if the fee of the entry is in doubt, and none while it is being moved. It still serves reconstruction.
+    /// No structure, because the fee of the entry is in doubt, or it is being moved. It still serves reconstruction.
     Suspended,
-    /// No structure, not even the expiry index, because an undecided block has the entry's nonce.
+    /// No structure, not even the expiry index, because an undecided block has the entry's nonce or position.
     Included,
 }
 
@@ -55,6 +58,10 @@ pub struct Entry {
     pub arrival_index: u64,
     /// A copy, so that ordering entries does not read their transactions.
     pub valid_from: Timestamp,
+    /// As in [`Availability`].
+    pub blocked_height: Height,
+    /// How often a client's resend has made this validator gossip the entry again.
+    pub republication_count: u8,
     pub location: Location,
     /// Set once the funding of the transaction has been read and found sufficient.
     pub reservation: Option<Reservation>,
@@ -108,6 +115,10 @@ impl Entry {
         super::compute_base_work(&self.transaction) + u64::from(self.cost)
     }
 
+    pub fn get_availability(&self) -> Availability {
+        Availability { arrived_at: self.arrived_at, blocked_height: self.blocked_height }
+    }
+
     pub fn get_sort_key(&self) -> SortKey {
         (self.valid_from, self.arrival_index)
     }
@@ -130,26 +141,6 @@ impl AccountQueues {
 
     pub fn get_account_weight(&self, address: Address) -> usize {
         self.find_account(address).map_or(0, |slot| self.accounts[slot].weight)
-    }
-
-    /// Whether the queue of the signer of `entry` has a later entry.
-    pub fn has_successor(&self, entry: &Entry) -> bool {
-        let account = self.find_account(entry.transaction.get_signer());
-        account
-            .is_some_and(|slot| self.entries[self.accounts[slot].last].get_sort_key() > entry.get_sort_key())
-    }
-
-    /// Whether the queue of the signer of `entry` has an earlier entry.
-    pub fn has_predecessor(&self, entry: &Entry) -> bool {
-        let account = self.find_account(entry.transaction.get_signer());
-        account
-            .is_some_and(|slot| self.entries[self.accounts[slot].first].get_sort_key() < entry.get_sort_key())
-    }
-
-    /// Returns the queue of `address` in order.
-    pub fn iter_account_entries(&self, address: Address) -> impl Iterator<Item = Slot> {
-        let first = self.find_account(address).map(|slot| self.accounts[slot].first);
-        iter::successors(first, |slot| self.entries[*slot].links.next)
     }
 
     pub fn prefetch_account_index(&self, address: Address) {

@@ -1,6 +1,7 @@
 //! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, within
-//! a share per origin, and the matured post-dated transactions that precede no queued one get what it leaves.
-//! Then priority, arrival and `valid_from` decide the order.
+//! a share per origin, and the matured post-dated transactions get what it leaves.
+//! Then priority, arrival and `valid_from` decide the order. Each client session is selected, and listed, in ascending
+//! `valid_from`.
 
 use std::collections::VecDeque;
 use std::iter;
@@ -9,20 +10,21 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction};
+use jonquil_types::{MonotonicTime, NonceKey, Now, SessionStatus, Timestamp, Transaction, TransactionId};
 
+use super::blocks::find_branch_expiry;
 use super::containers::Slot;
 use super::ordering::order_transactions;
-use super::post_dated::MaturedCursor;
-use super::queues::{Entry, Lane};
+use super::queues::{Entry, Lane, Location};
+use super::replay::convert_expiry_to_floor;
 use super::{CheckedBlock, Mempool, compute_block_space};
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
 /// A transaction uses one turn of its account per this many bytes.
 const TURN_BYTES: usize = 512;
-/// Limit on the young and not yet valid transactions that one selection passes over. Expired ones do not count: they
-/// pay no fee, and are removed only after a later commit, so they could keep every block empty.
+/// Limit on the young and not yet valid transactions that one selection passes over. Expired and blocked ones do not
+/// count: they pay no fee, and are removed only after a later commit, so they could keep every block empty.
 const MAX_SKIPPED_COUNT: usize = 65_536;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
@@ -54,8 +56,11 @@ struct Cursor {
 /// What became of an entry that was offered to the block.
 enum Offer {
     Selected,
-    /// The entry is in an ancestor or outside its window, and its account's later entries go ahead.
+    /// The branch excludes the entry, or it is outside its window, or it is a skip, which only its successor selects.
+    /// Its account's later entries go ahead.
     Skipped,
+    /// The branch lacks the predecessor of the entry. Its account's later entries go ahead.
+    Blocked,
     /// The entry is too young, or too large for the rest of the block. Its account's later entries wait for it,
     /// because a cancel that overtakes an order voids it. The wait is short: the account keeps its turn.
     Postponed,
@@ -67,9 +72,14 @@ struct Selection<'a> {
     now: MonotonicTime,
     /// Account number and entry, in the order of allocation.
     selected: Vec<(usize, &'a Entry)>,
-    /// The post-dated entries that were selected outside the round robin.
-    matured: Vec<&'a Entry>,
-    matured_cursor: MaturedCursor<'a>,
+    /// The entries that were selected outside the round robin: matured ones, and those that it found blocked.
+    extra_entries: Vec<&'a Entry>,
+    /// The selected skips, by the ID of their successor.
+    skips: HashMap<TransactionId, &'a Entry, FixedState>,
+    /// The `valid_from` of the last selected entry of each client session.
+    floors: HashMap<NonceKey, Timestamp, FixedState>,
+    /// The session of each entry that the round robin found blocked.
+    blocked_sessions: Vec<NonceKey>,
     selected_bytes: usize,
     selected_work: u64,
     selected_cost: u32,
@@ -88,14 +98,18 @@ impl Mempool {
         self.remove_committed(usize::MAX);
         self.forget_undecided(|block| request.ancestors.iter().all(|ancestor| ancestor.id != block.get_id()));
         self.enqueue_deferred(usize::MAX);
-        self.resume_predecessors();
         let mut selection = Selection {
             mempool: self,
             request,
             now: now.monotonic,
             selected: Vec::new(),
-            matured: Vec::new(),
-            matured_cursor: self.post_dated.create_cursor(request.block_time),
+            extra_entries: Vec::new(),
+            skips: HashMap::with_hasher(FixedState::with_seed(self.seed)),
+            floors: HashMap::with_capacity_and_hasher(
+                self.queues.queued_count.min(request.max_count),
+                FixedState::with_seed(self.seed),
+            ),
+            blocked_sessions: Vec::new(),
             selected_bytes: 0,
             selected_work: 0,
             selected_cost: 0,
@@ -103,12 +117,17 @@ impl Mempool {
             oversized_count: 0,
             origin_fractions: vec![0.0; self.origin_works.len()],
         };
-        selection.fill_matured_reserve();
+        let mut matured_slots =
+            self.prefetch_entries(self.post_dated.create_cursor(request.block_time).into_slots());
+        let reserve_count = MATURED_RESERVE_COUNT.min(request.max_count / MATURED_RESERVE_COUNT);
+        let waiting_slots = selection.add_matured(&mut matured_slots, reserve_count);
         let account_count = selection.allocate_space();
-        let matured_slots = selection.matured_cursor.clone().into_slots();
-        selection.add_matured(self.prefetch_entries(matured_slots), request.max_count);
-        let account_count = selection.merge_matured(account_count);
-        order_transactions(selection.selected, account_count)
+        // A queue that has used up its search steps may have an entry before its predecessor.
+        for key in std::mem::take(&mut selection.blocked_sessions) {
+            selection.add_queued_successors(key, request.max_count);
+        }
+        selection.add_matured(waiting_slots.into_iter().chain(matured_slots), request.max_count);
+        selection.into_transactions(account_count)
     }
 
     /// Yields `slots`, each after its entry and its transaction have been prefetched.
@@ -140,53 +159,80 @@ fn read_ahead<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
 }
 
 impl<'a> Selection<'a> {
+    fn get_selected_count(&self) -> usize {
+        self.selected.len() + self.extra_entries.len() + self.skips.len()
+    }
+
     fn has_space(&self) -> bool {
-        self.selected.len() + self.matured.len() < self.request.max_count
+        self.get_selected_count() < self.request.max_count
             && self.skipped_count < MAX_SKIPPED_COUNT
             && self.oversized_count < MAX_OVERSIZED_COUNT
     }
 
-    /// Leaves out the entries behind a queued one, for which the round robin may have no space.
-    fn fill_matured_reserve(&mut self) {
-        let queues = &self.mempool.queues;
-        let slots = self.matured_cursor.clone().into_slots().take(MAX_SKIPPED_COUNT);
-        self.add_matured(
-            slots.filter(|slot| !queues.has_predecessor(&queues.entries[*slot])),
-            MATURED_RESERVE_COUNT.min(self.request.max_count / MATURED_RESERVE_COUNT),
-        );
-        for entry in &self.matured {
-            self.matured_cursor.skip_entries(entry.transaction.get_signer(), entry.get_sort_key());
-        }
-    }
-
-    /// Takes from `slots` until `matured` has `max_count` entries.
-    fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) {
-        while self.matured.len() < max_count
+    /// Takes from `slots` until `extra_entries` has `max_count` entries. Returns the blocked and postponed ones.
+    fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) -> Vec<Slot> {
+        let mut waiting_slots = Vec::new();
+        while self.extra_entries.len() < max_count
             && self.has_space()
             && let Some(slot) = slots.next()
         {
             let entry = &self.mempool.queues.entries[slot];
             match self.offer_entry(entry) {
-                Offer::Selected => self.matured.push(entry),
+                Offer::Selected => {
+                    self.extra_entries.push(entry);
+                    if entry.transaction.is_in_session() {
+                        self.add_queued_successors(entry.transaction.get_nonce_key(), max_count);
+                    }
+                }
                 Offer::Skipped => {}
-                Offer::Postponed => return,
+                Offer::Blocked => waiting_slots.push(slot),
+                Offer::Postponed => {
+                    waiting_slots.push(slot);
+                    break;
+                }
             }
+        }
+        waiting_slots
+    }
+
+    /// Continues the client session `key` while its next entry is queued, until `extra_entries` has `max_count` entries.
+    fn add_queued_successors(&mut self, key: NonceKey, max_count: usize) {
+        let mempool = self.mempool;
+        let find_next = |floor| mempool.find_next_slot(key, floor).map(|slot| &mempool.queues.entries[slot]);
+        while self.extra_entries.len() < max_count && self.has_space() {
+            let next = match find_next(self.find_branch_floor(key)) {
+                Some(skip) if skip.transaction.is_skip() => find_next(Some(skip.valid_from)),
+                next => next,
+            };
+            let Some(entry) = next.filter(|entry| entry.location == Location::Queue) else { return };
+            let Offer::Selected = self.offer_entry(entry) else { return };
+            self.extra_entries.push(entry);
         }
     }
 
-    /// Moves `matured` into `selected`, which has `account_count` accounts. Returns the new number of accounts.
-    fn merge_matured(&mut self, mut account_count: usize) -> usize {
-        if self.matured.is_empty() {
-            return account_count;
+    /// `selected` has `account_count` accounts.
+    fn into_transactions(mut self, mut account_count: usize) -> Vec<Transaction> {
+        if !self.extra_entries.is_empty() {
+            let mut numbers = HashMap::with_hasher(FixedState::with_seed(self.mempool.seed));
+            numbers.extend(
+                self.selected.iter().map(|(number, entry)| (entry.transaction.get_signer(), *number)),
+            );
+            for entry in self.extra_entries {
+                let number = *numbers.entry(entry.transaction.get_signer()).or_insert(account_count);
+                account_count = account_count.max(number + 1);
+                self.selected.push((number, entry));
+            }
         }
-        let mut numbers = HashMap::with_hasher(FixedState::with_seed(self.mempool.seed));
-        numbers.extend(self.selected.iter().map(|(number, entry)| (entry.transaction.get_signer(), *number)));
-        for entry in self.matured.drain(..) {
-            let number = *numbers.entry(entry.transaction.get_signer()).or_insert(account_count);
-            account_count = account_count.max(number + 1);
-            self.selected.push((number, entry));
+        let transactions = order_transactions(self.selected, account_count);
+        if self.skips.is_empty() {
+            return transactions;
         }
-        account_count
+        let prepend_skip = |transaction: Transaction| {
+            let skip =
+                self.skips.get(&transaction.get_id()).map(|skip| Transaction::clone(&skip.transaction));
+            skip.into_iter().chain([transaction])
+        };
+        transactions.into_iter().flat_map(prepend_skip).collect()
     }
 
     /// Fills `selected`, and returns the number of accounts visited. Accounts are free to create, so each origin
@@ -226,27 +272,22 @@ impl<'a> Selection<'a> {
             return Some(cursor);
         }
         let entries = &self.mempool.queues.entries;
-        let queued_entry = &entries[cursor.slot];
-        let matured_slot = self.matured_cursor.take_predecessor(queued_entry);
-        let entry = matured_slot.map_or(queued_entry, |slot| &entries[slot]);
+        let mut entry = &entries[cursor.slot];
+        // A skip shares the turn of its successor.
+        while entry.transaction.is_skip() {
+            entry = &entries[entry.links.next?];
+        }
         match self.offer_entry(entry) {
             Offer::Selected => {
                 self.selected.push((cursor.account_number, entry));
-                self.origin_fractions[queued_entry.origin.to_usize()] += self.compute_block_fraction(entry);
+                self.origin_fractions[entry.origin.to_usize()] += self.compute_block_fraction(entry);
                 cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
             }
             Offer::Skipped => {}
-            Offer::Postponed => {
-                // A busy signer always has a young entry, which must not make its matured ones expire.
-                if matured_slot.is_some() || self.has_min_age(entry) {
-                    let max_key = (self.request.block_time, u64::MAX);
-                    self.matured_cursor.skip_entries(entry.transaction.get_signer(), max_key);
-                }
-                return None;
-            }
+            Offer::Blocked => self.blocked_sessions.push(entry.transaction.get_nonce_key()),
+            Offer::Postponed => return None,
         }
-        let slot = if matured_slot.is_some() { cursor.slot } else { entry.links.next? };
-        Some(Cursor { slot, ..cursor })
+        Some(Cursor { slot: entry.links.next?, ..cursor })
     }
 
     fn compute_block_fraction(&self, entry: &Entry) -> f64 {
@@ -254,34 +295,91 @@ impl<'a> Selection<'a> {
         (space as f64 / f64::from(MAX_BLOCK_COST)).max(entry.get_work() as f64 / self.request.max_work as f64)
     }
 
-    /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
+    fn find_ancestor_expiry(&self, key: NonceKey) -> Option<Timestamp> {
+        find_branch_expiry(self.request.ancestors, self.mempool.hash_nonce(key), key)
+    }
+
+    /// Returns the floor of the client session `key`, if the ancestors or the selected entries have advanced it.
+    fn find_branch_floor(&self, key: NonceKey) -> Option<Timestamp> {
+        self.floors.get(&key).copied().or_else(|| convert_expiry_to_floor(self.find_ancestor_expiry(key)?))
+    }
+
+    /// The committed blocks supersede no entry, so only a blocked one needs the replay set.
+    fn compute_status(&self, transaction: &Transaction) -> SessionStatus {
+        let key = transaction.get_nonce_key();
+        if !transaction.is_in_session() {
+            return self
+                .find_ancestor_expiry(key)
+                .map_or(SessionStatus::Ready, |_| SessionStatus::Superseded);
+        }
+        match transaction.compare_with_floor(self.find_branch_floor(key)) {
+            SessionStatus::Blocked if self.mempool.is_released(transaction, self.request.block_time) => {
+                SessionStatus::Ready
+            }
+            status => status,
+        }
+    }
+
+    /// Returns the skip with which the block could include the blocked `transaction` next.
+    fn find_ready_skip(&self, transaction: &Transaction) -> Option<&'a Entry> {
+        self.mempool.find_predecessor(transaction).filter(|Entry { transaction: skip, .. }| {
+            skip.is_skip()
+                && skip.get_window().contains_time(self.request.block_time)
+                && self.compute_status(skip) == SessionStatus::Ready
+        })
+    }
+
+    /// If the result is `Selected`, it charges `entry` to the block, with its skip if it needs one.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
-        let nonce_key = entry.transaction.get_nonce_key();
-        let hash = self.mempool.hash_nonce(nonce_key);
-        if self.request.ancestors.iter().any(|ancestor| ancestor.find_expiry(hash, nonce_key).is_some()) {
-            // The size of the ancestors bounds how often this happens.
+        let (transaction, window) = (&entry.transaction, entry.transaction.get_window());
+        if transaction.is_skip() || !window.contains_time(self.request.block_time) {
+            self.skipped_count += usize::from(self.request.block_time < window.valid_from);
             return Offer::Skipped;
         }
-        let (size, cost) = (entry.transaction.get_size(), entry.cost);
-        let window = entry.transaction.get_window();
-        if !window.contains_time(self.request.block_time) {
-            self.skipped_count += usize::from(self.request.block_time < window.valid_from);
-            Offer::Skipped
-        } else if !self.has_min_age(entry) {
-            self.skipped_count += 1;
-            Offer::Postponed
-        } else if self.selected_bytes + size > self.request.max_bytes
+        let skip = match self.compute_status(transaction) {
+            SessionStatus::Ready => None,
+            SessionStatus::Superseded => return Offer::Skipped,
+            SessionStatus::Blocked => match self.find_ready_skip(transaction) {
+                None => return Offer::Blocked,
+                skip => skip,
+            },
+        };
+        if !self.charge_entries(skip.into_iter().chain([entry])) {
+            return Offer::Postponed;
+        }
+        if transaction.is_in_session() {
+            self.floors.insert(transaction.get_nonce_key(), entry.valid_from);
+        }
+        if let Some(skip) = skip {
+            self.skips.insert(transaction.get_id(), skip);
+        }
+        Offer::Selected
+    }
+
+    /// Charges the size and the cost of all `entries` to the block, and returns `true`, unless any must wait.
+    fn charge_entries<'b>(&mut self, entries: impl Iterator<Item = &'b Entry>) -> bool {
+        let (mut count, mut byte_count) = (self.get_selected_count(), self.selected_bytes);
+        let (mut work, mut cost) = (self.selected_work, self.selected_cost);
+        for entry in entries {
+            if !self.has_min_age(entry) {
+                self.skipped_count += 1;
+                return false;
+            }
+            count += 1;
+            byte_count += entry.transaction.get_size();
+            work += entry.get_work();
+            cost += entry.cost;
+        }
+        if count > self.request.max_count
+            || byte_count > self.request.max_bytes
             || self.selected_work >= self.request.max_work
-            || self.selected_cost + cost > MAX_BLOCK_COST
+            || cost > MAX_BLOCK_COST
         {
             self.oversized_count += 1;
-            Offer::Postponed
-        } else {
-            self.selected_bytes += size;
-            self.selected_work += entry.get_work();
-            self.selected_cost += cost;
-            Offer::Selected
+            return false;
         }
+        (self.selected_bytes, self.selected_work, self.selected_cost) = (byte_count, work, cost);
+        true
     }
 
     fn has_min_age(&self, entry: &Entry) -> bool {

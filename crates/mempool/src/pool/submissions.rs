@@ -1,19 +1,19 @@
-//! The transactions of this validator's own clients, which may name a predecessor.
-//!
-//! Invariant: the predecessor of an accepted entry was accepted or committed before it. Whoever gets an origin's
-//! gossip in order therefore has all earlier transactions of a signer, whatever was refused or resent on the way.
+//! The transactions of this validator's own clients. Unlike gossip, they are refused if their predecessor is missing.
 
 use jonquil_types::{
-    Height, NonceKey, Now, PredecessorId, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+    Height, MonotonicTime, NonceKey, Now, PredecessorId, Transaction, TransactionId, ValidatorIndex,
+    VerifiedTransaction,
 };
 
 use super::insertion::Requirements;
-use super::queues::{Acceptance, SortKey};
+use super::queues::{Acceptance, Location, SortKey};
+use super::sessions::GAP_TIMEOUT;
 use super::{AdmissionError, FundingList, Inserted, Mempool};
 
 impl Mempool {
     /// Returns one result for each of `transactions`. `predecessors` and `funding` are in the same order, and a
-    /// missing item of either is not checked.
+    /// missing item of either is not checked. A skip is stored only if the next transaction is its successor, and is
+    /// accepted or pending.
     pub fn insert_submissions(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
@@ -24,14 +24,32 @@ impl Mempool {
     ) -> Vec<Result<Inserted, AdmissionError>> {
         let funding_height = funding.map(|list| list.height).unwrap_or_default();
         self.release_settled(funding_height);
-        let mut results = Vec::with_capacity(transactions.len());
+        let (mut results, mut skip) = (Vec::with_capacity(transactions.len()), None::<VerifiedTransaction>);
         self.visit_prefetched(transactions, true, |mempool, transaction| {
+            let index = results.len();
+            if transaction.is_skip() {
+                skip = Some(transaction);
+                return results.push(Err(AdmissionError::SkipWithoutSuccessor));
+            }
+            let skip_entry = skip.take().filter(|skip| skip.is_skip_for(&transaction)).map(|skip| {
+                mempool.check_replay(&skip)?;
+                mempool.build_entry(
+                    skip,
+                    Requirements { refuses_gap: true, ..Default::default() },
+                    origin,
+                    now,
+                )
+            });
             let requirements = Requirements {
-                funding: funding.and_then(|list| list.items.get(results.len())),
-                predecessor: predecessors.get(results.len()).copied().flatten(),
+                funding: funding.and_then(|list| list.items.get(index)),
+                predecessor: predecessors.get(index).copied().flatten(),
+                refuses_gap: !matches!(skip_entry, Some(Ok(_))),
                 is_space_checked: false,
             };
             results.push(mempool.insert_submission(transaction, requirements, funding_height, origin, now));
+            if let Some(entry) = skip_entry.filter(|entry| entry.is_err() || results[index].is_ok()) {
+                results[index - 1] = entry.map(|entry| mempool.admit_entry(entry, now));
+            }
         });
         results
     }
@@ -55,49 +73,55 @@ impl Mempool {
             self.release_settled(funding_height);
             result = insert(self);
         }
-        match result {
-            Ok(Inserted::New) => self.record_chain(&transaction, requirements.predecessor),
-            _ => self.accept_resend(&transaction, requirements.predecessor),
+        if result != Ok(Inserted::New) {
+            self.accept_resend(&transaction, requirements.predecessor);
         }
         result
     }
 
-    /// Whether `transaction` may be accepted if it names `predecessor`.
+    /// Whether the `after` of `transaction` is neither committed nor pending.
+    pub(super) fn has_gap(&self, transaction: &Transaction) -> bool {
+        self.find_predecessor(transaction).is_none()
+            && !self.is_released(transaction, self.replay_set.get_committed_time())
+    }
+
+    /// Whether `transaction` may be accepted if it names the version 1 transaction `predecessor`.
     pub(super) fn has_predecessor(
         &self,
         transaction: &Transaction,
         predecessor: Option<PredecessorId>,
     ) -> bool {
-        let Some(PredecessorId { nonce, expires_at, chain_sum }) = predecessor else { return true };
+        let Some(PredecessorId { nonce, expires_at, .. }) = predecessor else { return true };
         let key = NonceKey::from_nonce(transaction.get_signer(), nonce);
-        let entry = self.find_by_nonce(key).map(|slot| &self.queues.entries[slot]);
+        let entry = self.find_next_slot(key, None).map(|slot| &self.queues.entries[slot]);
         let accepted_expiry = entry
             .filter(|entry| entry.acceptance != Acceptance::Gossip)
             .map(|entry| entry.transaction.get_window().expires_at);
         let mut expiries = accepted_expiry.into_iter().chain(self.replay_set.find_expiry(key));
         expiries.any(|time| expires_at.is_none_or(|expected| time == expected))
-            && chain_sum.is_none_or(|sum| self.chained.has_record(key, sum))
     }
 
-    fn record_chain(&mut self, transaction: &Transaction, predecessor: Option<PredecessorId>) {
-        if let Some(predecessor) = predecessor {
-            self.chained.insert_record(transaction.get_nonce_key(), predecessor.compute_chain_sum());
-        }
-    }
-
-    /// Lets later transactions name `transaction` if it is pending or committed, unless its own predecessor is missing.
+    /// Lets later transactions name `transaction` if it is pending, unless its own predecessor is missing.
     pub fn accept_resend(&mut self, transaction: &Transaction, predecessor: Option<PredecessorId>) {
-        let (key, slot) = (transaction.get_nonce_key(), self.find_by_id(&transaction.get_id()));
-        let is_committed = || self.replay_set.find_expiry(key) == Some(transaction.get_window().expires_at);
-        if slot.is_none() && !is_committed() || !self.has_predecessor(transaction, predecessor) {
-            return;
-        }
-        self.record_chain(transaction, predecessor);
-        if let Some(entry) = slot.map(|slot| &mut self.queues.entries[slot])
-            && entry.acceptance == Acceptance::Gossip
+        if let Some(slot) = self.find_by_id(&transaction.get_id())
+            && self.queues.entries[slot].acceptance == Acceptance::Gossip
+            && self.has_predecessor(transaction, predecessor)
         {
-            entry.acceptance = Acceptance::Resend;
+            self.queues.entries[slot].acceptance = Acceptance::Resend;
         }
+    }
+
+    /// Returns whether to gossip a resent version 2 transaction again, because the other pools may have dropped it and
+    /// its session would wait for this validator's turn. That is due each time that its age has doubled.
+    pub fn poll_republication(&mut self, id: &TransactionId, now: MonotonicTime) -> bool {
+        let Some(entry) = self.find_by_id(id).map(|slot| &mut self.queues.entries[slot]) else {
+            return false;
+        };
+        let timeout_count = (now - entry.arrived_at).as_micros() / GAP_TIMEOUT.as_micros();
+        let due_count = timeout_count.checked_ilog2().map_or(0, |exponent| exponent as u8 + 1);
+        entry.transaction.is_in_session()
+            && entry.location != Location::PostDated
+            && std::mem::replace(&mut entry.republication_count, due_count) < due_count
     }
 
     /// Returns the position among its signer's transactions of an accepted resend of another origin's transaction.

@@ -31,8 +31,11 @@ impl Mempool {
             let count = max_count.min(block.get_transactions().len() - start);
             if count > 0 {
                 let block = block.clone();
-                self.visit_nonce_holders(&block.get_transactions()[start..start + count], |mempool, slot| {
-                    if mempool.withdraw_slot(slot) {
+                let transactions = &block.get_transactions()[start..start + count];
+                self.visit_with_prefetched_holders(transactions, |mempool, transaction| {
+                    if let Some(slot) = mempool.find_holder(transaction)
+                        && mempool.withdraw_slot(slot)
+                    {
                         mempool.undecided[index].slots.push(slot);
                     }
                 });

@@ -1,7 +1,6 @@
 //! Reservations at the origin, and audits of pending transactions.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, MempoolConfig};
 use jonquil_types::testing::derive_account_key;
@@ -33,8 +32,6 @@ fn derive_address(account: u64) -> Address {
 impl FeeFixture {
     fn new(balances: &[(u64, u128)]) -> Self {
         let mut pool = Fixture::new(MempoolConfig::default());
-        pool.mempool =
-            pool.mempool.with_late_execution_function(|payload| payload.starts_with(REMOVAL_PREFIX));
         pool.mempool.set_fee(FEE as u64);
         let balances =
             balances.iter().map(|(account, balance)| (derive_address(*account), *balance)).collect();
@@ -55,22 +52,22 @@ impl FeeFixture {
         FundingList { height: self.state_height, items: transactions.iter().map(read_item).collect() }
     }
 
-    fn submit_transaction(&mut self, transaction: VerifiedTransaction) -> Result<Inserted, AdmissionError> {
-        let (funding, now) =
-            (self.read_funding(std::slice::from_ref(&transaction)), build_now(self.pool.time_ms));
-        self.pool
-            .mempool
-            .insert_submissions(vec![transaction], &[], Some(&funding), ValidatorIndex(OWN_INDEX), now)
-            .remove(0)
+    fn submit_call(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+    ) -> Vec<Result<Inserted, AdmissionError>> {
+        let (funding, now) = (self.read_funding(&transactions), build_now(self.pool.time_ms));
+        self.pool.mempool.insert_submissions(
+            transactions,
+            &[],
+            Some(&funding),
+            ValidatorIndex(OWN_INDEX),
+            now,
+        )
     }
 
-    /// Commits a block of `removal`, which has executed without a balance if `is_unfunded`.
-    fn commit_removal(&mut self, removal: &VerifiedTransaction, is_unfunded: bool) {
-        self.state_height = self.state_height + 1;
-        let position = BlockPosition { height: self.state_height, time: build_time(1), ..Default::default() };
-        let block = Arc::new(Block::new(position, Default::default(), vec![removal.clone().into_inner()]));
-        self.pool.mempool.begin_commit(block.clone());
-        self.pool.mempool.record_unfunded_removals(&block, &[0][..is_unfunded.into()]);
+    fn submit_transaction(&mut self, transaction: VerifiedTransaction) -> Result<Inserted, AdmissionError> {
+        self.submit_call(vec![transaction]).remove(0)
     }
 
     fn run_audits_until(&mut self, end_ms: u64) {
@@ -207,101 +204,90 @@ fn a_transaction_that_an_own_block_leaves_out_is_not_selected_again() {
 
 #[test]
 fn no_transaction_overtakes_those_that_an_audit_has_suspended_before_their_funds_arrived() {
-    let mut fixture = FeeFixture::new(&[]);
-    (0..500).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
-    fixture.run_audits_until(10);
-    fixture.balances.insert(derive_address(1), 501 * FEE);
-    fixture.pool.insert_new(&sign_payload(1, 500, NORMAL));
-    fixture.run_audits_until(20);
-    assert_eq!(get_nonces(&fixture.pool.select_at(20, 999)), Vec::from_iter(0..=500));
-}
-
-#[test]
-fn unfunded_removal_drops_the_entries_of_its_signer_that_precede_it_in_arrival_and_valid_from() {
-    let sign_timed =
-        |account, nonce, payload, start_ms| sign_with_window(account, nonce, payload, start_ms..60_000);
-    let removal = sign_timed(1, 5, b"remove1", 10);
-    let earlier = [
-        sign_timed(1, 0, NORMAL, 9),
-        sign_timed(1, 1, b"remove2", 9),
-        sign_timed(1, 2, NORMAL, 10),
-        sign_timed(1, 3, NORMAL, 11),
-        sign_timed(2, 4, NORMAL, 9),
-    ];
-    let later = [sign_timed(1, 6, NORMAL, 8), sign_timed(1, 7, NORMAL, 10)];
-    for is_queued in [false, true] {
-        for (is_unfunded, expected) in [(true, &[1, 3, 4, 6, 7][..]), (false, &[0, 1, 2, 3, 4, 6, 7])] {
-            let mut fixture = FeeFixture::new(&[]);
-            earlier.iter().chain([&removal]).chain(&later).for_each(|item| fixture.pool.insert_new(item));
-            fixture.pool.mempool.enqueue_deferred(usize::MAX * usize::from(is_queued));
-            fixture.commit_removal(&removal, is_unfunded);
-            let mut nonces = get_nonces(&fixture.pool.select_at(200, 99));
-            nonces.sort_unstable();
-            assert_eq!(nonces, expected, "is_queued: {is_queued}");
-        }
-    }
-}
-
-#[test]
-fn unfunded_removal_that_the_pool_lacks_drops_suspended_and_post_dated_entries() {
-    let mut fixture = FeeFixture::new(&[]);
-    (0..500).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
-    fixture.run_audits_until(10);
+    let (mut fixture, transactions) = (FeeFixture::new(&[]), sign_sequence(0..=500));
+    fixture.pool.time_ms = 500;
+    transactions[..500].iter().for_each(|item| fixture.pool.insert_new(item));
+    fixture.run_audits_until(510);
     assert_eq!(fixture.pool.mempool.get_selectable_count(), 0);
-    fixture.pool.insert_new(&sign_with_window(1, 500, NORMAL, 1000..60_000));
-    fixture.commit_removal(&sign_with_window(1, 501, b"remove1", 1000..60_000), true);
-    fixture.pool.insert_new(&sign_payload(1, 502, NORMAL));
-    assert_eq!(get_nonces(&fixture.pool.select_at(2000, 999)), [502]);
-    assert_eq!(fixture.pool.mempool.get_transaction_count(), 1);
-}
-
-#[test]
-fn passed_transfer_reserves_nothing_after_the_commit_of_the_removal() {
-    let mut fixture = FeeFixture::new(&[(1, 100)]);
-    let removal = sign_payload(1, 1, b"remove1");
-    assert_eq!(fixture.submit_transaction(sign_payload(1, 0, &90_u64.to_le_bytes())), ACCEPTED);
-    assert_eq!(fixture.submit_transaction(removal.clone()), ACCEPTED);
-    fixture.commit_removal(&removal, true);
-    assert_eq!(fixture.submit_transaction(sign_payload(1, 2, NORMAL)), ACCEPTED);
-}
-
-#[test]
-fn gossip_that_arrives_after_the_commit_of_an_unfunded_removal_is_dropped_up_to_that_removal() {
-    let mut fixture = FeeFixture::new(&[]);
-    let removal = sign_payload(1, 2, b"remove1");
-    fixture.commit_removal(&removal, true);
-    let (passed, exempt) = (sign_payload(1, 0, NORMAL), sign_payload(1, 1, b"remove2"));
-    let mut gossip = vec![passed, exempt, removal.clone(), removal, sign_payload(1, 3, NORMAL)];
-    let mempool = &mut fixture.pool.mempool;
-    let kept = mempool.filter_unverified(gossip.iter().map(|item| item.clone().into_inner()).collect());
-    gossip.retain(|item| kept.contains(item));
-    mempool.remove_committed(usize::MAX);
-    for item in gossip {
-        mempool.insert_gossip(
-            vec![item],
-            [(ValidatorIndex(OWN_INDEX + 1), build_now(0))].into_iter(),
-            Height(1),
-        );
-    }
-    assert_eq!(get_nonces(&fixture.pool.select_at(200, 9)), [1, 3]);
+    fixture.balances.insert(derive_address(1), 501 * FEE);
+    fixture.pool.insert_new(&transactions[500]);
+    fixture.run_audits_until(520);
+    assert_eq!(fixture.pool.select_at(520, 999), []);
+    fixture.run_audits_until(800);
+    assert_eq!(fixture.pool.select_at(800, 999), strip_verification(&transactions));
 }
 
 #[test]
 fn no_transaction_overtakes_one_that_an_own_block_has_left_out() {
-    let mut fixture = FeeFixture::new(&[]);
-    let first = sign_payload(1, 0, NORMAL);
-    fixture.pool.insert_new(&first);
-    fixture.pool.mempool.remove_unpaid(&[first.get_id()], build_now(0).monotonic);
-    fixture.pool.insert_new(&sign_payload(1, 1, NORMAL));
-    assert_eq!(get_nonces(&fixture.pool.commit_next_block(9)), [0, 1]);
+    let (mut fixture, transactions) = (FeeFixture::new(&[(1, 2 * FEE)]), sign_sequence(0..2));
+    fixture.pool.insert_new(&transactions[0]);
+    fixture.pool.mempool.remove_unpaid(&[transactions[0].get_id()], build_now(0).monotonic);
+    fixture.pool.insert_new(&transactions[1]);
+    assert_eq!(fixture.pool.select_at(100, 9), []);
+    fixture.run_audits_until(300);
+    assert_eq!(fixture.pool.commit_next_block(9), strip_verification(&transactions));
 }
 
 #[test]
-fn unpayable_entry_stays_while_its_signer_has_a_later_one_for_at_most_2_s() {
-    let mut fixture = FeeFixture::new(&[]);
-    for (nonce, end_ms, expected_count) in [(0, 800, 1), (1, 1600, 2), (2, 2400, 2), (3, 4000, 0)] {
-        fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL));
-        fixture.run_audits_until(end_ms);
-        assert_eq!(fixture.pool.mempool.get_transaction_count(), expected_count, "at {end_ms} ms");
+fn late_deposit_never_funds_a_successor_without_its_predecessor() {
+    let transactions = sign_sequence([0, 100]);
+    let mut selected_counts = Vec::new();
+    for deposit_ms in (800..2500).step_by(20) {
+        let mut fixture = FeeFixture::new(&[]);
+        fixture.pool.insert_new(&transactions[0]);
+        fixture.run_audits_until(100);
+        fixture.pool.insert_new(&transactions[1]);
+        fixture.run_audits_until(deposit_ms);
+        fixture.balances.insert(derive_address(1), 2 * FEE);
+        fixture.run_audits_until(deposit_ms + 300);
+        let pending_count = fixture.pool.mempool.get_transaction_count();
+        selected_counts.push((pending_count, fixture.pool.commit_next_block(9).len()));
     }
+    selected_counts.dedup();
+    assert_eq!(selected_counts, [(2, 2), (1, 0), (0, 0)]);
+}
+
+#[test]
+fn commit_drops_the_suspended_and_post_dated_entries_that_it_supersedes() {
+    let mut fixture = FeeFixture::new(&[]);
+    sign_sequence((0..500).chain([1000])).iter().for_each(|item| fixture.pool.insert_new(item));
+    fixture.run_audits_until(10);
+    assert_eq!(fixture.pool.mempool.get_selectable_count(), 0);
+    // The key signs for another account in session 1, with the `valid_from` of the removal.
+    let unrelated = [sign_payload(1, 0, NORMAL), sign_in_session(1, 1, None, NORMAL, 1001..60_000)];
+    unrelated.iter().for_each(|item| fixture.pool.insert_new(item));
+    let removal = sign_at_position(None, 1001, b"remove1");
+    fixture.pool.mempool.commit_block(&build_block(1001, strip_verification([&removal])));
+    assert_eq!(fixture.pool.select_at(2000, 999), strip_verification(&unrelated));
+    assert_eq!(fixture.pool.mempool.get_transaction_count(), 2);
+}
+
+#[test]
+fn superseded_transfer_reserves_nothing() {
+    let mut fixture = FeeFixture::new(&[(1, 100)]);
+    let (removal, payment) = (sign_at_position(None, 1, b"remove1"), sign_at_position(Some(1), 2, NORMAL));
+    assert_eq!(fixture.submit_transaction(sign_at_position(None, 0, &90_u64.to_le_bytes())), ACCEPTED);
+    assert_eq!(fixture.submit_call(vec![removal.clone(), payment.clone()]), [ACCEPTED, REFUSED]);
+    fixture.pool.mempool.begin_commit(build_block(1, strip_verification([&removal])).into());
+    assert_eq!(fixture.submit_transaction(payment), ACCEPTED);
+}
+
+#[test]
+fn skip_needs_no_balance_but_a_successor_that_can_pay() {
+    let (mut fixture, skip) = (FeeFixture::new(&[]), sign_at_position(None, 1, SKIP));
+    let results = fixture.submit_call(vec![skip.clone(), sign_at_position(Some(1), 2, NORMAL)]);
+    assert_eq!(results, [Err(AdmissionError::SkipWithoutSuccessor), REFUSED]);
+    assert_eq!(fixture.pool.mempool.get_transaction_count(), 0);
+    let call = vec![skip, sign_at_position(Some(1), 3, b"remove1")];
+    assert_eq!(fixture.submit_call(call.clone()), [ACCEPTED; 2]);
+    fixture.run_audits_until(8000);
+    assert_eq!(fixture.pool.commit_next_block(9), strip_verification(&call));
+}
+
+#[test]
+fn audit_removes_post_dated_skips_without_a_successor() {
+    let mut fixture = FeeFixture::new(&[(1, 1000 * FEE)]);
+    (100_000..100_100).for_each(|time_ms| fixture.pool.insert_new(&sign_at_position(None, time_ms, SKIP)));
+    fixture.run_audits_until(1100);
+    assert_eq!(fixture.pool.mempool.get_transaction_count(), 0);
 }

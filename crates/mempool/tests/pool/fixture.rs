@@ -6,6 +6,7 @@ use jonquil_types::*;
 
 pub const OWN_INDEX: u16 = 0;
 pub const HIGH: &[u8] = b"high";
+pub const SKIP: &[u8] = b"";
 pub const NORMAL: &[u8] = b"normal";
 
 pub fn build_time(time_ms: u64) -> Timestamp {
@@ -36,6 +37,41 @@ pub fn sign_with_window(
 
 pub fn sign_payload(account: u64, nonce: u64, payload: &[u8]) -> VerifiedTransaction {
     sign_with_window(account, nonce, payload, 0..60_000)
+}
+
+pub fn sign_in_session(
+    account: u64,
+    session_id: u64,
+    after_ms: Option<u64>,
+    payload: &[u8],
+    window_ms: std::ops::Range<u64>,
+) -> VerifiedTransaction {
+    let window =
+        ValidityWindow { valid_from: build_time(window_ms.start), expires_at: build_time(window_ms.end) };
+    let (key, position) =
+        (derive_account_key(0, account), SessionPosition { session_id, after: after_ms.map(build_time) });
+    let transaction = Transaction::sign_in_session(&key, ChainId::default(), position, window, payload);
+    verify_transactions(ChainId::default(), vec![transaction.unwrap()]).remove(0).unwrap()
+}
+
+/// Signs in session 0 of account 1.
+pub fn sign_at_position(after_ms: Option<u64>, valid_from_ms: u64, payload: &[u8]) -> VerifiedTransaction {
+    sign_in_session(1, 0, after_ms, payload, valid_from_ms..valid_from_ms + 60_000)
+}
+
+/// Each transaction names the one before it.
+pub fn sign_sequence(valid_from_times_ms: impl IntoIterator<Item = u64>) -> Vec<VerifiedTransaction> {
+    let mut after_ms = None;
+    valid_from_times_ms
+        .into_iter()
+        .map(|time_ms| sign_at_position(after_ms.replace(time_ms), time_ms, NORMAL))
+        .collect()
+}
+
+pub fn strip_verification<'a>(
+    transactions: impl IntoIterator<Item = &'a VerifiedTransaction>,
+) -> Vec<Transaction> {
+    transactions.into_iter().map(|item| Transaction::clone(item)).collect()
 }
 
 pub fn build_block(time_ms: u64, transactions: Vec<Transaction>) -> Block {
@@ -83,6 +119,24 @@ impl Fixture {
 
     pub fn insert_new(&mut self, transaction: &VerifiedTransaction) {
         assert_eq!(self.try_insert(transaction, 1), Ok(Inserted::New));
+    }
+
+    pub fn submit_call(
+        &mut self,
+        transactions: &[&VerifiedTransaction],
+    ) -> Vec<Result<Inserted, AdmissionError>> {
+        let transactions = transactions.iter().copied().cloned().collect();
+        self.mempool.insert_submissions(
+            transactions,
+            &[],
+            None,
+            ValidatorIndex(OWN_INDEX),
+            build_now(self.time_ms),
+        )
+    }
+
+    pub fn is_pending(&self, transaction: &Transaction) -> bool {
+        self.mempool.get_arrival_time(&transaction.get_id()).is_some()
     }
 
     pub fn select_at(&mut self, time_ms: u64, max_count: usize) -> Vec<Transaction> {

@@ -4,7 +4,9 @@ mod cost;
 mod deferred;
 mod fees;
 mod fixture;
+mod random_sessions;
 mod selection;
+mod sessions;
 mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};

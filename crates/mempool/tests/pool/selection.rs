@@ -122,7 +122,7 @@ fn blocks_list_the_transactions_of_a_signer_by_valid_from() {
 }
 
 #[test]
-fn matured_transactions_use_spare_capacity_and_keep_the_order_of_their_signer() {
+fn matured_transactions_use_spare_capacity() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     (0..300)
         .for_each(|account| fixture.insert_new(&sign_with_window(account, account, NORMAL, 5000..60_000)));
@@ -213,29 +213,53 @@ fn matured_transactions_of_one_signer_starve_no_other_signer_of_their_origin() {
 }
 
 #[test]
-fn matured_and_queued_transactions_of_one_signer_keep_their_order_across_full_blocks() {
+fn current_transaction_gives_the_matured_backlog_of_its_signer_no_priority() {
+    let (mut fixture, backlog) = (Fixture::new(MempoolConfig::default()), sign_sequence(1000..1101));
+    backlog[..100].iter().for_each(|item| fixture.insert_new(item));
+    (1..=30).for_each(|nonce| fixture.insert_new(&sign_with_window(2, nonce, NORMAL, 1500..60_000)));
+    fixture.time_ms = 2000;
+    fixture.insert_new(&backlog[100]);
+    fixture.insert_new(&sign_with_window(1, 99, NORMAL, 2000..60_000));
+    let expected = [0; 20].into_iter().chain(1..=20).chain([99]);
+    assert_eq!(get_nonces(&fixture.commit_next_block(41)), Vec::from_iter(expected));
+}
+
+#[test]
+fn matured_and_queued_transactions_of_one_session_keep_their_order_across_full_blocks() {
     const ACCOUNT_COUNT: u64 = 30;
     const TRANSACTION_COUNT: u64 = 300;
     for (seed, max_count, max_bytes) in [(0, 7, usize::MAX), (1, 32, usize::MAX), (2, 1000, 5000)] {
         let mut fixture = Fixture::new(MempoolConfig::default());
-        let mut nonces = Vec::from_iter(0..TRANSACTION_COUNT);
-        nonces.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
-        for (index, &nonce) in nonces.iter().enumerate() {
+        let mut positions = Vec::from_iter(0..TRANSACTION_COUNT);
+        positions.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        for (index, &position) in positions.iter().enumerate() {
             // The first half arrives as post-dated.
-            fixture.time_ms = if index < nonces.len() / 2 { 0 } else { 2000 };
-            fixture.insert_new(&sign_with_window(nonce % ACCOUNT_COUNT, nonce, NORMAL, 1000 + nonce..60_000));
+            fixture.time_ms = if index < positions.len() / 2 { 0 } else { 2000 };
+            let after_ms = position.checked_sub(ACCOUNT_COUNT).map(|previous| 1000 + previous);
+            fixture.insert_new(&sign_in_session(
+                position % ACCOUNT_COUNT,
+                0,
+                after_ms,
+                NORMAL,
+                1000 + position..60_000,
+            ));
         }
-        let mut committed_nonces = Vec::new();
-        while committed_nonces.len() < nonces.len() {
+        let mut committed_positions = Vec::new();
+        while committed_positions.len() < positions.len() {
             fixture.time_ms += 200;
             let request = SelectionRequest { max_bytes, ..build_request(fixture.time_ms, max_count) };
             let transactions = fixture.mempool.select_transactions(request, build_now(fixture.time_ms));
-            assert!((1..nonces.len() / 2).contains(&transactions.len()), "{} selected", transactions.len());
-            committed_nonces.extend(get_nonces(&transactions));
+            assert!(
+                (1..positions.len() / 2).contains(&transactions.len()),
+                "{} selected",
+                transactions.len()
+            );
+            let offsets = transactions.iter().map(|item| item.get_window().valid_from - build_time(1000));
+            committed_positions.extend(offsets.map(|offset| offset.as_millis() as u64));
             fixture.mempool.commit_block(&build_block(fixture.time_ms, transactions));
         }
-        committed_nonces.sort_by_key(|nonce| nonce % ACCOUNT_COUNT);
-        nonces.sort_by_key(|nonce| (nonce % ACCOUNT_COUNT, *nonce));
-        assert_eq!(committed_nonces, nonces, "seed {seed}");
+        committed_positions.sort_by_key(|position| position % ACCOUNT_COUNT);
+        positions.sort_by_key(|position| (position % ACCOUNT_COUNT, *position));
+        assert_eq!(committed_positions, positions, "seed {seed}");
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport};
 use jonquil_storage::SimulatedDisk;
-use jonquil_types::testing::sign_transaction;
-use jonquil_types::{Block, ChainId, Height, Timestamp};
+use jonquil_types::testing::{sign_session_transaction, sign_transaction};
+use jonquil_types::{Block, ChainId, SessionPosition, Timestamp};
 
 use crate::harness::{Chain, DEPENDENT_PAYLOAD};
 
@@ -18,12 +18,7 @@ fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
     for prepared in &parents {
         for (expected_count, parent) in parents.iter().enumerate() {
             worker.handle_job(FeeJob::Preparation(vec![prepared.clone()]));
-            let job = FeeJob::Proposal {
-                pool_height: Height(0),
-                arrival_indexes: Vec::new(),
-                ancestors: vec![parent.clone()],
-                draft: chain.build_block(2, &[0]),
-            };
+            let job = FeeJob::Proposal { ancestors: vec![parent.clone()], draft: chain.build_block(2, &[0]) };
             let Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids, .. }) = worker.handle_job(job)
             else {
                 panic!("expected FeeReport::Proposal");
@@ -48,12 +43,7 @@ fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
             (0..dependent_count).map(sign_dependent).chain(template.get_transactions().to_vec());
         let draft =
             Block::new(template.get_header().get_position(), Default::default(), transactions.collect());
-        let job = FeeJob::Proposal {
-            pool_height: Height(0),
-            arrival_indexes: Vec::new(),
-            ancestors: Vec::new(),
-            draft: Arc::new(draft),
-        };
+        let job = FeeJob::Proposal { ancestors: Vec::new(), draft: Arc::new(draft) };
         let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(job) else {
             panic!("expected FeeReport::Proposal");
         };
@@ -75,32 +65,39 @@ fn two_removals_defer_no_transaction_that_pays() {
     let transactions = Vec::from_iter((0..).zip(payloads).map(sign_payload));
     let position = chain.build_block(1, &[0]).get_header().get_position();
     let draft = Arc::new(Block::new(position, Default::default(), transactions.clone()));
-    let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(FeeJob::Proposal {
-        pool_height: Height(0),
-        arrival_indexes: Vec::new(),
-        ancestors: Vec::new(),
-        draft,
-    }) else {
+    let Event::FeesChecked(FeeReport::Proposal { block, .. }) =
+        worker.handle_job(FeeJob::Proposal { ancestors: Vec::new(), draft })
+    else {
         panic!("expected FeeReport::Proposal");
     };
     assert_eq!(block.get_transactions(), &transactions[2..]);
 }
 
 #[test]
-fn deferred_transaction_leaves_the_block_and_is_not_reported_as_unpaid() {
+fn successors_of_an_unpaid_transaction_leave_the_block_and_are_not_reported_as_unpaid() {
     let chain = Chain::new(1, 1);
     let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;
-    let draft = chain.build_block(1, &1_u64.to_le_bytes());
-    for (pool_height, expected_count) in [(Height(0), 0), (Height(1), 1)] {
-        let job = FeeJob::Proposal {
-            pool_height,
-            arrival_indexes: Vec::new(),
-            ancestors: Vec::new(),
-            draft: draft.clone(),
-        };
-        let Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids, .. }) = worker.handle_job(job) else {
-            panic!("expected FeeReport::Proposal");
-        };
-        assert_eq!((block.get_transactions().len(), unpaid_ids.len()), (expected_count, 0));
-    }
+    let (paid, skip) = (&[0][..], &[][..]);
+    let items = [
+        (None, 1, DEPENDENT_PAYLOAD),
+        (Some(1), 2, paid),
+        (Some(2), 3, skip),
+        (Some(3), 4, paid),
+        (None, 5, skip),
+        (Some(5), 6, paid),
+        (Some(6), 7, skip),
+    ];
+    let transactions = items.map(|(after, valid_from, payload)| {
+        let position = SessionPosition { session_id: 0, after: after.map(Timestamp) };
+        sign_session_transaction(ChainId::default(), 0, position, Timestamp(valid_from), payload)
+    });
+    let position = chain.build_block(1, &[0]).get_header().get_position();
+    let draft = Arc::new(Block::new(position, Default::default(), transactions.to_vec()));
+    let Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids, .. }) =
+        worker.handle_job(FeeJob::Proposal { ancestors: Vec::new(), draft })
+    else {
+        panic!("expected FeeReport::Proposal");
+    };
+    assert_eq!(block.get_transactions(), &transactions[4..6]);
+    assert_eq!(unpaid_ids, [transactions[0].get_id()]);
 }

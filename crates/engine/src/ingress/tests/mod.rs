@@ -3,7 +3,7 @@
 mod admission;
 mod gossip;
 mod order;
-mod order_limits;
+mod sessions;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -8,7 +8,7 @@ const ORIGIN: ValidatorIndex = ValidatorIndex(1);
 
 impl Fixture {
     /// Returns the batches that the next gossip tick publishes.
-    fn publish_batches(&mut self) -> Vec<Arc<Batch>> {
+    pub(super) fn publish_batches(&mut self) -> Vec<Arc<Batch>> {
         let now = self.context.now.monotonic;
         (0..VALIDATOR_COUNT).for_each(|it| self.context.peers.set_connected(ValidatorIndex(it), true, now));
         self.advance_time(TICK_INTERVAL);
@@ -16,7 +16,7 @@ impl Fixture {
         messages.flat_map(|message| message.get_batches().to_vec()).collect()
     }
 
-    fn publish_transactions(&mut self, transactions: &[Transaction]) -> Vec<Arc<Batch>> {
+    pub(super) fn publish_transactions(&mut self, transactions: &[Transaction]) -> Vec<Arc<Batch>> {
         self.submit_transactions(transactions);
         self.publish_batches()
     }
@@ -28,7 +28,7 @@ impl Fixture {
     }
 }
 
-fn list_transactions(batches: &[Arc<Batch>]) -> Vec<Transaction> {
+pub(super) fn list_transactions(batches: &[Arc<Batch>]) -> Vec<Transaction> {
     batches.iter().flat_map(|batch| batch.transactions.clone()).collect()
 }
 
@@ -208,26 +208,6 @@ fn another_transaction_with_the_nonce_of_the_predecessor_does_not_replace_it() {
             fixture.submitter.predecessors = vec![Some(text.parse().unwrap())];
             let token = fixture.submit_transactions(std::slice::from_ref(successor));
             assert_eq!(fixture.answers[&token], [expected], "{index} committed, predecessor {text}");
-        }
-    }
-}
-
-#[test]
-fn predecessor_from_another_client_does_not_hide_a_missing_earlier_transaction() {
-    for is_committed in [false, true] {
-        let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..4, b""));
-        fixture.submit_with_predecessors(&transactions[..1]);
-        fixture.submitter.predecessors = vec![Some(PredecessorId::from_nonce(0))];
-        fixture.submit_transactions(&transactions[2..3]);
-        fixture.commit_block(&transactions[2..2 + usize::from(is_committed)]);
-        let first = PredecessorId::from_transaction(&transactions[1]);
-        let shared =
-            format!("{}+{}", PredecessorId::from_transaction(&transactions[2]), first.compute_chain_sum());
-        for expected in [MISSING, Ok(Inserted::New)] {
-            fixture.submitter.predecessors = vec![Some(first), Some(shared.parse().unwrap())];
-            let token = fixture.submit_transactions(&transactions[2..]);
-            assert_eq!(fixture.answers[&token][1], expected, "is_committed {is_committed}");
-            fixture.submit_with_predecessors(&transactions[1..2]);
         }
     }
 }

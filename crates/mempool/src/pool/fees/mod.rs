@@ -6,26 +6,20 @@
 mod audit_schedule;
 mod draft;
 mod height_times;
-mod passing;
 mod reservations;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use jonquil_types::{Block, BlockId, Funding, Height, MonotonicTime, TransactionId, VerifiedTransaction};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 pub use self::draft::ProposalDraft;
 use self::height_times::HeightTimes;
-use self::passing::UnfundedRemovals;
 pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
 use super::Mempool;
 use super::containers::Slot;
 use super::queues::{Entry, Location};
-
-/// An unpayable entry of this age leaves the pool even if its signer has a later one.
-const MAX_UNPAYABLE_AGE: Duration = AUDIT_AGE.saturating_mul(2);
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
@@ -36,9 +30,8 @@ pub enum FeeJob {
     /// Shortens a later `Proposal` whose ancestors are among these blocks. It affects no result.
     Preparation(Vec<Arc<Block>>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
-    /// parent of `draft`, and include each block that the committed state may still lack. `pool_height` is the
-    /// committed height of the pool that selected `draft`, and `arrival_indexes` is that of [`Mempool::list_arrival_indexes`].
-    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block>, pool_height: Height, arrival_indexes: Vec<u64> },
+    /// parent of `draft`, and include each block that the committed state may still lack.
+    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block> },
 }
 
 /// Answers the [`FeeJob`] of the same name.
@@ -74,7 +67,6 @@ pub(super) struct FeeState {
     height_times: HeightTimes,
     /// The entries of the running audit.
     audited_ids: Vec<EntryId>,
-    unfunded_removals: UnfundedRemovals,
     removed_count: u64,
 }
 
@@ -110,7 +102,6 @@ impl Mempool {
             schedule: AuditSchedule::new(self.seed),
             height_times: HeightTimes::default(),
             audited_ids: Vec::new(),
-            unfunded_removals: UnfundedRemovals::default(),
             removed_count: 0,
         });
     }
@@ -160,30 +151,33 @@ impl Mempool {
             fees.reservations.release_reservation(reservation);
         }
         for (id, item) in &audited {
-            entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
+            if !entries[id.slot].transaction.is_skip() {
+                entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
+            }
         }
         let (funded, unfunded): (Vec<_>, Vec<_>) =
-            audited.iter().map(|(id, _)| id.slot).partition(|slot| entries[*slot].reservation.is_some());
+            audited.iter().map(|(id, _)| id.slot).partition(|slot| self.is_funded(*slot));
         funded.into_iter().for_each(|slot| self.set_suspended(slot, false));
-        for slot in unfunded.into_iter().rev() {
+        for slot in unfunded {
             // Only the state that admitted an own transaction is certainly no newer than the audited one.
             let is_local = self.own_index == Some(self.queues.entries[slot].origin);
             self.handle_unpayable(slot, if is_local { Some(now) } else { state_time }, now);
         }
     }
 
-    /// Suspends or removes an entry that cannot pay in the state of `state_time`. Call it for a signer's last entry first.
-    ///
-    /// A pool that lacked the entry and had a later one of its signer would propose that one first after a deposit.
-    /// So the entry stays while a later one is pending, and until `AUDIT_AGE`, while its origin may admit one.
+    /// The fee of its successor covers a skip.
+    fn is_funded(&self, slot: Slot) -> bool {
+        let Entry { transaction, reservation, .. } = &self.queues.entries[slot];
+        reservation.is_some() || transaction.is_skip() && self.find_skip_successor(transaction).is_some()
+    }
+
+    /// Suspends or removes an entry that cannot pay in the state of `state_time`. It stays until `AUDIT_AGE`, because its
+    /// origin may have read a newer state.
     fn handle_unpayable(&mut self, slot: Slot, state_time: Option<MonotonicTime>, now: MonotonicTime) {
         let Entry { arrived_at, origin, .. } = self.queues.entries[slot];
-        let has_age = |age| Some(arrived_at + age) <= state_time;
-        let is_removed =
-            has_age(MAX_UNPAYABLE_AGE) || has_age(AUDIT_AGE) && !self.has_pending_successor(slot);
         let Some(fees) = &mut self.fees else { return self.remove_slot(slot) };
         fees.schedule.suspect_origin(origin, now);
-        if is_removed {
+        if Some(arrived_at + AUDIT_AGE) <= state_time {
             fees.removed_count += 1;
             self.remove_slot(slot);
         } else {
@@ -192,37 +186,9 @@ impl Mempool {
         }
     }
 
-    fn has_pending_successor(&mut self, slot: Slot) -> bool {
-        self.enqueue_deferred(usize::MAX);
-        let (signer, (valid_from, arrival_index)) = self.get_signer_position(slot);
-        let next_suspended = self.suspended.range((signer, (valid_from, arrival_index + 1))..).next();
-        next_suspended.is_some_and(|((address, _), _)| *address == signer)
-            || self.queues.has_successor(&self.queues.entries[slot])
-    }
-
-    /// Makes each suspended entry selectable that a later one of its signer would otherwise overtake. The audit may
-    /// have read an older state than the origin, whereas the check of a draft is exact.
-    pub(super) fn resume_predecessors(&mut self) {
-        let has_successor = |slot: &Slot| self.queues.has_successor(&self.queues.entries[*slot]);
-        // In this order no entry has to search its account's queue.
-        let slots = Vec::from_iter(self.suspended.values().copied().filter(has_successor));
-        slots.into_iter().for_each(|slot| self.set_suspended(slot, false));
-    }
-
-    /// Returns for each transaction of `draft` its position in the order of arrival.
-    pub fn list_arrival_indexes(&self, draft: &Block) -> Vec<u64> {
-        let slots = draft.get_transactions().iter().map(|transaction| self.find_by_id(&transaction.get_id()));
-        slots.map(|slot| self.get_arrival_index(slot)).collect()
-    }
-
-    /// A transaction without a `slot` counts as the next arrival.
-    fn get_arrival_index(&self, slot: Option<Slot>) -> u64 {
-        slot.map_or(self.arrival_count + 1, |slot| self.queues.entries[slot].arrival_index)
-    }
-
-    /// Takes the transactions that would have paid no fee in an own block out of their queues. `ids` are in block order.
+    /// Takes the transactions that would have paid no fee in an own block out of their queues.
     pub fn remove_unpaid(&mut self, ids: &[TransactionId], now: MonotonicTime) {
-        for id in ids.iter().rev() {
+        for id in ids {
             if let Some(slot) = self.find_by_id(id) {
                 self.handle_unpayable(slot, Some(now), now);
             }

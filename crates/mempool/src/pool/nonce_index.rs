@@ -1,0 +1,69 @@
+//! Finds the entries of a nonce key: one in version 1, and those of a client session by `valid_from` in version 2.
+
+use std::collections::BTreeMap;
+
+use foldhash::quality::FixedState;
+use hashbrown::HashMap;
+use jonquil_types::{NonceKey, Timestamp};
+
+use super::containers::{Arena, Slot, SlotIndex};
+use super::queues::Entry;
+
+/// A key is in at most one of the two maps.
+pub struct NonceIndex {
+    /// Most keys never have a second entry, and need no allocation.
+    singles: SlotIndex,
+    /// A session is here from its second entry until it has none.
+    sessions: HashMap<NonceKey, BTreeMap<Timestamp, Slot>, FixedState>,
+}
+
+impl NonceIndex {
+    pub fn new(seed: u64) -> Self {
+        Self { singles: SlotIndex::new(seed), sessions: HashMap::with_hasher(FixedState::with_seed(seed)) }
+    }
+
+    pub fn prefetch_key(&self, key: NonceKey) {
+        self.singles.prefetch_key(key);
+    }
+
+    /// Returns a slot to prefetch, which may be that of another key.
+    pub fn predict_slot(&self, key: NonceKey) -> Option<Slot> {
+        self.singles.find_slots(key).next()
+    }
+
+    fn find_single(&self, key: NonceKey, entries: &Arena<Entry>) -> Option<Slot> {
+        self.singles.find_slots(key).find(|slot| entries[*slot].transaction.get_nonce_key() == key)
+    }
+
+    /// Returns the first entry of `key` whose `valid_from` is at least `start`.
+    pub fn find_first(&self, key: NonceKey, start: Timestamp, entries: &Arena<Entry>) -> Option<Slot> {
+        match self.find_single(key, entries) {
+            Some(slot) => (entries[slot].valid_from >= start).then_some(slot),
+            None => self.sessions.get(&key)?.range(start..).next().map(|(_, slot)| *slot),
+        }
+    }
+
+    /// The index must have no entry with the same nonce, or with the same session and `valid_from`.
+    pub fn insert_slot(&mut self, slot: Slot, entries: &Arena<Entry>) {
+        let Entry { ref transaction, valid_from, .. } = entries[slot];
+        let key = transaction.get_nonce_key();
+        if let Some(slots) = self.sessions.get_mut(&key) {
+            slots.insert(valid_from, slot);
+        } else if let Some(other_slot) = self.find_single(key, entries) {
+            self.singles.remove_slot(key, other_slot);
+            let slots = [(entries[other_slot].valid_from, other_slot), (valid_from, slot)];
+            self.sessions.insert(key, BTreeMap::from(slots));
+        } else {
+            self.singles.insert_slot(key, slot);
+        }
+    }
+
+    pub fn remove_slot(&mut self, slot: Slot, entry: &Entry) {
+        let key = entry.transaction.get_nonce_key();
+        let Some(slots) = self.sessions.get_mut(&key) else { return self.singles.remove_slot(key, slot) };
+        slots.remove(&entry.valid_from);
+        if slots.is_empty() {
+            self.sessions.remove(&key);
+        }
+    }
+}
