@@ -5,7 +5,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from formats import HEADER_BYTES, Reader, hash_bytes, read_metadata_entries, require_valid
+from formats import HEADER_BYTES, Reader, hash_bytes, read_rules_version, require_valid
 from transactions import decode_envelope
 from validator_sets import read_change
 
@@ -25,7 +25,7 @@ class SessionEntry(NamedTuple):
 
 def read_transactions(contents: str) -> list[bytes]:
     reader = Reader(b64decode(contents)[HEADER_BYTES:])
-    read_metadata_entries(reader)
+    read_rules_version(reader)
     if reader.read_integer("B"):
         read_change(reader)
         reader.read(struct.calcsize("<H64s") * reader.read_integer())

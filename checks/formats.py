@@ -21,6 +21,7 @@ Json = Any
 BECH32M_CONSTANT = 0x2BC830A3
 MICROSECONDS_BY_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
 FRAGMENT_LENGTH = 64
+RULES_VERSION_TAG = 2
 RULES_VERSION_INDEX = 0xFFFF
 HEADER_LAYOUT = "<QIH32sQII32s32s"
 HEADER_BYTES = struct.calcsize(HEADER_LAYOUT)
@@ -176,12 +177,16 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     return Commit(height, block_id, parent_id, time, count, fragments_hash, *struct.unpack("32s" * 3, result))
 
 
-def read_metadata_entries(reader: Reader) -> list[tuple[int, ...]]:
-    """Reads the fields of a block's metadata that precede its optional change."""
-    if reader.read_integer("B"):
+def read_rules_version(reader: Reader) -> int:
+    """Reads all fields of a block's metadata that precede its optional change."""
+    version, has_certificate = 1, reader.read_integer("B")
+    if has_certificate == RULES_VERSION_TAG:
+        version, has_certificate = reader.read_fields("<HB")
+    if has_certificate:
         read_vote(reader)
         reader.read(struct.calcsize("<H64s") * reader.read_integer())
-    return [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+    entries = [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+    return int(entries[-1][1]) if entries and entries[-1][0] == RULES_VERSION_INDEX else version
 
 
 def verify_rules_version(commit: Commit, contents: str) -> int | None:
@@ -189,12 +194,12 @@ def verify_rules_version(commit: Commit, contents: str) -> int | None:
     reader = Reader(b64decode(contents))
     header = reader.read(HEADER_BYTES)
     require_valid(hash_value("header", header) == commit.block_id, "the contents are of another block")
-    entries = read_metadata_entries(reader)
+    version = read_rules_version(reader)
     metadata_hash = hash_value("metadata", reader.getvalue()[HEADER_BYTES : reader.tell()])
     if reader.read_integer("B"):
         return None
     require_valid(header[-32:] == metadata_hash, "the metadata does not match the header")
-    return int(entries[-1][1]) if entries and entries[-1][0] == RULES_VERSION_INDEX else 1
+    return version
 
 
 def verify_evidence(committee: Committee, encoded: str) -> int:
