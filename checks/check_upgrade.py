@@ -1,7 +1,7 @@
 """Upgrades a chain from one binary to another, by the procedure of docs/operations.md.
 
 The old binary sets the chain up, writes it with fees, orders and a validator set change, and stays the client
-throughout. Every node listens on loopback only.
+throughout. A second chain is upgraded after a load. Every node listens on loopback only.
 """
 
 import argparse
@@ -9,80 +9,30 @@ import itertools
 import json
 import subprocess
 import tempfile
-import time
-from collections.abc import Callable
-from contextlib import ExitStack, closing
-from dataclasses import dataclass
-from http.client import HTTPConnection
+from contextlib import ExitStack
 from pathlib import Path
 
 from formats import Json, build_committee, verify_certified_header, verify_rules_version
 from ports import reserve_port_range
+from upgrade_load import check_loaded_upgrade
+from upgrade_nodes import (
+    HOST,
+    TIMEOUT_SECONDS,
+    Node,
+    fetch_blocks,
+    fetch_contents,
+    halt_nodes,
+    require_equal,
+    resume_nodes,
+    start_nodes,
+)
 from validator_sets import verify_change_proof
 
-HOST = "127.0.0.1"
-TIMEOUT_SECONDS = 120
 ACCOUNTS = ("alice", "bob", "fees")
 LATEST_RULES_VERSION = 5
 # Each with the first rules version in which it removes an aliased order.
 ALIAS_CANCEL_COMMANDS = {"cancel --order-id": 3, "cancel-all --from-order-id": 4}
 FEE = 3
-HALT_DISTANCE = 600
-"""The blocks in which every node restarts once to set `halt_height`."""
-
-
-def require_equal(description: str, actual: object, expected: object) -> None:
-    if actual != expected:
-        raise SystemExit(f"FAILED: {description}: expected {expected!r:.2000}, found {actual!r:.2000}")
-    print(f"ok: {description}", flush=True)
-
-
-@dataclass
-class Node:
-    home: Path
-    peer_port: int
-    feed_port: int
-    rpc_port: int
-    monitoring_port: int
-    process: subprocess.Popen[bytes] | None = None
-
-    def start_process(self, binary: Path) -> None:
-        with (self.home / "node.log").open("ab") as log:
-            self.process = subprocess.Popen([binary, "node", "--home", self.home], stdout=log, stderr=log)
-
-    def stop_process(self) -> None:
-        if self.process:
-            self.process.terminate()
-            self.process.wait(TIMEOUT_SECONDS)
-
-    def edit_config(self, edit: Callable[[str], str]) -> None:
-        path = self.home / "config.toml"
-        path.write_text(edit(path.read_text()))
-
-    def call_method(self, method: str, **parameters: Json) -> Json:
-        request = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
-        with closing(HTTPConnection(HOST, self.rpc_port, TIMEOUT_SECONDS)) as connection:
-            connection.request("POST", "/", request, {"Content-Type": "application/json"})
-            response = json.load(connection.getresponse())
-        if "error" in response:
-            raise SystemExit(f"FAILED: {method} {parameters} on {self.home.name}: {response['error']}")
-        return response["result"]
-
-    def fetch_readiness(self) -> str:
-        with closing(HTTPConnection(HOST, self.monitoring_port, TIMEOUT_SECONDS)) as connection:
-            try:
-                connection.request("GET", "/readyz")
-                return connection.getresponse().read().decode()
-            except ConnectionError as error:
-                return str(error)
-
-    def wait_for_readiness(self, expected: str) -> None:
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while not (readiness := self.fetch_readiness()).startswith(expected):
-            if time.monotonic() > deadline or (self.process and self.process.poll() is not None):
-                log = (self.home / "node.log").read_text()[-2000:]
-                raise SystemExit(f"FAILED: {self.home.name} is {readiness!r}, expected {expected}\n{log}")
-            time.sleep(0.05)
 
 
 class Chain:
@@ -230,25 +180,6 @@ class Chain:
         return versions
 
 
-def fetch_blocks(node: Node, last_height: int) -> list[Json]:
-    return [
-        node.call_method("getBlock", height=height, detail="full") for height in range(1, last_height + 1)
-    ]
-
-
-def fetch_contents(node: Node, last_height: int) -> list[str]:
-    """Returns the encoding of each block with its receipts and events."""
-    return [block["contents"] for block in fetch_blocks(node, last_height)]
-
-
-def start_nodes(nodes: list[Node], binary: Path, expected_readiness: str) -> None:
-    for node in nodes:
-        node.stop_process()
-        node.start_process(binary)
-    for node in nodes:
-        node.wait_for_readiness(expected_readiness)
-
-
 def write_old_chain(chain: Chain) -> None:
     chain.create_homes()
     start_nodes([*chain.validators[:4], chain.follower], chain.old_binary, "ok")
@@ -263,16 +194,6 @@ def write_old_chain(chain: Chain) -> None:
         chain.old_rules_version == 1,
     )
     chain.check_aliases(chain.old_rules_version, order_id=32)
-
-
-def halt_chain(chain: Chain) -> int:
-    halt_height = int(chain.follower.call_method("getStatus")["height"]) + HALT_DISTANCE
-    for node in chain.upgraded_nodes:
-        node.edit_config(lambda text: text + f"\n[engine]\nhalt_height = {halt_height}\n")
-        start_nodes([node], chain.old_binary, "ok")
-    for node in chain.upgraded_nodes:
-        node.wait_for_readiness("halted")
-    return halt_height
 
 
 def continue_chain(chain: Chain) -> None:
@@ -315,11 +236,9 @@ def replay_chain(chain: Chain, new_binary: Path, halt_height: int) -> None:
 
 def check_upgrade(chain: Chain, new_binary: Path) -> None:
     write_old_chain(chain)
-    halt_height = halt_chain(chain)
+    halt_height = halt_nodes(chain.upgraded_nodes, chain.old_binary)
     state, contents = chain.query_state(chain.follower), fetch_contents(chain.follower, halt_height)
-    for node in chain.upgraded_nodes:
-        node.edit_config(lambda text: text.replace(f"halt_height = {halt_height}\n", ""))
-    start_nodes(chain.upgraded_nodes, new_binary, "ok")
+    resume_nodes(chain.upgraded_nodes, new_binary, halt_height)
     for node in chain.upgraded_nodes:
         name = node.home.name
         require_equal(f"{name} keeps every block and receipt", fetch_contents(node, halt_height), contents)
@@ -338,13 +257,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path, help="a jonquil binary with earlier execution rules")
     parser.add_argument("new_binary", type=Path)
-    parser.add_argument("--old-rules-version", type=int, default=2, help="default: %(default)s")
+    parser.add_argument("--old-rules-version", type=int, default=4, help="default: %(default)s")
+    parser.add_argument(
+        "--old-python", type=Path, help="an interpreter with the old release's Python package"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         chain = Chain(arguments.old_binary.resolve(), arguments.old_rules_version, Path(directory))
         for node in chain.nodes:
             stack.callback(node.stop_process)
         check_upgrade(chain, arguments.new_binary.resolve())
+    with tempfile.TemporaryDirectory() as directory:
+        binaries = arguments.old_binary.resolve(), arguments.new_binary.resolve()
+        check_loaded_upgrade(Path(directory), *binaries, arguments.old_python)
     print("the upgrade passed")
 
 
