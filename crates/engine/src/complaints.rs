@@ -246,3 +246,6 @@ impl Complaints {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

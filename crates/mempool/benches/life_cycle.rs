@@ -1,9 +1,10 @@
-//! The pool's CPU time per gossiped transaction from arrival to commit, on a voter and on a proposer.
+//! The pool's CPU time per gossiped transaction from arrival to commit, on a voter and on a proposer, for each
+//! transaction version.
 //!
 //! It makes the calls of the engine, for 100 origins with a tick of 40 ms, and 40,000 transactions per second. The caches are evicted
 //! before each stage, as the other threads of a validator do.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,14 +50,20 @@ struct Validator {
     rng: ChaCha8Rng,
     ancestors: VecDeque<(Arc<Block>, CheckedBlock)>,
     eviction_buffer: Vec<u8>,
+    /// The last `valid_from` of each account's client session. It is `None` for version 1.
+    sessions: Option<HashMap<u64, Timestamp>>,
+    last_valid_from: Timestamp,
     /// For the current block, in the order of `STAGE_NAMES`.
     durations: [Duration; STAGE_NAMES.len()],
 }
 
-/// A few accounts sign most transactions.
-fn sign_random_transaction(seed: u64, time: Timestamp) -> Transaction {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let key = derive_account_key(0, 2e6_f64.powf(rng.random()) as u64);
+fn sign_random_transaction(
+    seed: u64,
+    account: u64,
+    position: Option<SessionPosition>,
+    time: Timestamp,
+) -> Transaction {
+    let (mut rng, key) = (ChaCha8Rng::seed_from_u64(seed), derive_account_key(0, account));
     let (market, order_id, side, price, quantity) = (0, seed, Side::Buy, 1, 1);
     let time_in_force = if rng.random() { TimeInForce::Gtc } else { TimeInForce::PostOnly };
     let operation = match rng.random_range(0..4) {
@@ -67,11 +74,17 @@ fn sign_random_transaction(seed: u64, time: Timestamp) -> Transaction {
     };
     let payload = Payload { memo: vec![0; rng.random_range(0..190)], ..operation.into() };
     let window = ValidityWindow { valid_from: time, expires_at: time + BLOCK_INTERVAL * WINDOW_BLOCK_COUNT };
-    Transaction::sign_payload(&key, ChainId::default(), seed, window, &payload.to_bytes()).unwrap()
+    let result = match position {
+        Some(position) => {
+            Transaction::sign_in_session(&key, ChainId::default(), position, window, &payload.to_bytes())
+        }
+        None => Transaction::sign_payload(&key, ChainId::default(), seed, window, &payload.to_bytes()),
+    };
+    result.unwrap()
 }
 
 impl Validator {
-    fn new() -> Self {
+    fn new(has_sessions: bool) -> Self {
         let mut mempool =
             Mempool::new(MempoolConfig::default(), classify_payload, 1).with_cost_function(compute_cost);
         let (mut rng, now) = (ChaCha8Rng::seed_from_u64(1), Now::default());
@@ -83,8 +96,26 @@ impl Validator {
         // Each commit brings one shard of the replay set to its steady size.
         let empty_block = Block::new(Default::default(), Default::default(), Vec::new());
         (0..WINDOW_BLOCK_COUNT).for_each(|_| mempool.commit_block(&empty_block));
-        let (ancestors, durations) = Default::default();
-        Self { mempool, now, rng, ancestors, eviction_buffer: vec![1; EVICTION_BYTES], durations }
+        let (ancestors, durations, last_valid_from) = Default::default();
+        let (eviction_buffer, sessions) = (vec![1; EVICTION_BYTES], has_sessions.then(HashMap::new));
+        Self { mempool, now, rng, ancestors, eviction_buffer, sessions, last_valid_from, durations }
+    }
+
+    /// A few accounts sign most transactions.
+    fn sign_transactions(&mut self, count: usize) -> Vec<Transaction> {
+        let draw_fields = |_| {
+            let account = 2e6_f64.powf(self.rng.random()) as u64;
+            let time = self.last_valid_from.max(self.now.wall - BLOCK_INTERVAL) + Duration::from_micros(1);
+            self.last_valid_from = time;
+            let sessions = self.sessions.as_mut();
+            let position =
+                sessions.map(|it| SessionPosition { session_id: 0, after: it.insert(account, time) });
+            (self.rng.random(), account, position, time)
+        };
+        let fields = Vec::from_iter((0..count).map(draw_fields)).into_par_iter();
+        fields
+            .map(|(seed, account, position, time)| sign_random_transaction(seed, account, position, time))
+            .collect()
     }
 
     fn measure_stage<T>(&mut self, name: &str, stage: impl FnOnce(&mut Self) -> T) -> T {
@@ -97,9 +128,7 @@ impl Validator {
 
     /// Receives and verifies one batch of each origin, and returns the IDs of the transactions.
     fn receive_gossip(&mut self) -> Vec<TransactionId> {
-        let now = self.now;
-        let seeds: Vec<u64> = (0..ORIGIN_COUNT * BATCH_LENGTH).map(|_| self.rng.random()).collect();
-        let signed: Vec<_> = seeds.par_iter().map(|seed| sign_random_transaction(*seed, now.wall)).collect();
+        let (now, signed) = (self.now, self.sign_transactions(ORIGIN_COUNT * BATCH_LENGTH));
         let encodings: Vec<_> = signed.chunks(BATCH_LENGTH).map(encode_value).collect();
         let decoded: Vec<Transaction> = self.measure_stage("decode", |_| {
             encodings.iter().flat_map(|bytes| deserialize_transactions(&mut &bytes[..]).unwrap()).collect()
@@ -185,15 +214,17 @@ impl Validator {
 }
 
 fn main() {
-    [true, false].into_iter().for_each(measure_validator);
+    for is_proposer in [true, false] {
+        [1, 2].into_iter().for_each(|version| measure_validator(is_proposer, version));
+    }
 }
 
-fn measure_validator(is_proposer: bool) {
-    let mut validator = Validator::new();
+fn measure_validator(is_proposer: bool, version: u8) {
+    let mut validator = Validator::new(version == 2);
     let mut samples: Vec<_> =
         (1..=BLOCK_COUNT as u64).map(|height| validator.run_block(Height(height), is_proposer)).collect();
     let mut total_ns = 0;
-    print!("{}: ", if is_proposer { "proposer" } else { "voter" });
+    print!("{}, version {version}: ", if is_proposer { "proposer" } else { "voter" });
     for (index, name) in STAGE_NAMES.iter().enumerate() {
         samples.sort_by_key(|durations| durations[index]);
         let median_ns = samples[BLOCK_COUNT / 2][index].as_nanos() / BLOCK_LENGTH as u128;

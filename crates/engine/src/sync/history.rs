@@ -83,3 +83,60 @@ impl SnapshotHistory {
         self.recent_blocks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use jonquil_mempool::MempoolConfig;
+    use jonquil_types::testing::{
+        build_genesis, certify_vote, derive_validator_key, sign_session_transaction,
+    };
+    use jonquil_types::*;
+
+    use super::*;
+    use crate::{EngineConfig, PeerTable};
+
+    #[test]
+    fn floor_of_a_session_outlasts_the_window_of_its_last_transaction() {
+        let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
+        let validators = Arc::new(ValidatorHistory::from_genesis(&genesis));
+        let table = PeerTable::new(
+            validators,
+            derive_validator_key(0, ValidatorIndex(0)).get_public_key(),
+            Height(0),
+        );
+        let context = Context::new(EngineConfig::default(), &genesis, table, 0, Now::default());
+        let get_time = |height| Timestamp(0) + Duration::from_secs(100 + 40 * height);
+        let build_block = |height, transactions| {
+            let position =
+                BlockPosition { height: Height(height), time: get_time(height), ..Default::default() };
+            Block::new(position, Default::default(), transactions)
+        };
+        let sign_at_height = |after, height| {
+            let position = SessionPosition { session_id: 0, after };
+            vec![sign_session_transaction(ChainId::default(), 0, position, get_time(height), b"payment")]
+        };
+        let blocks =
+            [build_block(1, sign_at_height(None, 1)), build_block(2, vec![]), build_block(3, vec![])];
+        let mut history = SnapshotHistory {
+            first_header: blocks[0].get_header().clone(),
+            checkpoint_header: blocks[2].get_header().clone(),
+            next_height: Height(1),
+            parent_id: None,
+            recent_blocks: VecDeque::new(),
+            nonces: Vec::new(),
+        };
+        for block in blocks {
+            let vote = Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(None) };
+            let certificate = certify_vote(0, context.get_committee(), vote);
+            history.append_block(CertifiedBlock { block: Arc::new(block), certificate }, &context);
+        }
+        let mut mempool = Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0);
+        let successor = build_block(3, sign_at_height(Some(get_time(1)), 3));
+        assert!(mempool.check_block(&successor).is_err());
+        history.commit_nonces(&mut mempool);
+        assert_eq!(mempool.check_block(&successor), Ok(()));
+    }
+}

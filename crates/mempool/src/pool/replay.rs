@@ -115,14 +115,6 @@ impl ReplaySet {
         self.shards[shard_index].records.prefetch_cells(key.hash);
     }
 
-    /// Returns whether a committed transaction with `key` expires after `time` and the committed time.
-    pub fn is_nonce_used(&self, key: NonceKey, time: Timestamp) -> bool {
-        let (shard_index, key) = self.locate_key(key);
-        let shard = &self.shards[shard_index];
-        let offset = shard.get_offset(time.max(self.committed_time));
-        shard.find_record(key).is_some_and(|(_, record)| u64::from(record.expiry_offset) > offset)
-    }
-
     /// Returns the floor of the client session `key` at the start of a child of the last committed block with `time`.
     pub fn get_session_floor(&self, key: NonceKey, time: Timestamp) -> Option<Timestamp> {
         convert_expiry_to_floor(self.find_expiry(key).unwrap_or(self.committed_time).max(time))
@@ -197,7 +189,7 @@ mod tests {
             }
         }
         let time = set.get_committed_time();
-        assert!((0..600_000).all(|index| set.is_nonce_used(build_key(index), time) == (index >= 480_000)));
+        assert!((0..600_000).all(|index| set.find_expiry(build_key(index)).is_some() == (index >= 480_000)));
         assert!(get_capacity(&set) <= 120_000 * 5 / 2, "capacity {}", get_capacity(&set));
         (0..SHARD_COUNT).for_each(|_| set.advance_time(time + Duration::from_secs(120)));
         assert_eq!(get_capacity(&set), 0);

@@ -26,6 +26,9 @@ const TURN_BYTES: usize = 512;
 /// Limit on the young and not yet valid transactions that one selection passes over. Expired and blocked ones do not
 /// count: they pay no fee, and are removed only after a later commit, so they could keep every block empty.
 const MAX_SKIPPED_COUNT: usize = 65_536;
+/// Limit on the skips and blocked transactions that one pass over the matured ones visits. Credit does not bound their
+/// number, and they leave the pool only at a commit, so without it they could make every proposal miss its timeout.
+const MAX_BLOCKED_MATURED_COUNT: usize = 16_384;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
 const READ_AHEAD_COUNT: usize = 8;
@@ -123,6 +126,7 @@ impl Mempool {
         let waiting_slots = selection.add_matured(&mut matured_slots, reserve_count);
         let account_count = selection.allocate_space();
         // A queue that has used up its search steps may have an entry before its predecessor.
+        selection.blocked_sessions.dedup();
         for key in std::mem::take(&mut selection.blocked_sessions) {
             selection.add_queued_successors(key, request.max_count);
         }
@@ -171,8 +175,9 @@ impl<'a> Selection<'a> {
 
     /// Takes from `slots` until `extra_entries` has `max_count` entries. Returns the blocked and postponed ones.
     fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) -> Vec<Slot> {
-        let mut waiting_slots = Vec::new();
+        let (mut waiting_slots, mut skip_count) = (Vec::new(), 0);
         while self.extra_entries.len() < max_count
+            && waiting_slots.len() + skip_count < MAX_BLOCKED_MATURED_COUNT
             && self.has_space()
             && let Some(slot) = slots.next()
         {
@@ -184,7 +189,7 @@ impl<'a> Selection<'a> {
                         self.add_queued_successors(entry.transaction.get_nonce_key(), max_count);
                     }
                 }
-                Offer::Skipped => {}
+                Offer::Skipped => skip_count += usize::from(entry.transaction.is_skip()),
                 Offer::Blocked => waiting_slots.push(slot),
                 Offer::Postponed => {
                     waiting_slots.push(slot);

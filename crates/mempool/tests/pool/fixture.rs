@@ -56,7 +56,7 @@ pub fn sign_in_session(
 
 /// Signs in session 0 of account 1.
 pub fn sign_at_position(after_ms: Option<u64>, valid_from_ms: u64, payload: &[u8]) -> VerifiedTransaction {
-    sign_in_session(1, 0, after_ms, payload, valid_from_ms..valid_from_ms + 60_000)
+    sign_in_session(1, 0, after_ms, payload, valid_from_ms..valid_from_ms + 120_000)
 }
 
 /// Each transaction names the one before it.

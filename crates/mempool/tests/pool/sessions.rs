@@ -221,3 +221,23 @@ fn session_that_alternates_between_post_dated_and_current_commits_in_one_block()
     fixture.time_ms = 3000;
     assert_eq!(fixture.commit_next_block(9999), strip_verification(&transactions));
 }
+
+#[test]
+fn blocked_backlog_delays_no_other_session() {
+    // It exceeds the number of transactions that a selection may skip.
+    let backlog = sign_sequence(1000..71_000);
+    for arrival_ms in [0, 71_000] {
+        let mut fixture = Fixture { time_ms: arrival_ms, ..build_fixture() };
+        backlog[1..].iter().for_each(|item| fixture.insert_new(item));
+        let payments =
+            Vec::from_iter((0..100).map(|nonce| sign_with_window(2, nonce, NORMAL, 71_000..80_000)));
+        payments.iter().for_each(|item| fixture.insert_new(item));
+        let cancel = sign_in_session(1, 1, None, HIGH, 71_000..80_000);
+        fixture.time_ms = 71_000;
+        fixture.insert_new(&cancel);
+        assert_eq!(
+            fixture.commit_next_block(9999),
+            strip_verification([&cancel].into_iter().chain(&payments))
+        );
+    }
+}
