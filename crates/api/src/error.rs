@@ -109,11 +109,7 @@ impl ErrorKind {
 }
 
 impl RpcError {
-    pub fn from_data(data: ErrorData, message: String) -> Self {
-        Self::from_object(ErrorKind::InternalError.get_code(), data, message)
-    }
-
-    pub fn from_object(code: i32, data: ErrorData, message: String) -> Self {
+    pub fn from_data(code: i32, data: ErrorData, message: String) -> Self {
         let (kind, message) = match data.name {
             ErrorName::Known(kind) => (kind, message),
             ErrorName::Unknown(name) => {
@@ -151,6 +147,6 @@ impl From<RpcError> for ErrorObject {
 
 impl From<ErrorObject> for RpcError {
     fn from(object: ErrorObject) -> Self {
-        Self::from_object(object.code, object.data, object.message)
+        Self::from_data(object.code, object.data, object.message)
     }
 }

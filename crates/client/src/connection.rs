@@ -254,7 +254,7 @@ fn parse_refusal(response: &[u8]) -> RpcError {
 
 fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
     match object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok()) {
-        Some(data) => RpcError::from_data(data, object.message().to_owned()),
+        Some(data) => RpcError::from_data(object.code(), data, object.message().to_owned()),
         None if object.code() == TOO_MANY_SUBSCRIPTIONS_CODE => {
             ErrorKind::RateLimited.with_message(object.message())
         }

@@ -18,4 +18,6 @@ pub use config::{FeedConfig, FollowerConfig};
 pub use feed::{FeedServer, Publisher};
 pub use forwarding::{Forwarder, SubmissionQueue};
 pub use read_barrier::{ReadBarrier, ReadProbe, ReadProof};
+#[cfg(feature = "simulation")]
+pub use upstream::testing::TestSession;
 pub use upstream::{Upstreams, check_trusted_checkpoint};

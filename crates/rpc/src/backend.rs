@@ -10,7 +10,7 @@ use jonquil_state::{BlockProof, State};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    PredecessorId, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
+    PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -41,6 +41,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Calls `visit` under the read lock of the committed state, with the certified header of the
     /// same height. Does not call it while there is no such header (height 0).
     fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader));
+
+    /// The simulator replaces the system clock.
+    fn read_clock(&self) -> Timestamp {
+        Timestamp::read_system_clock()
+    }
 
     /// Called for every request.
     fn get_phase(&self) -> NodePhase;
@@ -104,7 +109,7 @@ pub trait Backend: Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SubmissionSource {
     Client,
-    /// A client's call that will submit again, in its signers' order, whatever is refused for its fee.
+    /// A client's call that will submit again whatever is refused for its fee.
     HoldingClient,
     /// Another follower, which may have the transactions from this one.
     Feed,
@@ -115,7 +120,7 @@ pub enum SubmissionSource {
 pub struct CallArrival {
     pub connection_id: u64,
     pub received_at: Option<Instant>,
-    /// For each transaction, its signer's transaction that must execute first. The list may be empty.
+    /// For each transaction, a version 1 transaction of its signer that the node must have. The list may be empty.
     pub predecessors: Vec<Option<PredecessorId>>,
 }
 

@@ -93,7 +93,7 @@ impl Dispatcher {
     }
 
     /// The block is queryable before its receipts are sent.
-    fn dispatch_block(&mut self, service: &Service, committed: CommittedBlock, serves_watchers: bool) {
+    pub fn dispatch_block(&mut self, service: &Service, committed: CommittedBlock, serves_watchers: bool) {
         if committed.block.get_height() <= service.tip.get_dispatched_height() {
             return;
         }

@@ -28,6 +28,8 @@ mod routes;
 mod server;
 mod service;
 mod shares;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod state;
 mod streams;
 mod submission;

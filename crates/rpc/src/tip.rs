@@ -155,7 +155,7 @@ impl ChainTip {
     pub fn check_recency(&self) -> Result<(), RpcError> {
         let mut age = Duration::ZERO;
         if self.backend.get_phase() == NodePhase::Syncing {
-            let now = Timestamp::read_system_clock();
+            let now = self.backend.read_clock();
             self.backend.visit_state(&mut |_, certified| age = now - certified.header.time);
         }
         if age <= MAX_SYNCING_BLOCK_AGE {

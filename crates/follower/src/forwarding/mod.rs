@@ -122,7 +122,6 @@ pub struct Forwarder {
     replies: FuturesUnordered<BoxFuture<'static, ()>>,
     height: Height,
     block_time: Timestamp,
-    /// Tests replace the system clock.
     read_clock: fn() -> Timestamp,
 }
 
@@ -234,6 +233,11 @@ impl Forwarder {
             block_time: Timestamp(0),
             read_clock: Timestamp::read_system_clock,
         }
+    }
+
+    /// Replaces the system clock.
+    pub fn with_clock(self, read_clock: fn() -> Timestamp) -> Self {
+        Self { read_clock, ..self }
     }
 
     pub fn get_queue(&self) -> Arc<SubmissionQueue> {

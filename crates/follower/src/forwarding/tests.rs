@@ -1,7 +1,6 @@
 use futures_util::FutureExt;
-use jonquil_engine::Verifier;
 use jonquil_types::testing::{build_genesis, derive_account_key, sign_transaction};
-use jonquil_types::{BlockPosition, ChainId, Hash, SessionPosition, ValidatorHistory, ValidityWindow};
+use jonquil_types::{BlockPosition, ChainId, Hash, SessionPosition, ValidityWindow};
 
 use super::*;
 
@@ -10,18 +9,10 @@ pub(super) fn build_forwarder() -> Forwarder {
     build_connected_forwarder(0)
 }
 
-/// The sessions never run, so an upstream is connected only by `connect_test_session`.
 pub(super) fn build_connected_forwarder(upstream_count: usize) -> Forwarder {
     let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
-    let verifier = Arc::new(Verifier::from_history(ValidatorHistory::from_genesis(&genesis).into()));
-    let (committee, addresses) = (genesis.to_committee(), vec![String::new(); upstream_count]);
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let upstreams =
-        Upstreams::start_sessions(&addresses, committee, verifier, genesis.block_interval, runtime.handle())
-            .0;
-    runtime.shutdown_background();
     Forwarder::new(
-        upstreams,
+        Upstreams::build_disconnected(&genesis, upstream_count),
         CachingVerifier::new(ChainId::default(), Default::default()),
         Publisher::new(None),
     )

@@ -5,7 +5,7 @@ mod read_proofs;
 mod requests;
 mod routes;
 mod session;
-#[cfg(test)]
+#[cfg(any(test, feature = "simulation"))]
 pub(crate) mod testing;
 mod verification;
 

@@ -142,6 +142,10 @@ impl BlockStore {
         queue: &DiskQueue,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
+        #[cfg(feature = "simulation")]
+        if crate::simulation::IS_SIMULATOR_THREAD.get() {
+            return read(self);
+        }
         let (running, blocks) = (queue.running_reads.clone().acquire_owned().await, self.clone());
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;

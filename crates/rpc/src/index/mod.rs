@@ -63,6 +63,8 @@ pub enum WindowSearch {
     Incomplete,
 }
 
+/// The default has no writer, and so stays in memory.
+#[derive(Default)]
 pub struct TransactionIndex {
     has_accounts: bool,
     memory: RwLock<Memory>,

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use foldhash::HashMap;
 use jonquil_api::{ConfirmationBatch, Encoded, WATCH_DURATION};
 use jonquil_types::{BlockId, Certificate, CertifiedHeader, ExecutionResult, Header, Height};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::ExecutedBlock;
 use crate::connection::Connection;

@@ -12,7 +12,7 @@ use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::Exchange;
 use jonquil_mempool::AdmissionError;
 use jonquil_state::{Application, ScanCounts};
-use jonquil_types::{Height, Timestamp, Transaction, verify_transactions};
+use jonquil_types::{Height, Transaction, verify_transactions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -131,7 +131,8 @@ impl<'a> FeeHold<'a> {
         if self.get_barrier_height().is_none() {
             return vec![false; transactions.len()];
         }
-        let (is_forwarding, now) = (self.submissions.backend.is_forwarding(), Timestamp::read_system_clock());
+        let (is_forwarding, now) =
+            (self.submissions.backend.is_forwarding(), self.submissions.backend.read_clock());
         let needs_proof = |it: &Transaction| {
             is_forwarding || it.get_window().valid_from <= now && Exchange::is_removal(it.get_payload())
         };

@@ -137,7 +137,7 @@ impl Submissions {
     async fn wait_for_block_time(&self, time: Timestamp) {
         let mut heights = self.tip.watch_dispatched_height();
         while !self.has_block_time(time) {
-            sleep(time - Timestamp::read_system_clock()).await;
+            sleep(time - self.backend.read_clock()).await;
             heights.changed().await.expect("the tip outlives this call");
         }
     }
