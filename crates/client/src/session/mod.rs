@@ -76,10 +76,17 @@ struct Slot {
     expires_at: Timestamp,
     /// `None` until it is submitted.
     transaction: Option<Transaction>,
-    /// A node has accepted the transaction, and none has refused it since.
-    is_accepted: bool,
+    verdict: Verdict,
     /// It is a removal, and no node has found it invalid while it was the first retained transaction.
     is_valid_removal: bool,
+}
+
+/// The latest answer of a working node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Unanswered,
+    Accepted,
+    Refused,
 }
 
 /// A position whose transaction is not signed yet. Signing takes too long to hold a lock that routers need.
@@ -92,7 +99,7 @@ pub(crate) struct Reservation {
 
 impl Slot {
     fn new(expires_at: Timestamp) -> Self {
-        Self { expires_at, transaction: None, is_accepted: false, is_valid_removal: false }
+        Self { expires_at, transaction: None, verdict: Verdict::Unanswered, is_valid_removal: false }
     }
 }
 

@@ -74,7 +74,7 @@ fn lock_shard(signer: Address, process_id: u32) -> MutexGuard<'static, Shard> {
 /// Returns the ID of this process.
 pub(crate) fn record_client() -> u32 {
     let process_id = std::process::id();
-    // Default sessions are off until nodes admit version 2.
+    CLIENT_PROCESS_ID.store(process_id, Ordering::Relaxed);
     process_id
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
-use super::{Session, Slot, State};
+use super::{Session, Slot, State, Verdict};
 
 /// Predecessors that one send carries for other routes and clients.
 const MAX_COPY_COUNT: usize = 7;
@@ -45,14 +45,14 @@ impl Session {
 
     pub(crate) fn record_acceptance(&self, transaction: &Transaction) {
         if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
-            slot.is_accepted = true;
+            slot.verdict = Verdict::Accepted;
         }
     }
 
     /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with `is_invalid`.
     pub(crate) fn record_refusal(&self, valid_from: Timestamp, is_invalid: bool) {
         if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from) {
-            slot.is_accepted = false;
+            slot.verdict = Verdict::Refused;
             slot.is_valid_removal &= !is_invalid;
         }
     }
@@ -86,10 +86,9 @@ impl Session {
 
     /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order.
     pub(crate) fn abandon_unaccepted(&self, valid_from: Timestamp) -> Vec<Timestamp> {
-        self.0
-            .state
-            .lock()
-            .abandon_slots(Timestamp(0)..valid_from, |slot| !slot.is_accepted && !slot.is_valid_removal)
+        self.0.state.lock().abandon_slots(Timestamp(0)..valid_from, |slot| {
+            slot.verdict != Verdict::Accepted && !slot.is_valid_removal
+        })
     }
 
     /// Abandons the transactions in `times` that have expired at `now`, and with `includes_unsubmitted` those too.
@@ -104,8 +103,15 @@ impl Session {
         self.0.state.lock().abandon_slots(times, is_missing);
     }
 
-    pub(crate) fn has_retained_predecessor(&self, valid_from: Timestamp) -> bool {
-        self.0.state.lock().find_predecessor(valid_from).is_some()
+    /// Returns the `valid_from` of the latest confirmed transaction, or 0.
+    pub(crate) fn get_floor(&self) -> Timestamp {
+        self.0.state.lock().get_floor()
+    }
+
+    /// Whether a retained transaction before `valid_from` is accepted or unanswered.
+    pub(crate) fn has_pending_predecessor(&self, valid_from: Timestamp) -> bool {
+        let is_pending = |slot: &Slot| slot.transaction.is_some() && slot.verdict != Verdict::Refused;
+        self.0.state.lock().retained.range(..valid_from).any(|(_, slot)| is_pending(slot))
     }
 
     pub(crate) fn is_predecessor_unsubmitted(&self, transaction: &Transaction) -> bool {

@@ -69,8 +69,8 @@ struct Record {
     is_shared: bool,
     /// A node has refused or dropped it as invalid, or it is submitted after its successor has stopped waiting.
     may_be_passed: bool,
-    /// When a client got the first acceptance since the last refusal.
-    unaccepted_until: Option<u64>,
+    /// When a client got each answer of a node, and whether that was a refusal.
+    answers: BTreeSet<(u64, bool)>,
     /// With its time.
     resolution: Option<(Resolution<()>, u64)>,
 }
@@ -178,7 +178,7 @@ impl Model {
             is_unordered: (3..7).contains(&kind),
             is_shared,
             may_be_passed: submission_delay >= MIN_UNSUBMITTED_WAIT,
-            unaccepted_until: None,
+            answers: BTreeSet::new(),
             resolution: None,
         });
         if is_shared && self.rng.random_bool(0.5) && self.chain.is_valid(&transaction) {
@@ -325,9 +325,8 @@ impl Model {
                     self.send_response(client, Event::Replied { call, replies: replies.clone() });
                 for (item, reply) in transactions.iter().zip(replies).filter(|(item, _)| !item.is_skip()) {
                     let record = &mut self.records[self.sequences[&item.get_id()]];
-                    if record.unaccepted_until.is_none() || matches!(reply, Reply::Failed(_)) {
-                        record.unaccepted_until =
-                            matches!(reply, Reply::Pending { .. }).then_some(arrival_time);
+                    if self.clients[client].transport.is_open(call, arrival_time) {
+                        record.answers.insert((arrival_time, matches!(reply, Reply::Failed(_))));
                     }
                 }
             }
@@ -377,10 +376,12 @@ impl Model {
 
     fn may_be_passed(&self, sequence: Sequence, resolved_at: u64) -> bool {
         let record = &self.records[sequence];
+        let acceptances = record.answers.iter().rev().take_while(|(_, is_refusal)| !is_refusal);
+        let unaccepted_until = acceptances.last().map_or(resolved_at, |(time, _)| *time);
         let is_overdue_cancel = |later: &Record| {
             is_cancel(&later.transaction)
                 && later.transaction.get_signer() == record.transaction.get_signer()
-                && later.submitted_at + MIN_REMOVAL_WAIT <= record.unaccepted_until.unwrap_or(resolved_at)
+                && later.submitted_at + MIN_REMOVAL_WAIT <= unaccepted_until
         };
         record.may_be_passed
             || record.transaction.get_window().expires_at <= build_now(resolved_at).wall

@@ -397,6 +397,17 @@ fn removal_that_lacks_its_fee_behind_a_pending_transaction_is_resent_until_that_
 }
 
 #[test]
+fn run_of_refused_removals_is_reported_at_once() {
+    for kind in [RateLimited, InvalidTransaction, ErrorKind::ChainStalled] {
+        let mut fixture = Fixture::new(&[0]);
+        (0..11).for_each(|_| _ = fixture.submit_operation(CANCEL));
+        (0..10).for_each(|_| _ = fixture.refuse_call(&[kind]));
+        assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "skip(9) 10");
+        assert_eq!(fixture.list_refused().len(), 10);
+    }
+}
+
+#[test]
 fn transactions_that_are_submitted_in_reverse_order_are_sent_in_signing_order() {
     let mut fixture = Fixture::new(&[0]);
     (0..3).for_each(|_| _ = fixture.sign_operation(PAYMENT, fixture.build_window(0)));

@@ -41,6 +41,11 @@ impl Transport {
         self.open_calls.insert(call, (time + REQUEST_TIMEOUT, transaction_count));
     }
 
+    /// Whether the router gets a reply to `call` that arrives at `time`.
+    pub fn is_open(&self, call: CallId, time: u64) -> bool {
+        self.open_calls.get(&call).is_some_and(|(deadline, _)| time <= *deadline)
+    }
+
     pub fn schedule_response(&mut self, event: Event<()>, arrival_time: u64) {
         self.responses.entry(arrival_time).or_default().push(event);
     }

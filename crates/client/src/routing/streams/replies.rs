@@ -25,10 +25,21 @@ fn is_capacity_refusal(error: &ClientError) -> bool {
 }
 
 /// Whether an honest node has neither kept nor forwarded the transaction. One that fails internally, as a follower does
-/// that loses its upstream, may have.
+/// that loses its upstream, may have. So may one whose error this release does not know.
 fn is_refusal(error: &ClientError) -> bool {
     matches!(error, ClientError::Unreachable { .. })
-        || get_kind(error).is_some_and(|kind| kind != ErrorKind::InternalError)
+        || is_capacity_refusal(error)
+        || matches!(
+            get_kind(error),
+            Some(
+                ErrorKind::ChainStalled
+                    | ErrorKind::NodeBehind
+                    | ErrorKind::HistoryPruned
+                    | ErrorKind::InvalidTransaction
+                    | ErrorKind::InvalidParams
+                    | ErrorKind::PredecessorMissing
+            )
+        )
 }
 
 /// Nodes that are down or stalled do not count, however many of them come first.
@@ -51,7 +62,7 @@ fn record_predecessor_reply<C>(session: &Session, transaction: &Transaction, rep
         Reply::Confirmed(..) => session.record_confirmation(transaction),
         Reply::Pending { .. } => session.record_acceptance(transaction),
         Reply::Failed(error) => match get_cause(&error) {
-            Cause::Invalid if !session.has_retained_predecessor(valid_from) => {
+            Cause::Invalid if !session.has_pending_predecessor(valid_from) => {
                 session.abandon_transaction(valid_from);
             }
             Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
@@ -217,11 +228,13 @@ impl<C> Streams<C> {
         let is_verdict = is_verdict(error);
         self.get_entry(attempt.id).history.refusal_count += usize::from(is_verdict);
         let entry = &self.entries[&attempt.id];
-        if let Some(session) =
-            self.get_session(entry).filter(|_| is_verdict && cause != Cause::MissingPredecessor)
-        {
-            session
-                .record_refusal(entry.get_valid_from(), cause == Cause::Invalid && !attempt.has_predecessor);
+        let session = self.get_session(entry).filter(|_| is_verdict);
+        // A removal can lack its fee until its predecessors have executed.
+        let awaits_predecessor = session.zip(attempt.floor).is_some_and(|(session, floor)| {
+            session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
+        });
+        if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
+            session.record_refusal(entry.get_valid_from(), cause == Cause::Invalid && !awaits_predecessor);
         }
         // A failover helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are. Nodes serve
         // removals first, so one with fewer of them may accept it even then.
@@ -235,22 +248,23 @@ impl<C> Streams<C> {
         Refusal {
             cause,
             can_fail_over,
-            is_provisional: !is_shed && self.is_provisional(entry, attempt, cause, now),
+            is_provisional: !is_shed && (awaits_predecessor || self.is_provisional(entry, cause, now)),
         }
     }
 
-    fn is_provisional(&self, entry: &Entry, attempt: Attempt, cause: Cause, now: MonotonicTime) -> bool {
-        let mut earlier = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
-        let previous_time = earlier.next_back().map(|((valid_from, _), _)| *valid_from);
-        // A removal can lack its fee until its predecessors have executed. One that has made the session abandon a
-        // transaction is also the prompt way to that one's outcome.
-        if entry.is_removal && (attempt.has_predecessor || cause != Cause::Invalid && previous_time.is_some())
-        {
-            return true;
+    fn is_provisional(&self, entry: &Entry, cause: Cause, now: MonotonicTime) -> bool {
+        let mut earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
+        let previous = earlier_ids.next_back().map(|(_, id)| &self.entries[id]);
+        match cause {
+            Cause::Invalid => false,
+            // Its confirmation is the prompt way to the outcome of the transaction that it has passed.
+            Cause::Unavailable => entry.is_removal && previous.is_some_and(|it| it.state == State::Abandoned),
+            Cause::MissingPredecessor => {
+                let awaits_other_sender = previous.map(Entry::get_valid_from)
+                    != entry.transaction.get_after()
+                    && now - entry.submitted_at.monotonic < PREDECESSOR_TIMEOUT;
+                awaits_other_sender || entry.history.refusal_count < self.config.max_refusal_count
+            }
         }
-        let awaits_other_sender = previous_time != entry.transaction.get_after()
-            && now - entry.submitted_at.monotonic < PREDECESSOR_TIMEOUT;
-        cause == Cause::MissingPredecessor
-            && (awaits_other_sender || entry.history.refusal_count < self.config.max_refusal_count)
     }
 }

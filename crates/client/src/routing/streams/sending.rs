@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
-use jonquil_types::{Backoff, MonotonicTime, Transaction, TransactionId};
+use jonquil_types::{Backoff, MonotonicTime, Timestamp, Transaction, TransactionId};
 
 use super::abandonment::UNSUBMITTED_TIMEOUT;
 use super::entry::{Entry, State};
@@ -25,8 +25,8 @@ pub(in crate::routing) struct Attempt {
     pub(super) number: u64,
     /// When it was sent, another send of its stream was unanswered.
     pub(super) is_pipelined: bool,
-    /// It is a removal, and its session retained an earlier transaction when it was sent.
-    pub(super) has_predecessor: bool,
+    /// For a removal, the floor of its session when it was sent.
+    pub(super) floor: Option<Timestamp>,
 }
 
 /// Why a transaction is in a call.
@@ -40,7 +40,7 @@ pub(in crate::routing) enum CallItem {
 
 impl Attempt {
     fn new(id: TransactionId, number: u64) -> Self {
-        Self { id, number, is_pipelined: false, has_predecessor: false }
+        Self { id, number, is_pipelined: false, floor: None }
     }
 }
 
@@ -234,8 +234,7 @@ impl<C> Streams<C> {
             }
         }
         attempt.is_pipelined = stream.sent_count + stream.refused_count > 0;
-        attempt.has_predecessor =
-            entry.is_removal && session.is_some_and(|session| session.has_retained_predecessor(valid_from));
+        attempt.floor = session.filter(|_| entry.is_removal).map(Session::get_floor);
         call.push_transaction(CallItem::Attempt(attempt), entry.transaction.clone(), session);
         let history = &mut self.get_entry(attempt.id).history;
         history.send_count += 1;
