@@ -8,7 +8,9 @@ use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 use super::{Session, Slot, State, Verdict};
 
 /// Predecessors that one send carries for other routes and clients.
-const MAX_COPY_COUNT: usize = 7;
+const MAX_COPY_COUNT: usize = 31;
+/// Those of them that a node has accepted, and that gossip has therefore probably spread.
+const MAX_ACCEPTED_COPY_COUNT: usize = 8;
 /// The copies with their skips, and the skip of the transaction itself.
 pub(crate) const MAX_PREFIX_LENGTH: usize = 2 * MAX_COPY_COUNT + 1;
 
@@ -145,7 +147,9 @@ impl Session {
     /// their submissions. From then on they cannot be reported as refused.
     pub(crate) fn copy_transactions(&self, times: Range<Timestamp>) -> Vec<Transaction> {
         let mut state = self.0.state.lock();
-        let slots = state.retained.range(times);
+        let slots = state.retained.range(times).map(|(_, slot)| slot).enumerate();
+        let slots = slots
+            .filter(|(index, slot)| *index < MAX_ACCEPTED_COPY_COUNT || slot.verdict != Verdict::Accepted);
         let copies =
             Vec::from_iter(slots.filter_map(|(_, slot)| slot.transaction.clone()).take(MAX_COPY_COUNT));
         if let Some(last) = copies.last() {

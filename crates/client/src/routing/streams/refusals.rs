@@ -31,7 +31,8 @@ impl<C> Streams<C> {
                 _ if target.is_some() => continue,
                 _ => self.decide_on_blocked(entry, must_wait, routes, now),
             };
-            self.get_stream(key).sends_predecessors |= entry.state.lacks_predecessor();
+            self.get_stream(key).sends_predecessors |=
+                entry.state == State::Blocked || entry.state.lacks_predecessor();
             match decision {
                 Decision::Move(endpoint) => target = target.or(Some(endpoint)),
                 Decision::Wait => must_wait = true,
@@ -59,7 +60,7 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) -> Decision {
         let (stream, has_ended) = (&self.streams[&entry.get_stream_key()], entry.get_window_end() <= now);
-        if refusal.cause == Cause::MissingPredecessor && !stream.sends_predecessors {
+        if refusal.cause == Cause::MissingPredecessor && entry.history.refusal_count == 1 {
             Decision::Move(stream.endpoint)
         } else if refusal.can_fail_over
             && let Some(endpoint) = self.select_failover_endpoint(entry, routes)
