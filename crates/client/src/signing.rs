@@ -46,6 +46,11 @@ pub enum SigningError {
     WindowOutOfOrder { valid_from: Timestamp, previous_valid_from: Timestamp },
     #[error("the session was opened before a fork; open another one in this process")]
     InheritedSession,
+    #[error(
+        "nonce {0} is the session_id of a version 2 transaction, and both transactions would execute; submit that \
+         one again, or sign both with an explicit nonce"
+    )]
+    NonceIsSessionId(u64),
 }
 
 /// Returns a window of 30 s that starts 5 s before `now`.
@@ -143,16 +148,19 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
-        self.sign_payload(&payload, draw_random_number(), window).inspect(record_signing)
+        self.sign_bytes(&encode_payload(&payload)?, draw_random_number(), window).inspect(record_signing)
     }
 
-    /// Signs version 1.
+    /// Signs version 1. Until it expires, no other version 1 transaction with `nonce` executes after it.
     pub fn sign_payload(
         &self,
         payload: &Payload,
         nonce: u64,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
+        if registry::has_session(self.get_address(), nonce) {
+            return Err(SigningError::NonceIsSessionId(nonce));
+        }
         self.sign_bytes(&encode_payload(payload)?, nonce, window)
     }
 

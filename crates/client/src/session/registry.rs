@@ -113,6 +113,10 @@ pub(crate) fn open_session(signer: &TransactionSigner, process_id: u32) -> Sessi
     lock_shard(signer.get_address(), process_id).insert_session(signer.get_address(), signer.create_session())
 }
 
+pub(crate) fn has_session(signer: Address, session_id: u64) -> bool {
+    lock_shard(signer, std::process::id()).sessions.contains_key(&(signer, session_id))
+}
+
 /// Returns `None` for version 1, and for a transaction that another process has signed.
 pub(crate) fn find_session(transaction: &Transaction, process_id: u32) -> Option<Session> {
     let (signer, position) = (transaction.get_signer(), transaction.get_session_position()?);
