@@ -43,9 +43,9 @@ struct Ledger {
     state: Option<State>,
     blocks: Vec<CommittedBlock>,
     pending: Vec<Transaction>,
-    pending_nonces: HashSet<NonceKey>,
-    withheld_nonces: HashSet<NonceKey>,
-    used_nonces: HashSet<NonceKey>,
+    pending_nonces: HashSet<ReplayKey>,
+    withheld_nonces: HashSet<ReplayKey>,
+    used_nonces: HashSet<ReplayKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_heights: Option<RangeInclusive<Height>>,
     block_time: Option<Timestamp>,
@@ -105,6 +105,13 @@ pub struct Node {
     pub backend: Arc<MockBackend>,
     pub server: RpcServer,
     pub directory: TempDir,
+}
+
+/// A version 1 nonce, or a position of a session. The mock chain does not enforce the order of a session.
+type ReplayKey = (NonceKey, Option<Timestamp>);
+
+fn get_replay_key(transaction: &Transaction) -> ReplayKey {
+    (transaction.get_nonce_key(), transaction.is_in_session().then(|| transaction.get_window().valid_from))
 }
 
 fn apply_block(state: &mut State, block: &Block, certificate: &Certificate) {
@@ -218,8 +225,8 @@ impl Chain {
     /// Keeps `transaction` pending on every node, and out of the blocks until it is passed to `commit_block`.
     pub fn withhold_transaction(&self, transaction: &Transaction) {
         let mut ledger = self.ledger.lock();
-        ledger.withheld_nonces.insert(transaction.get_nonce_key());
-        ledger.pending_nonces.insert(transaction.get_nonce_key());
+        ledger.withheld_nonces.insert(get_replay_key(transaction));
+        ledger.pending_nonces.insert(get_replay_key(transaction));
     }
 
     /// Commits the pending transactions and `extra` on every node that is not partitioned.
@@ -236,7 +243,7 @@ impl Chain {
         ledger.pending_nonces.clone_from(&ledger.withheld_nonces);
         let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
         transactions.retain(|item| item.get_window().contains_time(position.time));
-        ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
+        ledger.used_nonces.extend(transactions.iter().map(get_replay_key));
         let included = ledger.blocks.iter().nth_back(self.genesis.get_height_window() as usize - 1);
         let included = included.filter(|_| self.includes_certificates.load(Ordering::Relaxed));
         let metadata = BlockMetadata {
@@ -428,13 +435,13 @@ impl Backend for MockBackend {
                 return Err(AdmissionError::InsufficientFee.into());
             } else if item.get_window().expires_at <= block_time {
                 return Err(AdmissionError::Expired.into());
-            } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
+            } else if ledger.used_nonces.contains(&get_replay_key(&item)) {
                 return (behavior.has_stale_upstream || behavior.accepts_committed)
                     .then_some(Inserted::New)
                     .ok_or(AdmissionError::NonceUsed.into());
             }
-            let is_pending = !behavior.is_origin && ledger.pending_nonces.contains(&item.get_nonce_key());
-            if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
+            let is_pending = !behavior.is_origin && ledger.pending_nonces.contains(&get_replay_key(&item));
+            if !behavior.drops_submissions && ledger.pending_nonces.insert(get_replay_key(&item)) {
                 ledger.pending.push(item);
             }
             behavior

@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use jonquil_client::{Client, ClientConfig, ClientError, Outcome};
+use jonquil_api::SubmissionResult;
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, Outcome, SigningError};
 use jonquil_rpc::Backend;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, ValidityWindow};
 use serde_json::{Value, json};
@@ -75,6 +76,47 @@ async fn only_the_first_submission_of_new_bytes_is_refused() {
         let outcome = client.submit_transaction(transaction).await;
         assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
     }
+}
+
+#[tokio::test]
+async fn confirmed_successor_expires_only_a_payment_that_no_block_lists() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let is_denying = Arc::new(OnceLock::new());
+    let deny_submission = {
+        let is_denying = is_denying.clone();
+        move |result: &mut Value| {
+            if result.is_array() && is_denying.get().is_some() {
+                *result = json!([SubmissionResult::Error(ErrorKind::InvalidTransaction.with_message(""))]);
+            }
+        }
+    };
+    let client = build_client_without_timeouts(
+        &chain,
+        &[start_proxy(node.get_endpoint(), |_| (), deny_submission).await],
+    );
+    let sign_transfer = |amount| {
+        chain.build_signer(0).sign_with_lifetime(build_transfer(amount), &[], Duration::from_secs(115))
+    };
+    let [executed, passed, successor] = [1, 2, 3].map(|amount| sign_transfer(amount).unwrap());
+    let height = chain.commit_block(vec![executed.clone(), successor.clone()]);
+    chain.start_producing(Duration::from_millis(50));
+    expect_confirmed(client.submit_transaction(successor).await);
+    is_denying.set(()).unwrap();
+    assert_eq!(expect_confirmed(client.submit_transaction(executed).await).get_height(), height);
+    assert_eq!(client.submit_transaction(passed.clone()).await, Outcome::Expired);
+    assert!(passed.get_window().contains_time(Timestamp::read_system_clock()));
+}
+
+#[tokio::test]
+async fn session_id_is_refused_as_the_nonce_of_a_retry() {
+    let chain = Chain::new(4);
+    let _client = chain.build_client(&[chain.start_node().await.get_endpoint()]);
+    let first = chain.sign_transfer(1);
+    let retry =
+        chain.build_signer(0).sign_payload(&build_transfer(1).into(), first.get_nonce(), first.get_window());
+    assert_eq!(retry, Err(SigningError::NonceIsSessionId(first.get_nonce())));
 }
 
 #[tokio::test]
