@@ -348,7 +348,7 @@ impl Transaction {
     /// A skip only advances the floor of its client session: it has no fee, effect or history entry.
     #[inline]
     pub fn is_skip(&self) -> bool {
-        self.is_in_session() && self.get_size() == SESSION_ENVELOPE_BYTES
+        self.get_size() == SESSION_ENVELOPE_BYTES && self.is_in_session()
     }
 
     /// Returns the block time until which the replay set keeps the nonce key of an included transaction.

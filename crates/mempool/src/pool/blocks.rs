@@ -244,7 +244,10 @@ impl Mempool {
             chunk.iter().for_each(Transaction::prefetch_envelope);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
-                if let Some(slot) = self.nonce_index.predict_slot(transaction.get_nonce_key()) {
+                if let Some(slot) = self
+                    .nonce_index
+                    .predict_slot(transaction.get_nonce_key(), transaction.get_window().valid_from)
+                {
                     self.queues.entries.prefetch_value(slot);
                     if has_queued {
                         self.expiry_index.prefetch_slot(slot);

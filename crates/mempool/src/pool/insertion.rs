@@ -96,8 +96,11 @@ impl Mempool {
             let Entry { transaction, origin, .. } = self.take_entry(slot);
             self.store_conflicting(transaction, origin);
         }
-        self.store_entry(entry);
-        if let Some(key) = session_key {
+        let slot = self.store_entry(entry);
+        if let Some(key) = session_key
+            && let Some(first_slot) = self.find_next_slot(key, None)
+            && (first_slot == slot || self.get_slot_transaction(first_slot).is_skip())
+        {
             self.update_session(key, now.wall.max(self.replay_set.get_committed_time()));
         }
         Inserted::New
@@ -146,7 +149,7 @@ impl Mempool {
         if location == Location::PostDated { &mut self.post_dated_quota } else { &mut self.quota }
     }
 
-    pub(super) fn store_entry(&mut self, mut entry: Entry) {
+    pub(super) fn store_entry(&mut self, mut entry: Entry) -> Slot {
         if let Location::Deferred(position) = &mut entry.location {
             self.enqueue_overdue(entry.arrived_at);
             *position = self.deferred.get_next_position();
@@ -169,7 +172,10 @@ impl Mempool {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
         match location {
-            Location::Deferred(_) => return self.deferred.push_slot(slot, expires_at),
+            Location::Deferred(_) => {
+                self.deferred.push_slot(slot, expires_at);
+                return slot;
+            }
             Location::Queue => self.enqueue_slot(slot),
             Location::PostDated => {
                 self.classify_entry(slot);
@@ -178,6 +184,7 @@ impl Mempool {
             Location::Suspended | Location::Included => {}
         }
         self.index_expiry(slot);
+        slot
     }
 
     pub(super) fn index_expiry(&mut self, slot: Slot) {

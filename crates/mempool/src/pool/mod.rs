@@ -415,6 +415,8 @@ impl Mempool {
                 self.prefetch_nonces(chunk);
             } else {
                 chunk.iter().for_each(|item| item.prefetch_envelope());
+                let successors = chunk.iter().filter(|item| item.get_after().is_some());
+                successors.for_each(|item| self.replay_set.prefetch_nonce(item.get_nonce_key()));
             }
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             remaining.by_ref().take(PREFETCH_COUNT).for_each(|item| visit(self, item));

@@ -1,6 +1,7 @@
 //! Finds the entries of a nonce key: one in version 1, and those of a client session by `valid_from` in version 2.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
@@ -26,21 +27,33 @@ impl NonceIndex {
         self.singles.prefetch_key(key);
     }
 
-    /// Returns a slot to prefetch, which may be that of another key.
-    pub fn predict_slot(&self, key: NonceKey) -> Option<Slot> {
-        self.singles.find_slots(key).next()
+    /// Returns a slot to prefetch for [`Self::find_exact`]. It may be that of another key.
+    pub fn predict_slot(&self, key: NonceKey, valid_from: Timestamp) -> Option<Slot> {
+        self.singles.find_slots(key).next().or_else(|| self.sessions.get(&key)?.get(&valid_from).copied())
     }
 
     fn find_single(&self, key: NonceKey, entries: &Arena<Entry>) -> Option<Slot> {
         self.singles.find_slots(key).find(|slot| entries[*slot].transaction.get_nonce_key() == key)
     }
 
-    /// Returns the first entry of `key` whose `valid_from` is at least `start`.
-    pub fn find_first(&self, key: NonceKey, start: Timestamp, entries: &Arena<Entry>) -> Option<Slot> {
+    pub fn find_exact(&self, key: NonceKey, valid_from: Timestamp, entries: &Arena<Entry>) -> Option<Slot> {
         match self.find_single(key, entries) {
-            Some(slot) => (entries[slot].valid_from >= start).then_some(slot),
-            None => self.sessions.get(&key)?.range(start..).next().map(|(_, slot)| *slot),
+            Some(slot) => (entries[slot].valid_from == valid_from).then_some(slot),
+            None => self.sessions.get(&key)?.get(&valid_from).copied(),
         }
+    }
+
+    /// Returns the first entry of `key` whose `valid_from` is above `floor`.
+    pub fn find_next(&self, key: NonceKey, floor: Option<Timestamp>, entries: &Arena<Entry>) -> Option<Slot> {
+        if let Some(slot) = self.find_single(key, entries) {
+            return (Some(entries[slot].valid_from) > floor).then_some(slot);
+        }
+        let slots = self.sessions.get(&key)?;
+        let next = match floor {
+            Some(floor) => slots.range((Excluded(floor), Unbounded)).next(),
+            None => slots.first_key_value(),
+        };
+        next.map(|(_, slot)| *slot)
     }
 
     /// The index must have no entry with the same nonce, or with the same session and `valid_from`.
@@ -51,8 +64,8 @@ impl NonceIndex {
             slots.insert(valid_from, slot);
         } else if let Some(other_slot) = self.find_single(key, entries) {
             self.singles.remove_slot(key, other_slot);
-            let slots = [(entries[other_slot].valid_from, other_slot), (valid_from, slot)];
-            self.sessions.insert(key, BTreeMap::from(slots));
+            let slots = self.sessions.entry(key).or_default();
+            slots.extend([(entries[other_slot].valid_from, other_slot), (valid_from, slot)]);
         } else {
             self.singles.insert_slot(key, slot);
         }

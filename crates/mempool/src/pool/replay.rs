@@ -84,12 +84,6 @@ pub(super) fn convert_expiry_to_floor(expiry: Timestamp) -> Option<Timestamp> {
     expiry.0.checked_sub(MAX_VALIDITY_WINDOW.as_micros() as u64).map(Timestamp)
 }
 
-/// Whether an unexpired record of its nonce key with `expiry` excludes `transaction`.
-pub(super) fn is_excluded(transaction: &Transaction, expiry: Timestamp) -> bool {
-    !transaction.is_in_session()
-        || transaction.compare_with_floor(convert_expiry_to_floor(expiry)) == SessionStatus::Superseded
-}
-
 impl ReplaySet {
     pub fn new(seed: u64) -> Self {
         Self {
@@ -123,7 +117,11 @@ impl ReplaySet {
     /// Whether a committed transaction excludes `transaction`: in version 1 one with its nonce, and in version 2 one of
     /// its client session with at least its `valid_from`. That may be `transaction` itself.
     pub fn is_replayed(&self, transaction: &Transaction) -> bool {
-        self.find_expiry(transaction.get_nonce_key()).is_some_and(|expiry| is_excluded(transaction, expiry))
+        self.find_expiry(transaction.get_nonce_key()).is_some_and(|expiry| {
+            !transaction.is_in_session()
+                || transaction.compare_with_floor(convert_expiry_to_floor(expiry))
+                    == SessionStatus::Superseded
+        })
     }
 
     /// Returns the expiry of the record of `key`, if that is after the committed time.

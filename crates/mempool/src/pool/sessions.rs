@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, NonceKey, SessionStatus, Timestamp, Transaction, TransactionId};
 
 use super::Mempool;
 use super::containers::Slot;
 use super::queues::{Entry, Location};
-use super::replay::is_excluded;
+use super::replay::convert_expiry_to_floor;
 
 /// An entry leaves the pool once it has been valid, and its session blocked, for this much block time.
 pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,15 +67,11 @@ impl GapTimers {
 impl Mempool {
     /// Returns the first entry of `key` above `floor`. `None` also finds the holder of a version 1 nonce.
     pub(super) fn find_next_slot(&self, key: NonceKey, floor: Option<Timestamp>) -> Option<Slot> {
-        let start = floor.map_or(Timestamp(0), |floor| floor + Duration::from_micros(1));
-        self.nonce_index.find_first(key, start, &self.queues.entries)
+        self.nonce_index.find_next(key, floor, &self.queues.entries)
     }
 
     pub(super) fn find_by_position(&self, key: NonceKey, valid_from: Timestamp) -> Option<Slot> {
-        let entries = &self.queues.entries;
-        self.nonce_index
-            .find_first(key, valid_from, entries)
-            .filter(|slot| entries[*slot].valid_from == valid_from)
+        self.nonce_index.find_exact(key, valid_from, &self.queues.entries)
     }
 
     /// Returns the entry at the position that `transaction` names as its predecessor.
@@ -102,7 +98,7 @@ impl Mempool {
             || first.is_skip() && self.find_skip_successor(first).is_none()
     }
 
-    /// Call it after each change of the entries or the floor of the session `key`.
+    /// Call it after each change of the floor of the session `key`, of its first entry, or of the second behind a skip.
     pub(super) fn update_session(&mut self, key: NonceKey, time: Timestamp) {
         let Some(slot) = self.find_next_slot(key, None) else {
             self.gap_timers.take_timer(key);
@@ -135,25 +131,27 @@ impl Mempool {
 
     /// Removes the entries that the record of a committed transaction excludes. A restore does not know its `id`.
     pub(super) fn remove_excluded(&mut self, key: NonceKey, expiry: Timestamp, id: Option<TransactionId>) {
-        let (mut committed, mut has_session) = (None, false);
+        let (mut committed, floor) = (None::<Availability>, convert_expiry_to_floor(expiry));
         while let Some(slot) = self.find_next_slot(key, None) {
             let entry = &mut self.queues.entries[slot];
-            has_session = entry.transaction.is_in_session();
-            if !is_excluded(&entry.transaction, expiry) {
-                let timely = committed.filter(|it: &Availability| it.arrived_at <= entry.arrived_at);
-                let height = timely.map_or(self.committed_height, |it| it.blocked_height);
-                entry.blocked_height = entry.blocked_height.max(height);
-                break;
+            if !entry.transaction.is_in_session() {
+                return self.remove_slot(slot);
             }
-            committed = (Some(entry.transaction.get_id()) == id).then(|| entry.get_availability());
-            self.take_entry(slot);
-            if !has_session {
-                break;
+            let status = entry.transaction.compare_with_floor(floor);
+            if status == SessionStatus::Superseded {
+                committed = (Some(entry.transaction.get_id()) == id).then(|| entry.get_availability());
+                self.take_entry(slot);
+                continue;
             }
+            let timely_predecessor = committed.filter(|it| it.arrived_at <= entry.arrived_at);
+            let height = timely_predecessor.map_or(self.committed_height, |it| it.blocked_height);
+            entry.blocked_height = entry.blocked_height.max(height);
+            if status == SessionStatus::Blocked || entry.transaction.is_skip() {
+                return self.update_session(key, self.replay_set.get_committed_time());
+            }
+            break;
         }
-        if has_session {
-            self.update_session(key, self.replay_set.get_committed_time());
-        }
+        self.gap_timers.take_timer(key);
     }
 
     /// Covers the committed predecessors of the pending transaction `id`, and not the pending ones.
