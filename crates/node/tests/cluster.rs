@@ -32,9 +32,13 @@ fn get_address(account_index: u64) -> Address {
     derive_account_key(0, account_index).get_public_key()
 }
 
+/// Each payment has its own session, because the clusters of all tests have one chain ID.
 fn sign_payment(chain_id: ChainId) -> Transaction {
     let operation = Operation::Transfer { to: get_address(1), asset: 0, amount: 1 };
-    TransactionSigner::new(derive_account_key(0, 0), chain_id).sign_operation(operation, b"").unwrap()
+    TransactionSigner::new(derive_account_key(0, 0), chain_id)
+        .open_session()
+        .sign_operation(operation, b"")
+        .unwrap()
 }
 
 impl Cluster {
