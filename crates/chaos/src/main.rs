@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use jonquil_chaos::{scenario, simulator};
+use jonquil_chaos::{links, scenario, simulator};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,10 @@ enum Command {
     #[command(after_help = "Example:\n  \
         jonquil-chaos scenario gossip-lag --validators 16 --accounts 2000000 --rate 20000 --report report.json")]
     Scenario(Box<scenario::ScenarioArguments>),
+    /// Run `jonquil localnet` with real packets on emulated links.
+    #[command(after_help = "Example:\n  \
+        jonquil-chaos localnet --links uneven --loss-percent 0.1 --jitter 3ms --validators 16 --duration 30s")]
+    Localnet(Box<links::LocalnetArguments>),
     /// Run a validator that lies or has a fault.
     #[command(
         after_help = "Examples:\n  jonquil-chaos node --home net/validator-0 --behavior equivocation\n  \
@@ -42,6 +46,7 @@ fn run_command(command: Command) -> Result<()> {
     jonquil::prepare_process()?;
     match command {
         Command::Scenario(arguments) => scenario::run_scenario(&arguments),
+        Command::Localnet(arguments) => links::run_localnet(&arguments),
         Command::Node(arguments) => scenario::run_node(arguments),
         Command::Fill(arguments) => scenario::run_fill(&arguments),
         Command::Simulate(arguments) => simulator::run_simulate(&arguments),

@@ -26,12 +26,12 @@ use tempfile::TempDir;
 use crate::files::STATE_FILE_NAME;
 use crate::layout::NetworkLayout;
 use crate::process::{NodeCommand, format_log_tail};
-use crate::testnet::{DEFAULT_BLOCK_INTERVAL, write_network, write_node_home};
+use crate::testnet::{DEFAULT_BLOCK_INTERVAL, assign_regions, write_network, write_node_home};
 
 /// Below the ephemeral port ranges, also with 1,024 validators.
 const DEFAULT_BASE_PORT: u16 = 14000;
 pub(crate) const DEFAULT_ENDPOINT: &str = "127.0.0.1:14001";
-const DEFAULT_VALIDATOR_COUNT: u16 = 4;
+pub const DEFAULT_VALIDATOR_COUNT: u16 = 4;
 const DEFAULT_ACCOUNT_COUNT: &str = "10000";
 /// Holds the `--accounts` of the first run, which a load on the resumed chain needs.
 const ACCOUNT_COUNT_FILE_NAME: &str = "account_count";
@@ -67,10 +67,21 @@ pub struct LocalnetOptions {
     pub start_timeout: Duration,
     #[command(flatten)]
     pub load: LoadOptions,
+    #[arg(skip)]
+    pub locations: Option<NodeLocations>,
+}
+
+/// Replaces loopback and the four default regions, for nodes that each have a network namespace.
+#[derive(Clone, Debug)]
+pub struct NodeLocations {
+    pub get_address: fn(usize) -> Ipv4Addr,
+    /// The region of each validator of a new chain.
+    pub regions: Vec<String>,
 }
 
 struct NodeProcess {
     command: NodeCommand,
+    command_prefix: Vec<String>,
     child: Option<Child>,
 }
 
@@ -125,6 +136,9 @@ fn create_chain(
     let seed = options.load.network_seed.unwrap_or(0);
     let block_interval = options.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
+    if let Some(locations) = &options.locations {
+        assign_regions(&mut genesis, &locations.regions)?;
+    }
     // Clients store their highest height by chain ID, so a chain that starts again from 0 needs a new one.
     genesis.chain_name += &format!("-{}", Timestamp::read_system_clock().0);
     let allocations = options.load.build_allocations()?.with_fee(options.fee.unwrap_or(0));
@@ -181,15 +195,13 @@ impl Localnet {
         let requested_count = options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT).into();
         let count = resumed.as_ref().map_or(requested_count, |genesis| genesis.validators.get_count());
         let node_count = count + usize::from(options.followers);
-        let [hosts, followers] =
-            [count, options.followers.into()].map(|count| vec![Ipv4Addr::LOCALHOST.to_string(); count]);
-        let layout = NetworkLayout::new(
-            hosts,
-            followers,
-            options.base_port,
-            Ipv4Addr::LOCALHOST.into(),
-            !options.no_latency,
-        )?;
+        let locations = options.locations.as_ref();
+        let get_host =
+            |index| locations.map_or(Ipv4Addr::LOCALHOST, |it| (it.get_address)(index)).to_string();
+        let [hosts, followers] = [0..count, count..node_count].map(|indexes| indexes.map(get_host).collect());
+        let rpc_listen = if locations.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+        let layout =
+            NetworkLayout::new(hosts, followers, options.base_port, rpc_listen.into(), !options.no_latency)?;
         // Without this check, the readiness probe and the load could reach another program.
         for port in layout.list_ports() {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
@@ -229,7 +241,9 @@ impl Localnet {
             removed_indexes,
             layout,
             load_options: LoadOptions { accounts, ..options.load.clone() },
-            nodes: (0..node_count).map(|_| NodeProcess { command: command.clone(), child: None }).collect(),
+            nodes: (0..node_count)
+                .map(|_| NodeProcess { command: command.clone(), command_prefix: Vec::new(), child: None })
+                .collect(),
             _temporary_directory: temporary_directory,
         })
     }
@@ -278,11 +292,16 @@ impl Localnet {
         self.nodes[index].command = command;
     }
 
+    /// `prefix` is a program with arguments, which must replace itself with the node's command.
+    pub fn set_command_prefix(&mut self, index: usize, prefix: Vec<String>) {
+        self.nodes[index].command_prefix = prefix;
+    }
+
     pub fn start_node(&mut self, index: usize) -> Result<()> {
         let home = self.get_home(index);
         let node = &mut self.nodes[index];
         ensure!(node.child.is_none(), "{} is already running", self.layout.get_name(index));
-        node.child = Some(node.command.spawn_child(&home)?);
+        node.child = Some(node.command.spawn_child(&node.command_prefix, &home)?);
         Ok(())
     }
 

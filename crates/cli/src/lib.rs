@@ -33,7 +33,8 @@ use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_loa
 use tokio::runtime::{Builder, Runtime};
 
 pub use allocator::retain_freed_memory;
-pub use launcher::{Localnet, LocalnetOptions};
+pub use launcher::{DEFAULT_VALIDATOR_COUNT, Localnet, LocalnetOptions, NodeLocations};
+pub use localnet::run_cluster;
 pub use output::print_output;
 pub use process::{NodeCommand, prepare_process};
 pub use testnet::DEFAULT_BLOCK_INTERVAL;

@@ -13,17 +13,21 @@ use crate::output::{build_row, format_table, print_output};
 use crate::process::NodeCommand;
 
 pub async fn run_localnet(options: LocalnetOptions) -> Result<()> {
+    eprintln!("Preparing the homes");
+    run_cluster(Localnet::create_homes(&options, NodeCommand::new(std::env::current_exe()?))?, &options).await
+}
+
+/// Runs the nodes of `localnet` until its load ends or a signal arrives, and prints the report.
+pub async fn run_cluster(mut localnet: Localnet, options: &LocalnetOptions) -> Result<()> {
     let load = &options.load;
     ensure!(
         load.is_load_requested() || (load.report.is_none() && load.html.is_none() && load.history.is_none()),
         "--report, --html and --history need --duration or --trace"
     );
-    eprintln!("Preparing the homes");
-    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(std::env::current_exe()?))?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut crash_count = 0;
     let result = tokio::select! {
-        result = supervise_cluster(&mut localnet, &options, &mut crash_count) => result.map(Some),
+        result = supervise_cluster(&mut localnet, options, &mut crash_count) => result.map(Some),
         _ = interrupt.recv() => Ok(None),
         _ = terminate.recv() => Ok(None),
     };

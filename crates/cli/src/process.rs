@@ -1,6 +1,6 @@
 //! Validator child processes, and the start-up step that ties a child to its parent.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
@@ -36,17 +36,18 @@ impl NodeCommand {
 
     /// The output is appended to the log in `home`. The child has its own process group, so that Ctrl-C
     /// reaches only the launcher, which then stops it.
-    pub(crate) fn spawn_child(&self, home: &Path) -> Result<Child> {
+    pub(crate) fn spawn_child(&self, prefix: &[String], home: &Path) -> Result<Child> {
         let log_path = home.join(LOG_FILE_NAME);
         let log_file = File::options().create(true).append(true).open(&log_path);
         let log_file = log_file.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let mut command = Command::new(&self.program);
-        command.args(&self.arguments).arg("--home").arg(home).process_group(0);
+        let mut words = prefix.iter().map(OsStr::new).chain([self.program.as_os_str()]);
+        let mut command = Command::new(words.next().expect("the last word is the program"));
+        command.args(words).args(&self.arguments).arg("--home").arg(home).process_group(0);
         command.env(PARENT_ID_VARIABLE, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         SPAWNING_THREAD
             .install(|| command.spawn())
-            .with_context(|| format!("cannot run {}", self.program.display()))
+            .with_context(|| format!("cannot run {}", command.get_program().display()))
     }
 }
 

@@ -150,11 +150,7 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
     );
     let block_interval = arguments.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
-    let mut validators = genesis.validators.as_slice().to_vec();
-    for (index, validator) in validators.iter_mut().enumerate() {
-        validator.region = regions[index * regions.len() / count].clone();
-    }
-    genesis.validators = validators.try_into()?;
+    assign_regions(&mut genesis, &regions)?;
     let allocations = match &arguments.trace {
         Some(path) => Allocations::for_trace(path)?,
         None => Allocations::for_generator(arguments.accounts)?,
@@ -174,4 +170,14 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
         "endpoints": endpoints[..count], "followerEndpoints": endpoints[count..],
         "homes": homes.iter().map(|home| home.to_string_lossy()).collect::<Vec<_>>()});
     print_output(arguments.json, &value, text)
+}
+
+/// The validators fill `regions` in equal consecutive runs.
+pub fn assign_regions(genesis: &mut Genesis, regions: &[String]) -> Result<()> {
+    let (mut validators, count) = (genesis.validators.as_slice().to_vec(), genesis.validators.get_count());
+    for (index, validator) in validators.iter_mut().enumerate() {
+        validator.region = regions[index * regions.len() / count].clone();
+    }
+    genesis.validators = validators.try_into()?;
+    Ok(())
 }

@@ -23,6 +23,7 @@ pub use self::filler::{FillArguments, run_fill};
 pub use self::node::{NodeArguments, run_node};
 use self::run::Run;
 use crate::behavior::Behavior;
+use crate::links::LinkOptions;
 
 /// Ten times the rate that a network is sized for, because four validators on 32 cores sustain half of it.
 const DEFAULT_OVERLOAD_RATE: &str = "200000";
@@ -82,6 +83,8 @@ pub struct ScenarioArguments {
     pub ignore_speed: bool,
     #[command(flatten)]
     pub localnet: LocalnetOptions,
+    #[command(flatten)]
+    pub link_options: LinkOptions,
 }
 
 impl fmt::Display for Scenario {
@@ -92,8 +95,8 @@ impl fmt::Display for Scenario {
 
 /// Runs `jonquil-chaos scenario`, and fails if the report has a violation.
 pub fn run_scenario(arguments: &ScenarioArguments) -> Result<()> {
-    let report = jonquil::run_async(async {
-        let mut run = Run::new(arguments)?;
+    let mut run = Run::new(arguments)?;
+    let report = jonquil::run_async(async move {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let execute_run = async {

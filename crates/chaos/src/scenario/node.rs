@@ -54,10 +54,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         flood_sizes,
     } = arguments;
     let _log_guard = initialize_logging(false);
-    let home = load_home(&home)?;
     if let Some(behavior) = behavior {
         return run_lying_node(
-            home,
+            load_home(&home)?,
             behavior,
             accomplices,
             seed,
@@ -65,8 +64,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
             FaultSwitch::register_signals(!wait_for_signal)?,
         );
     }
-    let Some(fault) = fault else { return jonquil_node::run_node(&home.directory) };
+    let Some(fault) = fault else { return jonquil_node::run_node(&home) };
 
+    let home = load_home(&home)?;
     let (share, validators) = (share.unwrap_or(fault.get_default_share()), home.genesis.validators.clone());
     ensure!((0.0..=1.0).contains(&share), "--share {share} is not between 0 and 1");
     let mut peers: Vec<_> = peers.into_iter().map(ValidatorIndex).collect();

@@ -24,6 +24,7 @@ use super::fault::{CRASH_EXIT_CODE, Fault};
 use super::observer::{Observer, ProcessRecord};
 use super::report::{Findings, ScenarioReport};
 use super::signers::Signers;
+use crate::links::LinkSummary;
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,6 +51,7 @@ pub struct Run<'a> {
     load_task: Option<JoinHandle<Result<Report>>>,
     load_report: Option<Report>,
     history_directory: TempDir,
+    _link_summary: LinkSummary,
 }
 
 impl<'a> Run<'a> {
@@ -68,8 +70,7 @@ impl<'a> Run<'a> {
                 directory.display()
             );
         }
-        eprintln!("Preparing the homes");
-        let localnet = Localnet::create_homes(options, NodeCommand::new(std::env::current_exe()?))?;
+        let (localnet, link_summary) = arguments.link_options.create_localnet(options)?;
         let history_directory = TempDir::with_prefix("jonquil-scenario-")?;
         let mut load_options =
             LoadOptions { report: None, html: None, ..localnet.get_load_options().clone() };
@@ -92,6 +93,7 @@ impl<'a> Run<'a> {
             load_task: None,
             load_report: None,
             history_directory,
+            _link_summary: link_summary,
         })
     }
 
