@@ -228,7 +228,12 @@ def take_sibling(siblings: Iterator[bytes]) -> bytes:
 
 def compute_merkle_root(leaves: list[tuple[int, bytes]], leaf_count: int, siblings: Iterator[bytes]) -> bytes:
     """`leaves` are pairs of an index and a leaf's content."""
-    nodes, width = {index: hash_bytes(b"\0" + leaf) for index, leaf in leaves}, leaf_count
+    hashes = [(index, hash_bytes(b"\0" + leaf)) for index, leaf in leaves]
+    return combine_leaf_hashes(hashes, leaf_count, siblings)
+
+
+def combine_leaf_hashes(leaves: list[tuple[int, bytes]], leaf_count: int, siblings: Iterator[bytes]) -> bytes:
+    nodes, width = dict(leaves), leaf_count
     require_valid(0 < len(leaves) == len(nodes) and max(nodes) < width, "the leaf indexes are invalid")
     while width > 1:
         parents = {}
@@ -271,15 +276,11 @@ def compute_state_top(leaves: dict[int, bytes], slot_count: int, siblings: Itera
     return nodes.get(0, b"")
 
 
-@cache
-def verify_balance_record(
-    state_root: bytes, public_key: bytes, proof: str, asset: int
-) -> tuple[int, int, bytes]:
-    """Returns the free and the held balance of `asset` that a state proof shows, and the encoded heads."""
-    reader = Reader(b64decode(proof))
-    _, slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<5I")
+def verify_state_value(state_root: bytes, expected_key: bytes, reader: Reader) -> bytes | None:
+    """Reads one range proof. Returns the value of `expected_key`, or None if that key is absent."""
+    slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<4I")
     leaves = {reader.read_integer(): reader.read(reader.read_integer()) for _ in range(leaf_count)}
-    top = compute_state_top(leaves, slot_count, reader.read_siblings())
+    top = compute_state_top(leaves, slot_count, iter(reader.read_hashes()))
     root = hash_value("state", struct.pack("<II", slot_count, first_free_slot) + top)
     require_valid(root == state_root, "the range proof does not match the state root")
 
@@ -290,12 +291,23 @@ def verify_balance_record(
             key, value = records.read(key_length), records.read(value_length)
         return key, value, next_slot
 
-    balance_key = b"\1" + public_key + asset.to_bytes(2, "big")
     key, value, next_slot = get_record(slot)
-    require_valid(key <= balance_key and (key != b"" or slot == 0), "the proof starts after the account")
-    while key < balance_key and next_slot != 0:
+    require_valid(key <= expected_key and (key != b"" or slot == 0), "the proof starts after the key")
+    while key < expected_key and next_slot != 0:
         key, value, next_slot = get_record(next_slot)
-    if key != balance_key:
+    return value if key == expected_key else None
+
+
+@cache
+def verify_balance_record(
+    state_root: bytes, public_key: bytes, proof: str, asset: int
+) -> tuple[int, int, bytes]:
+    """Returns the free and the held balance of `asset` that a state proof shows, and the encoded heads."""
+    reader = Reader(b64decode(proof))
+    reader.read_integer()
+    value = verify_state_value(state_root, b"\1" + public_key + asset.to_bytes(2, "big"), reader)
+    reader.require_end()
+    if value is None:
         return 0, 0, b""
     amounts = Reader(value)
     free, held = (int.from_bytes(amounts.read(amounts.read(1)[0]), "little") for _ in range(2))

@@ -109,5 +109,4 @@ def test_client_follows_the_removal_of_a_validator(tmp_path: Path, recipient: st
         path.write_text(client.fetch_checkpoint())
         with jonquil.Client(localnet.genesis, localnet.endpoints[0], trusted_checkpoint=path) as restarted:
             assert restarted.get_account(recipient).get_balance().free == 5
-            with pytest.raises(jonquil.VerificationError, match="precedes the trusted checkpoint"):
-                restarted.get_block(1)
+            assert restarted.get_block(1).block_id == client.get_block(1).block_id

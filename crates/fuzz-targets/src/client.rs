@@ -64,6 +64,7 @@ pub fn run_parameters(input: &[u8]) -> bool {
         }),
         parse_json::<GetTransactionParameters>(input).map(drop),
         parse_json::<GetBlockParameters>(input).map(drop),
+        parse_json::<GetBlockProofParameters>(input).map(drop),
         parse_json::<GetBlockTimelinesParameters>(input).map(drop),
         parse_json::<GetAccountHistoryParameters>(input).map(drop),
         parse_json::<SubscribeFillsParameters>(input).map(drop),

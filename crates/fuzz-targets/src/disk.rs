@@ -52,6 +52,7 @@ pub fn run_data_directory(input: &[u8]) -> bool {
     workers.evidence.insert_evidence(RECORDING.evidence).unwrap();
     for height in (0..=last_height.0 + 1).map(Height) {
         workers.serving.handle_request(SyncRequest::Block(height));
+        assert!(workers.block_prover.prove_heights([height]).is_none_or(|it| it.verify_leaves().is_some()));
         workers.serving.handle_request(SyncRequest::Page { height, offset: 0 });
         workers.serving.handle_request(SyncRequest::Chunk { height, index: 0 });
         let _ = workers

@@ -137,7 +137,12 @@ fn record_run() -> Recording {
     let (mut node, evidence) = (cluster.nodes.swap_remove(0), build_evidence());
     node.workers.evidence.insert_evidence(evidence).unwrap();
     let chunk_request = SyncRequest::Chunk { height: Height(6), index: 0 };
-    for request in [SyncRequest::Block(Height(2)), SyncRequest::Manifest, chunk_request] {
+    for request in [
+        SyncRequest::Block(Height(2)),
+        SyncRequest::BlockProof(Height(2)),
+        SyncRequest::Manifest,
+        chunk_request,
+    ] {
         let response = node.workers.serving.handle_request(request);
         let exchange = [Message::SyncRequest(request), Message::SyncResponse(response)];
         messages.extend(exchange.map(|message| (get_message_kind(&message), message)));

@@ -47,6 +47,8 @@ define_targets! {
     client_answer: client::{run_answer, build_answer_seeds},
     merkle_proof: proofs::{run_merkle_proof, build_merkle_seeds},
     range_proof: proofs::{run_range_proof, build_range_seeds},
+    block_proof: proofs::{run_block_proof, build_block_proof_seeds},
+    accumulator_tile: proofs::{run_tile, build_tile_seeds},
     snapshot_chunk: proofs::{run_chunk, build_chunk_seeds},
     data_directory: disk::{run_data_directory, build_data_directory_seeds},
     genesis_state: disk::{run_genesis_state, build_genesis_state_seeds},

@@ -3,14 +3,15 @@
 use std::sync::LazyLock;
 
 use jonquil_state::{
-    KeyRange, MAX_RANGE_ENTRIES, RangeProof, SnapshotChunk, SnapshotRestorer, State, VerifiedRange,
-    verify_range_proof,
+    BlockProof, KeyRange, MAX_RANGE_ENTRIES, RangeProof, SnapshotChunk, SnapshotRestorer, State,
+    VerifiedRange, verify_range_proof,
 };
+use jonquil_storage::{AccumulatorStore, SimulatedDisk};
 use jonquil_types::merkle::{MerkleTree, hash_leaf, verify_proof};
-use jonquil_types::{Hash, encode_value};
+use jonquil_types::{Decision, Hash, Height, TileHashes, TileId, encode_value};
 
 use crate::edit::decode_canonical;
-use crate::fixture::RECORDING;
+use crate::fixture::{GENESIS, RECORDING};
 
 const LEAF_COUNT: usize = 21;
 
@@ -83,4 +84,55 @@ pub fn run_chunk(input: &[u8]) -> bool {
 
 pub fn build_chunk_seeds() -> Vec<Vec<u8>> {
     vec![encode_value(&get_state().begin_snapshot().read_chunk(get_state(), 0).unwrap())]
+}
+
+/// Returns the leaf of each height below that of the state.
+fn list_block_leaves() -> Vec<Hash> {
+    let block_id = GENESIS.compute_chain_id().to_genesis_block_id();
+    let blocks =
+        RECORDING.heights.range(..get_state().get_height()).map(|(_, it)| it.certified.compute_decision());
+    let decisions = std::iter::once(Decision { block_id, result_hash: Hash::default() }).chain(blocks);
+    decisions.map(|decision| decision.compute_leaf()).collect()
+}
+
+/// The anchor is replaced with the real one, because the caller of `verify_leaves` verifies it.
+pub fn run_block_proof(input: &[u8]) -> bool {
+    let Some(proof) = decode_canonical::<BlockProof>(input) else { return false };
+    let proof = BlockProof { anchor: RECORDING.get_last_height().1.certified.clone(), ..proof };
+    let Some(proven) = proof.verify_leaves() else { return false };
+    let leaves = list_block_leaves();
+    assert_eq!(proven.first_height, Height(0));
+    assert!(proof.leaves.iter().all(|(height, leaf)| leaves[height.0 as usize] == *leaf));
+    true
+}
+
+pub fn build_block_proof_seeds() -> Vec<Vec<u8>> {
+    let leaves = list_block_leaves();
+    let encode_proof = |indexes: &[usize]| {
+        encode_value(&BlockProof {
+            leaves: indexes.iter().map(|&index| (Height(index as u64), leaves[index])).collect(),
+            siblings: MerkleTree::new(leaves.clone()).build_proof(indexes).unwrap_or_default(),
+            ..BlockProof::from_state(get_state(), RECORDING.get_last_height().1.certified.clone())
+        })
+    };
+    [&[][..], &[1], &[0, 2, 3, 5]].map(encode_proof).into()
+}
+
+/// A store that has only the peaks takes the input from a peer. Returns whether it has gained the first leaf.
+pub fn run_tile(input: &[u8]) -> bool {
+    let Some((id, hashes)) = decode_canonical::<(TileId, TileHashes)>(input) else { return false };
+    let store = AccumulatorStore::new(SimulatedDisk::new().to_shared());
+    store.set_accumulator(get_state().read_accumulator()).unwrap();
+    store.insert_hashes(id, hashes).unwrap();
+    store.read_hashes(id).unwrap();
+    let mut reader = store.create_reader();
+    for (height, expected) in (0..).map(Height).zip(list_block_leaves()) {
+        assert!(reader.read_leaf(height).is_none_or(|leaf| leaf == expected));
+    }
+    reader.read_leaf(Height(0)).is_some()
+}
+
+pub fn build_tile_seeds() -> Vec<Vec<u8>> {
+    let hashes = TileHashes::from_iter(list_block_leaves().into_iter().map(|leaf| (0, leaf)));
+    vec![encode_value(&(TileId { tier: 0, index: 0 }, hashes))]
 }
