@@ -19,8 +19,9 @@ use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_fi
 
 pub(super) const DIRECTORY: &str = "blocks";
 /// Version 2 has the layout of version 1, whose readers would execute every block under the first rules.
-/// Version 3 adds the tag of each record.
-pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 3 };
+/// Version 3 adds the tag of each record. Version 4 has that layout, but readers of version 3 would take a block of rules
+/// version 5 for damage.
+pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 4 };
 /// Segments from this sequence on are backfilled: their records are in descending order of height.
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
