@@ -15,3 +15,5 @@ higher one. Until then the transaction stays suspended. No wall clock is involve
 **Cost.** Unpayable gossip stays for up to one more block interval, and for as long as the node lags or the chain stalls. It counts toward its origin's share.
 
 **Not covered.** A node that gets an origin's gossip 1 s before certificates that the origin had, and then gets those one by one. Only the origin's height in each batch would exclude that.
+
+**Later.** In a [client session](client-sessions-chain.md), this case reorders nothing.

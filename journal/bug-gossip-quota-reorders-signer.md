@@ -14,3 +14,5 @@ The share of a signer is checked only by the origin.
 **Cost.** The pool can exceed its capacity by one gossip batch.
 
 **Not covered.** Post-dated gossip is still dropped at its own capacity.
+
+**Later.** In a [client session](client-sessions-chain.md), this case reorders nothing.

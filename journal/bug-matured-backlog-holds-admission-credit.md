@@ -6,7 +6,7 @@
 
 **Cause.** The account's current transactions wait for its backlog and hold [credit](../docs/overload.md#credit). The commit of a post-dated transaction returns none.
 
-**Why the earlier fix stays.** Without it a wrong payment executes, whereas a client with several endpoints fails over.
+**With [client sessions](client-sessions-chain.md).** Version 1 transactions no longer wait, and that load refused 0 of 140. Within one session they must wait, and 103 of 140 were refused. The script now uses one session.
 
 **Possible fix, not tried.** Refuse a current transaction while its signer has more matured work than the admission window.
 

@@ -13,3 +13,5 @@
 **Cost.** 17 more bytes per predecessor in JSON, and 9 in the feed.
 
 **Not covered.** Two transactions with the same nonce and the same `expires_at`. Telling those apart needs the IDs of committed transactions, which the engine does not keep.
+
+**Later.** In a [client session](client-sessions-chain.md), this case reorders nothing.
