@@ -13,6 +13,6 @@ An entry that does not fit ends its signer's selection in both.
 **Tests.** `matured_and_queued_transactions_of_one_signer_keep_their_order_across_full_blocks` fails without the fix. `checks/reproductions/payment-overtakes-matured-one` passes.
 
 **Cost.** One hash lookup per turn while the pool has a post-dated entry. A new transaction, also a cancel, waits for its signer's matured backlog.
-Two regressions are open: such a backlog [takes whole blocks](bug-matured-backlog-takes-whole-block.md), and what waits for it [holds credit](bug-matured-backlog-holds-admission-credit.md).
+It caused two regressions: such a backlog [took whole blocks](bug-matured-backlog-takes-whole-block.md), and what waits for it [holds credit](bug-matured-backlog-holds-admission-credit.md).
 
 **Not changed.** A queued entry below `min_age` holds back no matured one. Clients backdate `valid_from`, so a busy signer always has such an entry.
