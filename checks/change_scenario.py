@@ -120,7 +120,7 @@ def run_changes(run: Run) -> None:
 
 
 def run_parameter_changes(run: Run) -> None:
-    """Issuers, sizes, the fee and the block interval change while the traders mint, burn and trade."""
+    """Issuers, sizes, fee, deposit and block interval change while the traders mint, burn and trade."""
     cluster, operators, traders = run.cluster, Operators(run), run.cluster.record.traders
     cluster.start_nodes(cluster.nodes)
     run.start_traffic()
@@ -136,6 +136,7 @@ def run_parameter_changes(run: Run) -> None:
                 ((second + 1, 5, 5), (second, 1, 2)),
                 fee=3,
                 fee_account=fee_accounts[0],
+                deposit=5,
             ),
             cluster.nodes,
         ),
@@ -146,6 +147,7 @@ def run_parameter_changes(run: Run) -> None:
                 ((first, 1, 1),),
                 fee=1,
                 fee_account=fee_accounts[1],
+                deposit=2,
             ),
             [],
         ),

@@ -1,7 +1,7 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
 It follows the latest rules, which every block of a checked network has. It has no limit on work or state,
-because the own books stay small.
+because the own books stay small, and it expects a deposit only together with a fee.
 """
 
 import itertools
@@ -38,9 +38,13 @@ REASONS = {
     "not_issuer": 17,
     "invalid_price": 18,
     "invalid_quantity": 19,
+    "order_voided": 20,
+    "forbidden_operation": 24,
+    "insufficient_deposit": 25,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
+DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3}
 ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
@@ -105,6 +109,7 @@ class Order:
     origin: Origin = Origin()
     aliases: tuple[Alias, ...] = ()
     """At most one for each signer."""
+    deposit: int = 0
 
     def get_hold(self) -> tuple[int, int]:
         """Returns the asset and the amount."""
@@ -143,6 +148,11 @@ class State:
     fee: int = 0
     fee_account: str = ""
     """Empty until a change sets it. The test genesis has no fee."""
+    deposit: int = 0
+    entries: dict[tuple[str, str, int | str], tuple[str, int]] = field(default_factory=dict)
+    """The payer and the deposit of each entry but the orders, by owner, kind, and asset or trade key."""
+    paid_fee: int = 0
+    """Of the current transaction."""
     time: int = 0
     trades: list[Trade] = field(default_factory=list)
     """Of the current block."""
@@ -167,11 +177,31 @@ class State:
         self.time, self.trades = time, []
         self.orders = {key: order for key, order in self.orders.items() if order.owner not in accounts}
         self.pending_deadlines -= accounts
+        self.delete_unused_balances()
+
+    def sum_deposits(self, address: str) -> int:
+        orders = sum(order.deposit for order in self.orders.values() if order.owner == address)
+        return orders + sum(amount for payer, amount in self.entries.values() if payer == address)
+
+    def create_entry(self, payer: str, owner: str, kind: str, name: int | str = 0) -> None:
+        """Does nothing if the entry exists."""
+        if (owner, kind, name) not in self.entries:
+            self.entries[owner, kind, name] = payer, self.deposit * DEPOSIT_COUNTS[kind]
+            require_condition(self.get_balance(payer, 0)[0] >= 0, "insufficient_deposit")
+
+    def delete_unused_balances(self) -> None:
+        bids = (order for order in self.orders.values() if order.side == "buy" and order.deposit)
+        used = {(order.owner, order.market + 1) for order in bids}
+        for (owner, kind, asset), (_, amount) in list(self.entries.items()):
+            is_deletable = amount and kind == "balance" and asset != 0
+            if is_deletable and (owner, asset) not in used and not self.totals[owner, int(asset)]:
+                del self.entries[owner, kind, asset]
 
     def apply_settings(self, settings: Settings) -> None:
         self.assets |= {item[0]: item[1:] for item in settings.assets}
         self.markets |= {item[0]: item[1:] for item in settings.markets}
         self.fee = self.fee if settings.fee is None else settings.fee
+        self.deposit = self.deposit if settings.deposit is None else settings.deposit
         self.fee_account = settings.fee_account or self.fee_account
 
     def check_sizes(self, market: int, price: int, quantity: int) -> None:
@@ -181,6 +211,8 @@ class State:
 
     def issue_amount(self, signer: str, account: str, asset: int, amount: int) -> None:
         require_condition(asset in self.assets and self.assets[asset][2] == signer, "not_issuer")
+        for received_asset in (0, asset) if amount > 0 else ():
+            self.create_entry(signer, account, "balance", received_asset)
         self.totals[account, asset] += amount
         self.minted[asset] += amount
         require_condition(self.get_balance(account, asset)[0] >= 0, "insufficient_balance")
@@ -193,7 +225,10 @@ class State:
         self.has_scheduled = True
         self.deadlines.pop(account, None)
         self.pending_deadlines.discard(account)
-        if deadline is not None:
+        if deadline is None:
+            self.entries.pop((account, "deadline", 0), None)
+        else:
+            self.create_entry(account, account, "deadline")
             self.deadlines[account] = deadline
             self.pending_deadlines.add(account)
 
@@ -209,6 +244,7 @@ class State:
         """Returns the free and the held amount."""
         holds = (order.get_hold() for order in self.orders.values() if order.owner == address)
         held = sum(amount for held_asset, amount in holds if held_asset == asset)
+        held += self.sum_deposits(address) if asset == 0 else 0
         return self.totals[address, asset] - held, held
 
     def list_levels(self, market: int) -> dict[tuple[str, int], tuple[int, int]]:
@@ -340,7 +376,7 @@ class State:
         return fill
 
     def place_order(self, order: Order, is_post_only: bool) -> bytes:
-        require_condition(not self.is_voided(order), "order_not_found")
+        require_condition(not self.is_voided(order), "order_voided")
         expiring_accounts = self.list_expiring_accounts(self.time)
         signed_at = self.origin.valid_from + CLOCK_SKEW_ALLOWANCE_MICROSECONDS
         is_late = signed_at < self.deadlines.get(order.owner, 0) <= self.time
@@ -350,6 +386,11 @@ class State:
         require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
         asset, hold = order.get_hold()
         require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
+        if order.side == "buy":
+            self.create_entry(order.owner, order.owner, "balance", order.market + 1)
+        deposit = 0 if order.time_in_force == "ioc" else self.deposit * DEPOSIT_COUNTS["order"]
+        free = self.get_balance(order.owner, 0)[0] - (hold if asset == 0 else 0)
+        require_condition(free >= deposit, "insufficient_deposit")
         makers = [
             maker
             for maker in self.orders.values()
@@ -373,7 +414,7 @@ class State:
         resting = 0 if order.time_in_force == "ioc" else remaining
         if resting:
             self.orders[order.owner, order.order_id] = replace(
-                order, quantity=resting, origin=self.origin, aliases=()
+                order, quantity=resting, origin=self.origin, aliases=(), deposit=deposit
             )
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
 
@@ -414,6 +455,8 @@ class State:
             case {"op": "transfer", "to": recipient, "asset": asset, "amount": amount}:
                 require_condition(self.get_balance(account, asset)[0] >= amount, "insufficient_balance")
                 self.move_funds(account, recipient, asset, amount)
+                for received_asset in (0, asset):
+                    self.create_entry(account, recipient, "balance", received_asset)
             case {"op": "place", "timeInForce": time_in_force}:
                 fields = [operation[name] for name in ("orderId", "market", "side", "price", "quantity")]
                 return self.place_order(Order(account, *fields, time_in_force), time_in_force == "post_only")  # type: ignore[call-arg]
@@ -435,11 +478,14 @@ class State:
                 return self.execute_batch(account, mode, items)
             case {"op": "grant_key", "key": key}:
                 require_condition((account, key) not in self.grants, "duplicate_key")
+                self.create_entry(account, account, "grant counter")
+                self.create_entry(account, account, "trade key", key)
                 self.grant_counts[account] += 1
                 self.grants[account, key] = self.grant_counts[account]
                 return struct.pack("<BQ", KEY_GRANTED_TAG, self.grants[account, key])
             case {"op": "revoke_key", "key": key}:
                 require_condition(self.grants.pop((account, key), None) is not None, "key_not_found")
+                del self.entries[account, "trade key", key]
         return SUCCESS_RECEIPT
 
     def execute_operation(self, account: str, operation: Json) -> bytes:
@@ -459,7 +505,9 @@ class State:
     def charge_fee(self, payer: str) -> bool:
         """Returns whether the free balance of `payer` covered the fee. Otherwise nothing is charged."""
         is_payable = self.get_balance(payer, 0)[0] >= self.fee
-        if is_payable and self.fee:
+        self.paid_fee = self.fee if is_payable else 0
+        if self.paid_fee:
+            self.entries.setdefault((self.fee_account, "balance", 0), (payer, 0))
             self.move_funds(payer, self.fee_account, 0, self.fee)
         return is_payable
 
@@ -470,21 +518,26 @@ class State:
             entry_count = len(self.orders) + len(self.grants)
             receipt = self.execute_operation(account, operation)
             if len(self.orders) + len(self.grants) < entry_count:
+                self.delete_unused_balances()
                 self.charge_fee(account)
                 return receipt
         return encode_failure("insufficient_fee")
 
-    def is_authorized(self, signer: str, payload: Json) -> bool:
+    def find_delegation_error(self, signer: str, payload: Json) -> str | None:
         if (delegation := payload.get("delegation")) is None:
-            return True
-        is_granted: bool = self.grants.get((delegation["account"], signer)) == delegation["grantId"]
-        return is_granted and payload["operation"]["op"] in {*ORDER_OPERATIONS, "batch"}
+            return None
+        if payload["operation"]["op"] not in {*ORDER_OPERATIONS, "batch"}:
+            return "forbidden_operation"
+        is_granted = self.grants.get((delegation["account"], signer)) == delegation["grantId"]
+        return None if is_granted else "unauthorized_key"
 
     def execute_payload(self, signer: str, payload: Json) -> bytes:
-        if not self.is_authorized(signer, payload):
-            return encode_failure("unauthorized_key" if self.charge_fee(signer) else "insufficient_fee")
+        if reason := self.find_delegation_error(signer, payload):
+            return encode_failure(reason if self.charge_fee(signer) else "insufficient_fee")
         if self.charge_fee(self.origin.account):
-            return self.execute_operation(self.origin.account, payload["operation"])
+            receipt = self.execute_operation(self.origin.account, payload["operation"])
+            self.delete_unused_balances()
+            return receipt
         return self.execute_removal(self.origin.account, payload["operation"])
 
 

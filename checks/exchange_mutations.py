@@ -122,5 +122,14 @@ def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
     yield "a supply without a mint", checks.check_parameters, append_call(history.record, inflated)
     wrong_fee = replace(read, result=read.result | {"value": read.result["value"] | {"fee": "99"}})
     yield "a fee without a change", checks.check_parameters, append_call(history.record, wrong_fee)
+    wrong_deposit = replace(read, result=read.result | {"value": read.result["value"] | {"deposit": "99"}})
+    yield "a deposit without a change", checks.check_parameters, append_call(history.record, wrong_deposit)
+    if paid_id := next((item[1] for item in history.charges if item[2] and item[2].deposit), None):
+        operation = {"op": "cancel", "market": 0, "orderId": 0}
+        yield (
+            "a deposit without an entry",
+            checks.check_charges,
+            change_payload(history.record, paid_id, operation=operation),
+        )
     without_streams = [call for call in history.record.calls if not call.stream]
     yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

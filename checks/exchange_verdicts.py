@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 import exchange_model as model
+from charges import Charges
 from cluster import GENESIS_BALANCE, OWN_MARKETS
 from formats import Json, parse_block_interval
 from history import History, describe_call
@@ -90,9 +91,9 @@ def check_parameters(history: History) -> Iterator[str]:
             dict.fromkeys(range(OWN_MARKETS[-1] + 1), (1, 1)) | state.markets,
             [GENESIS_BALANCE + state.minted[market + 1] for market in OWN_MARKETS],
             [parse_block_interval(history.record.genesis), *filter(None, intervals)][-1],
-            (state.fee, state.fee_account or value["feeAccount"]),
+            (state.fee, state.fee_account or value["feeAccount"], state.deposit),
         )
-        fee = int(value["fee"]), value["feeAccount"]
+        fee = int(value["fee"]), value["feeAccount"], int(value["deposit"])
         if (actual := (assets, markets, supplies, value["blockIntervalUs"], fee)) != expected:
             yield f"{describe_call(call)}: parameters {actual}, expected {expected}"
 
@@ -102,6 +103,16 @@ def check_fees(history: History) -> Iterator[str]:
     for transaction_id, receipt in history.replay.receipts.items():
         if receipt == model.encode_failure("insufficient_fee") and not history.record.liars:
             yield f"{transaction_id} at {history.own_positions[transaction_id]} cannot pay its fee"
+
+
+def check_charges(history: History) -> Iterator[str]:
+    """Each history entry has the fee, the deposit and the refund of the model."""
+    for call, transaction_id, actual in history.charges:
+        if transaction_id in history.replay.charges:
+            is_sender = history.replay.parties[transaction_id][0] == call.parameters["address"]
+            expected = history.replay.charges[transaction_id] if is_sender else Charges()
+            if actual != expected:
+                yield f"{describe_call(call)}: {transaction_id} has {actual}, expected {expected}"
 
 
 def list_positions(batch: Json) -> list[Position]:
@@ -207,7 +218,7 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         cases["executed batches"] += receipt[0] == BATCH_TAG
         cases["batches undone"] += receipt[0] == BATCH_ABORTED_TAG and receipt[1] > 0
         is_order = history.transactions[transaction_id].payload["operation"]["op"] == "place"
-        cases["voided orders"] += is_order and receipt == model.encode_failure("order_not_found")
+        cases["voided orders"] += is_order and receipt == model.encode_failure("order_voided")
     cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
     cases["orders cancelled at a deadline"] = history.replay.expired_order_count
     if history.replay.states[-1].assets:
@@ -219,6 +230,11 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
             call.parameters["address"] == account and state.fee == fee
             for call, state in list_answers(history, "getAccount")
         )
+    if history.replay.states[-1].deposit:
+        for index, name in enumerate(Charges._fields):
+            cases[f"entries with a {name}"] = sum(
+                bool(item and item[index]) for _, _, item in history.charges
+            )
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
@@ -237,6 +253,7 @@ EXCHANGE_CHECKS = [
     check_deadlines,
     check_parameters,
     check_fees,
+    check_charges,
     check_exchange_coverage,
 ]
 """For the records that have traders."""

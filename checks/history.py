@@ -8,6 +8,7 @@ from functools import cached_property
 import formats
 import links
 from block_bodies import decode_session_entries
+from charges import Charges, verify_charges
 from formats import Commit, Committee, InvalidAnswerError, Json, require_valid
 from links import Heads, Link, Position
 from record import Call, Record
@@ -39,6 +40,8 @@ class History:
         """The height of each `getAccount` answer, and its free and held balances by asset."""
         self.heads: list[tuple[Call, int, Heads]] = []
         """The height and the proven heads of each account read, first page and `idle` notification."""
+        self.charges: list[tuple[Call, str, Charges | None]] = []
+        """The transaction ID and the proven charges of each history entry."""
         self.equivocators: set[bytes] = set()
         self.change_proofs: list[tuple[Call, ChangeProof]] = []
         self.changes: list[ChangeProof] = []
@@ -171,6 +174,12 @@ class History:
     def verify_account_batch(self, call: Call, batch: Json) -> None:
         ids = [self.submitted_ids.get(encoded) for encoded in batch["transactions"]]
         self.verify_confirmation(call, batch["confirmations"], ids)
+        proven = verify_charges(self.commits[-1][1], call.parameters["address"], batch)
+        items = batch["confirmations"]["transactions"]
+        self.charges += [(call, item["id"], charges) for item, charges in zip(items, proven, strict=True)]
+        if "value" in batch:
+            claimed = [Charges(*(int(item[name]) for name in Charges._fields)) for item in batch["value"]]
+            require_valid(claimed == proven, "the value of the charges differs from the proof")
 
     def verify_changes(self, call: Call) -> None:
         for epoch, encoded in enumerate(call.result["proofs"], call.parameters["fromEpoch"]):

@@ -22,7 +22,7 @@ def omit_transaction(batch: Json, index: int) -> Json:
     """The receipt proof is then wrong, but only `check_proofs` reads it, and a faulty node can rebuild it."""
     confirmation = batch["confirmations"]
     confirmation = confirmation | {"transactions": omit_item(confirmation["transactions"], index)}
-    return {"confirmations": confirmation, "transactions": omit_item(batch["transactions"], index)}
+    return batch | {"confirmations": confirmation, "transactions": omit_item(batch["transactions"], index)}
 
 
 def generate_false_pages(history: History) -> Iterator[tuple[str, Call]]:

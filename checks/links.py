@@ -106,13 +106,19 @@ def has_valid_delegation(payload: bytes) -> bool:
 
 
 @cache
-def find_history_link(address: str, transaction: str, receipt: Receipt) -> Link | None:
-    """Returns the link of `receipt` that belongs to the history of `address`."""
+def find_sender(transaction: str, receipt: Receipt) -> bytes:
+    """Returns the key of the account that the transaction has acted for."""
     signer, *_, payload = decode_envelope(b64decode(transaction))
     is_delegated = has_valid_delegation(payload) and receipt.result != bytes([FAILURE_TAG, UNAUTHORIZED_KEY])
-    # Only a transfer has a link of the recipient. Its `to` is at the offset of a delegation's account.
-    named_key = payload[1:33]
-    links = {named_key: receipt.recipient_link, named_key if is_delegated else signer: receipt.sender_link}
+    return payload[1:33] if is_delegated else signer
+
+
+@cache
+def find_history_link(address: str, transaction: str, receipt: Receipt) -> Link | None:
+    """Returns the link of `receipt` that belongs to the history of `address`."""
+    # Only a transfer or a mint has a link of the recipient, whose key follows the operation's index.
+    recipient = decode_envelope(b64decode(transaction))[-1][1:33]
+    links = {recipient: receipt.recipient_link, find_sender(transaction, receipt): receipt.sender_link}
     return links.get(decode_address(address))
 
 

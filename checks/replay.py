@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import groupby
 
+from charges import Charges
 from exchange_model import SUCCESS_RECEIPT, Origin, State, Trade, encode_events, encode_failure, encode_list
 from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
@@ -39,6 +40,8 @@ class Replay:
         """
         self.receipts: dict[str, bytes] = {}
         """The results, without their links."""
+        self.charges: dict[str, Charges] = {}
+        """What the sender has paid, by transaction ID."""
         self.parties: dict[str, tuple[str | None, str | None]] = {}
         """The sender and the recipient, by transaction ID."""
         self.entries: dict[str, list[Position]] = defaultdict(list)
@@ -84,17 +87,24 @@ class Replay:
         operation, delegation = transaction.payload["operation"], transaction.payload.get("delegation")
         if transaction.is_funding:
             state.totals[transaction.signer, operation["asset"]] += operation["amount"]
-            state.totals[transaction.signer, 0] += state.fee
+            state.totals[transaction.signer, 0] += state.fee + 2 * state.deposit
         state.transaction_index, state.has_scheduled = position[1], False
         account = delegation["account"] if delegation else transaction.signer
         state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)
         past_items = self.past_items[transaction.signer]
         state.later_items = [item for origin, item in past_items if origin.is_later_than(state.origin)]
+        old_deposits = state.sum_deposits(account)
         receipt = self.receipts[transaction.id] = state.execute_payload(
             transaction.signer, transaction.payload
         )
+        deposit_change = state.sum_deposits(account) - old_deposits
+        self.charges[transaction.id] = Charges(
+            state.paid_fee, max(deposit_change, 0), max(-deposit_change, 0)
+        )
         sender, recipient = transaction.signer, None
-        if receipt not in map(encode_failure, ("unauthorized_key", "malformed_payload")):
+        if receipt not in map(
+            encode_failure, ("unauthorized_key", "forbidden_operation", "malformed_payload")
+        ):
             sender = account
             items = operation.get("items", [operation])
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from formats import Reader, decode_address, encode_address, encode_string, require_valid
 
 ASSET_TAG, MARKET_TAG, FEE_TAG, FEE_ACCOUNT_TAG = range(4)
+DEPOSIT_TAG = 6
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,7 @@ class Settings:
     """The number, the tick size and the lot size."""
     fee: int | None = None
     fee_account: str | None = None
+    deposit: int | None = None
 
 
 def encode_settings(settings: Settings) -> bytes:
@@ -28,6 +30,8 @@ def encode_settings(settings: Settings) -> bytes:
     items += b"".join(struct.pack("<BHQQ", MARKET_TAG, *market) for market in settings.markets)
     if settings.fee is not None:
         items += struct.pack("<BQ", FEE_TAG, settings.fee)
+    if settings.deposit is not None:
+        items += struct.pack("<BQ", DEPOSIT_TAG, settings.deposit)
     if settings.fee_account:
         items += bytes([FEE_ACCOUNT_TAG]) + decode_address(settings.fee_account)
     interval = (
@@ -40,12 +44,14 @@ def read_settings(reader: Reader) -> Settings:
     require_valid(reader.read_integer("B") == 1, "the change has neither keys nor parameters")
     interval = reader.read_fields("<Q")[0] if reader.read_integer("B") else None
     items, assets, markets = Reader(reader.read(reader.read_integer())), [], []
-    fee = fee_account = None
+    fee = fee_account = deposit = None
     while tag := items.read(1):
         if tag[0] == MARKET_TAG:
             markets.append(items.read_fields("<HQQ"))
         elif tag[0] == FEE_TAG:
             fee = items.read_fields("<Q")[0]
+        elif tag[0] == DEPOSIT_TAG:
+            deposit = items.read_fields("<Q")[0]
         elif tag[0] == FEE_ACCOUNT_TAG:
             fee_account = encode_address(items.read(32))
         else:
@@ -53,4 +59,4 @@ def read_settings(reader: Reader) -> Settings:
             asset, symbol = items.read_fields("<H")[0], items.read(items.read_integer()).decode()
             decimals, has_issuer = items.read_fields("<BB")
             assets.append((asset, symbol, decimals, encode_address(items.read(32)) if has_issuer else None))
-    return Settings(interval, tuple(assets), tuple(markets), fee, fee_account)
+    return Settings(interval, tuple(assets), tuple(markets), fee, fee_account, deposit)

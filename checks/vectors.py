@@ -7,6 +7,7 @@ from pathlib import Path
 
 from nacl.signing import SigningKey
 
+import charges
 import formats
 import links
 import transactions
@@ -90,6 +91,7 @@ def verify_page(committee: Committee, case: Json) -> Json:
     if case["cursor"] is None:
         commit = formats.verify_certified_header(committee, page["heads"]["certifiedHeader"])
         newest = links.verify_heads(commit.state_root, address, page["heads"]["proof"]).history
+    fees: list[int | None] = []
     for batch in page["batches"]:
         confirmation = batch["confirmations"]
         commit = formats.verify_certified_header(committee, confirmation["certifiedHeader"])
@@ -97,8 +99,9 @@ def verify_page(committee: Committee, case: Json) -> Json:
         claimed = confirmation["height"], [item["id"] for item in confirmation["transactions"]]
         ids = [formats.hash_bytes(b64decode(item)).hex() for item in batch["transactions"]]
         formats.require_valid(claimed == (commit.height, ids), "the height or the transactions differ")
+        fees += [item.fee if item else None for item in charges.verify_charges(commit, address, batch)[::-1]]
     positions = [f"{height}:{index}" for (height, index), _ in links.verify_page(address, newest, page)]
-    return {"positions": positions[::-1], "nextCursor": page["nextCursor"]}
+    return {"positions": positions[::-1], "fees": fees, "nextCursor": page["nextCursor"]}
 
 
 def check_vectors() -> None:

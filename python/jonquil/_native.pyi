@@ -14,6 +14,7 @@ from .results import (
     BookUpdate,
     CancelDeadline,
     Confirmation,
+    FeeIncome,
     HistoryPage,
     LevelChange,
     Market,
@@ -45,6 +46,7 @@ class _Settings(TypedDict, total=False):
     markets: Sequence[Market]
     fee: int
     fee_account: str
+    deposit: int
     max_state_entries: int
     max_account_orders: int
     block_interval: float
@@ -169,6 +171,7 @@ class NativeClient:
         self, address: str, *, cursor: str | None = None, limit: int = 100
     ) -> Call[HistoryPage]: ...
     def subscribe_blocks(self, *, from_height: int | None = None) -> Call[NativeStream[Block]]: ...
+    def subscribe_fees(self, *, from_height: int | None = None) -> Call[NativeStream[Update[FeeIncome]]]: ...
     def subscribe_book(self, market: int, *, depth: int = 20) -> Call[NativeStream[BookUpdate]]: ...
     def subscribe_book_changes(
         self, market: int, *, from_height: int | None = None

@@ -55,6 +55,7 @@ class Failure:
     """The operation changed no order or balance but for the fee. docs/exchange.md lists the reasons."""
 
     reason: str
+    """`reason_CODE` for one that a later release has added."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,7 +113,7 @@ class AssetBalance:
     asset: int
     free: int
     held: int
-    """Held by open orders."""
+    """Held by open orders, and for asset 0 also as deposits."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,7 +122,7 @@ class Account(Verified):
     balances: tuple[AssetBalance, ...]
 
     def get_balance(self, asset: int = 0) -> AssetBalance:
-        """Return zero amounts for an asset that the account never held."""
+        """Return zero amounts for an asset without a balance."""
         return next((item for item in self.balances if item.asset == asset), AssetBalance(asset, 0, 0))
 
 
@@ -214,6 +215,8 @@ class Parameters(Verified):
     max_state_entries: int
     max_account_orders: int
     block_interval_us: int
+    deposit: int
+    """Held in asset 0 for each new state entry."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -247,6 +250,21 @@ class AccountEntry:
     confirmation: Confirmation
     transaction: Transaction
     """It has the `operation` and the `memo`."""
+    fee: int | None
+    """What the account has paid in asset 0. All amounts are `None` for a sender before rules version 5."""
+    deposit: int | None
+    """What has moved from its free to its held balance, for new state entries."""
+    refund: int | None
+    """What has moved back, for deleted entries."""
+
+
+@dataclass(frozen=True, slots=True)
+class FeeIncome:
+    """The sum of the fees in one asset that one block has paid to `account`."""
+
+    account: str
+    asset: int
+    amount: int
 
 
 @dataclass(frozen=True, slots=True)

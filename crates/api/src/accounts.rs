@@ -1,10 +1,10 @@
 //! The transactions of one account, and their pages.
 
-use jonquil_exchange::{ListHeads, Payload, Position, Receipt};
+use jonquil_exchange::{Charges, ListHeads, Payload, Position, Receipt};
 use jonquil_types::{Address, Height, Timestamp, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Base64, ConfirmationBatch, StateResult};
+use crate::{Base64, ConfirmationBatch, ProvenTopic, StateResult};
 
 /// Transactions of one account in one block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -12,6 +12,9 @@ pub struct AccountBatch {
     pub confirmations: ConfirmationBatch,
     /// One for each confirmation. Its hash is the confirmed ID, which proves the payload and the memo.
     pub transactions: Vec<Base64>,
+    /// The topics with the charges of the transactions that the account has sent.
+    #[serde(default)]
+    pub charges: Vec<ProvenTopic>,
     /// The same decoded, for callers that trust the node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub value: Option<Vec<DecodedTransaction>>,
@@ -28,6 +31,9 @@ pub struct DecodedTransaction {
     /// `None` if it is malformed, as the receipt then says.
     pub payload: Option<Payload>,
     pub receipt: Receipt,
+    /// What the account has paid. `None` for a transaction that it sent before rules version 5.
+    #[serde(flatten)]
+    pub charges: Option<Charges>,
 }
 
 /// The result of `getAccountHistory`.
@@ -46,8 +52,20 @@ pub struct HistoryResult {
 }
 
 impl DecodedTransaction {
-    pub fn new(transaction: &Transaction, receipt: Receipt, time: Timestamp) -> Self {
+    pub fn new(
+        transaction: &Transaction,
+        receipt: Receipt,
+        charges: Option<Charges>,
+        time: Timestamp,
+    ) -> Self {
         let payload = Payload::from_bytes(transaction.get_payload()).ok();
-        Self { time, time_text: time.to_rfc3339(), signer: transaction.get_signer(), payload, receipt }
+        Self {
+            time,
+            time_text: time.to_rfc3339(),
+            signer: transaction.get_signer(),
+            payload,
+            receipt,
+            charges,
+        }
     }
 }

@@ -76,6 +76,11 @@ pub mod methods {
         notification: "fills",
         unsubscribe: "unsubscribeFills",
     };
+    pub const FEES: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeFees",
+        notification: "fees",
+        unsubscribe: "unsubscribeFees",
+    };
     pub const BOOK: SubscriptionMethods = SubscriptionMethods {
         subscribe: "subscribeBook",
         notification: "book",

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use jonquil_exchange::{ListHeads, MarketEvents, MarketId, OrderBook};
-use jonquil_types::{Address, EventProof, Height};
+use jonquil_exchange::{FeeIncome, ListHeads, MarketEvents, MarketId, OrderBook};
+use jonquil_types::{Address, BlockEvents, EventProof, EventTopic, EventTree, Height};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountBatch, Base64, BlockResult, Encoded, OptionalHeader, RpcError, StateResult};
@@ -51,6 +51,14 @@ pub struct SubscribeBookParameters {
     pub proof_only: bool,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SubscribeFeesParameters {
+    pub from_height: Option<Height>,
+    #[serde(default)]
+    pub proof_only: bool,
+}
+
 /// A stream sends at most one for each height, in ascending order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -60,6 +68,7 @@ pub enum Notification {
     Idle(StateResult<ListHeads>),
     Account(AccountBatch),
     Events(EventBatch),
+    Fees(BlockFees),
     Snapshot(StateResult<OrderBook>),
     /// The last notification of the subscription.
     Error(RpcError),
@@ -84,4 +93,32 @@ pub struct ProvenEvents {
     /// `events` decoded, for callers that trust the node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub value: Option<MarketEvents>,
+}
+
+/// What one block has paid to the fee account; possibly nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BlockFees {
+    pub height: Height,
+    pub certified_header: OptionalHeader,
+    pub income: ProvenTopic,
+    /// `income` decoded, for callers that trust the node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Vec<FeeIncome>>,
+}
+
+/// All events of one topic in one block; possibly none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenTopic {
+    pub topic: EventTopic,
+    pub events: Base64,
+    pub proof: Encoded<EventProof>,
+}
+
+impl ProvenTopic {
+    /// `tree` is that of `events`.
+    pub fn new(events: &BlockEvents, tree: &EventTree, topic: EventTopic) -> Self {
+        let proof = Encoded::from_value(&tree.build_proof(topic));
+        Self { topic, events: Base64::from_bytes(events.get_events(topic)), proof }
+    }
 }

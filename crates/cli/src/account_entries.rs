@@ -1,7 +1,7 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
 use jonquil_client::AccountEntry;
-use jonquil_exchange::{Operation, Receipt};
+use jonquil_exchange::{Charges, Operation, Receipt};
 use serde_json::{Value, json};
 
 /// Returns `None` if the operation, and every item of a batch, was carried out in full.
@@ -24,7 +24,19 @@ fn describe_shortfall(receipt: &Receipt) -> Option<String> {
     }
 }
 
-fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry) -> String {
+/// Omits each amount that is 0.
+fn format_charges(Charges { fee, deposit, refund }: Charges) -> String {
+    let amounts = [("fee", fee.into()), ("deposit", deposit), ("refund", refund)];
+    amounts
+        .iter()
+        .filter(|(_, amount)| *amount > 0)
+        .map(|(name, amount)| format!("  {name} {amount}"))
+        .collect()
+}
+
+fn format_entry(
+    AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry,
+) -> String {
     let signer = transaction.get_signer();
     let operation = match payload.as_ref().map(|payload| &payload.operation) {
         Some(Operation::Transfer { to, asset, amount }) => {
@@ -37,17 +49,21 @@ fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }
     let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
     // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
     let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
-    format!("{}  {operation}  {result}{memo}", confirmation.transaction_id)
+    let charges = charges.map_or_else(|| "  fee unknown".into(), format_charges);
+    format!("{}  {operation}  {result}{charges}{memo}", confirmation.transaction_id)
 }
 
 /// Returns the JSON members, and one line for each of `entries`.
 pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
-    let build_value = |AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry| {
-        json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
+    let build_value =
+        |AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry| {
+            let charges = json!(charges);
+            json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
             "time": confirmation.header.header.time, "timeText": confirmation.header.header.time.to_rfc3339(),
             "signer": transaction.get_signer(), "payload": payload,
-            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt})
-    };
+            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt,
+            "fee": charges["fee"], "deposit": charges["deposit"], "refund": charges["refund"]})
+        };
     (
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
         entries.iter().map(format_entry).collect(),

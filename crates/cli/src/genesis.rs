@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use jonquil_exchange::{
-    Allocation, Parameters, QUOTE_ASSET, StateLimits, build_limited_genesis_state, compute_asset_totals,
+    Allocation, DEFAULT_DEPOSIT_FEE_COUNT, Parameters, QUOTE_ASSET, StateLimits, build_limited_genesis_state,
+    compute_asset_totals,
 };
 use jonquil_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, replace_file,
@@ -45,7 +46,7 @@ pub enum GenesisCommand {
 #[derive(Debug, Args)]
 pub struct AssembleArguments {
     /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval,
-    /// max_state_entries, max_account_orders and regions
+    /// deposit (by default 100 fees), max_state_entries, max_account_orders and regions
     #[arg(long, value_name = "FILE")]
     parameters: PathBuf,
     /// CSV with the columns address, asset and amount
@@ -91,6 +92,7 @@ struct ChainParameters {
     market_count: u16,
     fee: u64,
     fee_account: Address,
+    deposit: Option<u64>,
     max_state_entries: Option<u64>,
     max_account_orders: Option<u32>,
     /// The order of the regions, which determines the proposer rotation. By default they are sorted by name.
@@ -146,7 +148,8 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     let allocations = read_allocations(&arguments.allocations)?;
     check_payable_fee(fee, &allocations)?;
     let allocation_count = allocations.len();
-    let state = build_limited_genesis_state(parameters, limits, allocations)?;
+    let deposit = chain.deposit.unwrap_or(fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT));
+    let state = build_limited_genesis_state(parameters, limits, deposit, allocations)?;
     let block_interval = block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
     let genesis = Genesis { chain_name, block_interval, state_root: state.get_root(), validators };
     genesis.check_parameters().map_err(anyhow::Error::msg)?;

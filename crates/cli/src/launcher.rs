@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use jonquil_client::{Client, ClientConfig};
-use jonquil_exchange::{ParametersQuery, Query};
+use jonquil_exchange::{ChainParametersQuery, DEFAULT_DEPOSIT_FEE_COUNT, Query};
 use jonquil_node::{GENESIS_FILE_NAME, load_config, write_config};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk};
 use jonquil_types::testing::build_genesis;
@@ -53,6 +53,9 @@ pub struct LocalnetOptions {
     /// Fee of each transaction, in asset 0. The accounts are funded for it [default: 0]
     #[arg(long, value_name = "AMOUNT")]
     pub fee: Option<u64>,
+    /// Deposit for each new state entry, in asset 0. The accounts are funded for it [default: 100 fees]
+    #[arg(long, value_name = "AMOUNT")]
+    pub deposit: Option<u64>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -113,15 +116,19 @@ fn check_resumed_options(options: &LocalnetOptions, directory: &Path, genesis: &
         directory.display(),
         humantime::format_duration(interval)
     );
-    if let Some(requested) = options.fee {
+    if options.fee.is_some() || options.deposit.is_some() {
         let state =
             jonquil_workers::read_genesis_state(&directory.join(STATE_FILE_NAME), genesis.state_root)?;
-        let fee = ParametersQuery.read_state(&state)?.fee;
-        ensure!(
-            requested == fee,
-            "the chain in {} has --fee {fee}; omit this option or choose another --data-dir",
-            directory.display()
-        );
+        let parameters = ChainParametersQuery::default().read_state(&state)?;
+        for (name, requested, amount) in
+            [("fee", options.fee, parameters.base.fee), ("deposit", options.deposit, parameters.deposit)]
+        {
+            ensure!(
+                requested.is_none_or(|requested| requested == amount),
+                "the chain in {} has --{name} {amount}; omit this option or choose another --data-dir",
+                directory.display()
+            );
+        }
     }
     Ok(account_count)
 }
@@ -141,7 +148,9 @@ fn create_chain(
     }
     // Clients store their highest height by chain ID, so a chain that starts again from 0 needs a new one.
     genesis.chain_name += &format!("-{}", Timestamp::read_system_clock().0);
-    let allocations = options.load.build_allocations()?.with_fee(options.fee.unwrap_or(0));
+    let fee = options.fee.unwrap_or(0);
+    let deposit = options.deposit.unwrap_or(fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT));
+    let allocations = options.load.build_allocations()?.with_fee(fee).with_deposit(deposit);
     write_network(directory, &mut genesis, layout, &allocations, seed, &Vec::from_iter(0..count))?;
     jonquil_node::replace_file(
         &directory.join(ACCOUNT_COUNT_FILE_NAME),

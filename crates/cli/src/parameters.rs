@@ -52,6 +52,9 @@ pub struct ProposeArguments {
     /// Recipient of the fees
     #[arg(long, value_name = "ACCOUNT", group = "settings")]
     fee_account: Option<AccountName>,
+    /// Deposit for each new state entry, in asset 0
+    #[arg(long, value_name = "AMOUNT", group = "settings")]
+    deposit: Option<u64>,
     /// Limit on the entries of the state, for which every node needs the memory
     #[arg(long, value_name = "COUNT", group = "settings")]
     max_state_entries: Option<u64>,
@@ -144,18 +147,20 @@ fn build_change(
     let fee_account = arguments.fee_account.map(|name| session.resolve_address(name)).transpose()?;
     settings.extend(arguments.fee.map(Setting::Fee));
     settings.extend(fee_account.map(Setting::FeeAccount));
+    settings.extend(arguments.deposit.map(Setting::Deposit));
     settings.extend(arguments.max_state_entries.map(Setting::MaxStateEntries));
     settings.extend(arguments.max_account_orders.map(Setting::MaxAccountOrders));
     Ok(to_change(&settings))
 }
 
 pub fn format_parameters(
-    ChainParameters { base, limits, block_interval, assets, markets }: &ChainParameters,
+    ChainParameters { base, deposit, limits, block_interval, assets, markets }: &ChainParameters,
 ) -> String {
     let values = [
         build_row!["block_interval", format_duration(*block_interval)],
         build_row!["fee", base.fee],
         build_row!["fee_account", base.fee_account],
+        build_row!["deposit", deposit],
         build_row!["max_state_entries", limits.max_state_entries],
         build_row!["max_account_orders", limits.max_account_orders],
     ];

@@ -55,6 +55,9 @@ pub struct TestnetArguments {
     /// Fee of each transaction, in asset 0. The accounts are funded for it
     #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
     fee: u64,
+    /// Deposit for each new state entry, in asset 0. The accounts are funded for it
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    deposit: u64,
     /// Target time between blocks [default: 80ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_interval: Option<Duration>,
@@ -155,7 +158,8 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
         Some(path) => Allocations::for_trace(path)?,
         None => Allocations::for_generator(arguments.accounts)?,
     };
-    write_network(&output_dir, &mut genesis, &layout, &allocations.with_fee(arguments.fee), seed, &indexes)?;
+    let allocations = allocations.with_fee(arguments.fee).with_deposit(arguments.deposit);
+    write_network(&output_dir, &mut genesis, &layout, &allocations, seed, &indexes)?;
 
     warn_about_test_keys();
     let (chain_id, genesis_path) = (genesis.compute_chain_id(), output_dir.join(GENESIS_FILE_NAME));

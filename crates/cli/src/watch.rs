@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use jonquil_client::{AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
-use jonquil_exchange::{LevelChange, MarketId, PriceLevel, Side, Trade};
+use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade};
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
@@ -38,6 +38,9 @@ pub enum WatchCommand {
         #[command(flatten)]
         options: WatchOptions,
     },
+    /// Print what each block pays to the fee account
+    #[command(after_help = "Example:\n  jonquil watch fees --from-height 1200")]
+    Fees(WatchOptions),
     /// Print a snapshot of a book, then its changes; with --from-height, only the changes
     #[command(after_help = "Example:\n  jonquil watch book 3 --json")]
     Book {
@@ -65,7 +68,11 @@ type Output = (Value, Vec<String>);
 
 pub async fn run_watch(command: WatchCommand) -> Result<()> {
     use WatchCommand::*;
-    let (Blocks(options) | Account { options, .. } | Fills { options, .. } | Book { options, .. }) = &command;
+    let (Blocks(options)
+    | Fees(options)
+    | Account { options, .. }
+    | Fills { options, .. }
+    | Book { options, .. }) = &command;
     let session = &Session::new(&options.session)?;
     let printer = Printer { session, count: options.count.unwrap_or(u64::MAX) };
     let result = watch_topic(printer, &command, options.from_height.map(Height)).await;
@@ -83,6 +90,9 @@ async fn watch_topic(
             printer
                 .print_stream(client.subscribe_blocks(from_height).await?, |header, ()| format_block(header))
                 .await
+        }
+        WatchCommand::Fees(_) => {
+            printer.print_stream(client.subscribe_fees(from_height).await?, |_, fees| format_fees(fees)).await
         }
         WatchCommand::Account { account, .. } => {
             let stream =
@@ -152,6 +162,12 @@ fn format_block(VerifiedHeader { header, block_id, .. }: &VerifiedHeader) -> Out
     let (proposer, count) = (header.proposer, header.transaction_count);
     let line = format!("block {block_id}  proposer {proposer}  {count} transactions");
     (json!({"blockId": block_id, "proposer": proposer, "transactionCount": count}), vec![line])
+}
+
+fn format_fees(fees: Vec<FeeIncome>) -> Output {
+    let format_income =
+        |FeeIncome { account, asset, amount }: &FeeIncome| format!("{amount} of asset {asset} to {account}");
+    (json!({"fees": fees}), fees.iter().map(format_income).collect())
 }
 
 fn format_fills(fills: Vec<AccountFill>) -> Output {

@@ -59,6 +59,7 @@ fn describe_parameter_change(change: &ParameterChange) -> Result<String> {
             format!("list market {market} for asset {asset} with tick {tick_size} and lot {lot_size}\n")
         }
         Setting::Fee(fee) => format!("set fee to {fee}\n"),
+        Setting::Deposit(deposit) => format!("set deposit to {deposit}\n"),
         Setting::FeeAccount(address) => format!("set fee_account to {address}\n"),
         Setting::MaxStateEntries(count) => format!("set max_state_entries to {count}\n"),
         Setting::MaxAccountOrders(count) => format!("set max_account_orders to {count}\n"),

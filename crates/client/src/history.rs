@@ -1,11 +1,16 @@
 //! The transactions of one account. Each entry is verified, and its link shows that none is missing.
 
+use std::collections::BTreeMap;
+
 use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
-use jonquil_exchange::{Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt};
+use jonquil_exchange::{
+    Charges, Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt, get_charges_topic,
+};
 use jonquil_types::{Address, CertificateError, Transaction};
 
 use crate::connection::Purpose;
 use crate::links::check_consecutive;
+use crate::topics::verify_topic;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, Verifier};
 
 /// A committed transaction that the account sent, or a successful transfer to it.
@@ -16,6 +21,9 @@ pub struct AccountEntry {
     /// The operation and the memo. `None` if the payload is malformed, as the receipt then says.
     pub payload: Option<Payload>,
     pub receipt: Receipt,
+    /// What the account has paid, which is nothing for a transfer to it. `None` for a transaction that it sent before
+    /// rules version 5, whose blocks state no charges.
+    pub charges: Option<Charges>,
     pub link: Link,
 }
 
@@ -48,6 +56,12 @@ impl Verifier {
         if confirmations.len() != batch.transactions.len() {
             return Err(VerificationError::MissingMember("transactions"));
         }
+        let mut charge_pages = BTreeMap::new();
+        if let Some(Confirmation { header, .. }) = confirmations.first() {
+            for page in &batch.charges {
+                charge_pages.insert(page.topic, verify_topic(header, page.topic, page)?);
+            }
+        }
         let mut entries = Vec::with_capacity(confirmations.len());
         for (confirmation, encoded) in confirmations.into_iter().zip(&batch.transactions) {
             let transaction = Transaction::from_bytes(&encoded.decode_bytes()?).ok();
@@ -57,7 +71,21 @@ impl Verifier {
             let link = linked.find_link(&transaction, address);
             let link = link.ok_or(VerificationError::WrongSubject("a transaction of another account"))?;
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
-            entries.push(AccountEntry { confirmation, transaction, payload, receipt: linked.receipt, link });
+            let charges = if linked.get_sender(&transaction) == address {
+                let page = charge_pages.get(&get_charges_topic(confirmation.index));
+                let page = page.ok_or(VerificationError::MissingMember("charges"))?;
+                Charges::from_page(page, confirmation.index).map_err(QueryError::from)?
+            } else {
+                Some(Charges::default())
+            };
+            entries.push(AccountEntry {
+                confirmation,
+                transaction,
+                payload,
+                receipt: linked.receipt,
+                charges,
+                link,
+            });
         }
         Ok(entries)
     }

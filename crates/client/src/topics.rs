@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{BlockDetail, EventBatch, Notification, PROGRESS_INTERVAL};
+use jonquil_api::{BlockDetail, EventBatch, Notification, PROGRESS_INTERVAL, ProvenTopic};
 use jonquil_exchange::{
-    AccountList, LevelChange, ListHeadsQuery, MarketEvents, MarketId, Position, Trade, verify_market_events,
+    AccountList, EventError, FEE_INCOME_TOPIC, FeeIncome, LevelChange, ListHeadsQuery, MarketEvents,
+    MarketId, Position, Trade, verify_market_events,
 };
-use jonquil_types::{Address, Height};
+use jonquil_types::{Address, EventTopic, Height};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::links::{check_block_entries, check_idle};
-use crate::{AccountEntry, Client, ClientError, Stream, VerificationError, Verified, Verifier};
+use crate::{
+    AccountEntry, Client, ClientError, Stream, VerificationError, Verified, VerifiedHeader, Verifier,
+};
 
 const UNEXPECTED_NOTIFICATION: VerificationError =
     VerificationError::WrongSubject("a notification of another stream");
@@ -63,6 +66,28 @@ impl Verifier {
         }
         Ok(Verified { header, value })
     }
+}
+
+/// Returns the events of `topic` in the block of `header`.
+pub(crate) fn verify_topic(
+    header: &VerifiedHeader,
+    topic: EventTopic,
+    proven: &ProvenTopic,
+) -> Result<Vec<u8>, VerificationError> {
+    let (bytes, proof) = (proven.events.decode_bytes()?, proven.proof.decode_value()?);
+    let is_valid = proof.verify_events(header.result.events_root, topic, &bytes);
+    Ok(is_valid.then_some(bytes).ok_or(EventError::InvalidFeeProof(topic))?)
+}
+
+fn verify_fees(
+    verifier: &Verifier,
+    notification: &Notification,
+    _: Height,
+) -> Result<Verified<Vec<FeeIncome>>, VerificationError> {
+    let Notification::Fees(fees) = notification else { return Err(UNEXPECTED_NOTIFICATION) };
+    let header = verifier.resolve_header(fees.height, &fees.certified_header)?;
+    let bytes = verify_topic(&header, FEE_INCOME_TOPIC, &fees.income)?;
+    Ok(Verified { header, value: FeeIncome::decode_list(&bytes).map_err(EventError::from)? })
 }
 
 fn verify_block(
@@ -187,6 +212,21 @@ impl Client {
             is_sparse: false,
             probe_delay: Duration::ZERO,
             verify_notification,
+        };
+        self.open_stream(topic, from_height).await
+    }
+
+    /// Yields what the fee account has received at every height. Blocks before rules version 5 state no income.
+    pub async fn subscribe_fees(
+        &self,
+        from_height: Option<Height>,
+    ) -> Result<Stream<Vec<FeeIncome>>, ClientError> {
+        let topic = Topic {
+            methods: methods::FEES,
+            parameters: json!({"proofOnly": true}),
+            is_sparse: false,
+            probe_delay: Duration::ZERO,
+            verify_notification: Box::new(verify_fees),
         };
         self.open_stream(topic, from_height).await
     }

@@ -12,8 +12,8 @@ use jonquil_types::{Address, Timestamp};
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    AliasId, Order, OrderAliases, QueueEntry, build_alias_key, build_alias_prefix, build_grant_prefix,
-    build_order_key, decode_value,
+    AliasId, Order, OrderAliases, OrderExtension, QueueEntry, build_alias_key, build_alias_prefix,
+    build_grant_prefix, build_order_key, decode_value,
 };
 use crate::{GrantId, MarketId, Operation, OrderId};
 
@@ -109,9 +109,17 @@ impl Ledger<'_, '_> {
         self.overlay.get_value(&order.level.build_queue_key(order.sequence)).expect(SCHEMA_INVARIANT)
     }
 
+    fn write_aliases(&mut self, order: Order, aliases: OrderAliases) {
+        let value = self.read_queue_value(order);
+        let (entry, origin) = QueueEntry::decode_stored(value);
+        let value =
+            entry.encode_value(origin, &OrderExtension { aliases, ..QueueEntry::decode_extension(value) });
+        self.overlay.put_value(&order.level.build_queue_key(order.sequence), &value);
+    }
+
     /// Returns the alias of `order` that the current signer would replace, and the others.
     fn split_aliases(&self, order: Order) -> (Option<AliasId>, OrderAliases) {
-        let mut aliases = QueueEntry::decode_aliases(self.read_queue_value(order));
+        let mut aliases = QueueEntry::decode_extension(self.read_queue_value(order)).aliases;
         let is_own = |alias: &AliasId| !self.has_version_4() || alias.grant_id == self.order_origin.grant_id;
         (aliases.iter().position(is_own).map(|index| aliases.remove(index)), aliases)
     }
@@ -130,30 +138,26 @@ impl Ledger<'_, '_> {
             let grants = self.overlay.iter_prefix(&prefix, &prefix);
             let grant_ids: Vec<GrantId> =
                 grants.map(|(_, value)| decode_value(value).expect(SCHEMA_INVARIANT)).chain([0]).collect();
-            let (entry, origin) = QueueEntry::decode_stored(self.read_queue_value(order));
-            let (current, revoked): (Vec<_>, Vec<_>) = self
+            let (entry, _) = QueueEntry::decode_stored(self.read_queue_value(order));
+            let (current, revoked): (OrderAliases, _) = self
                 .split_aliases(order)
                 .1
                 .into_iter()
                 .partition(|alias| grant_ids.contains(&alias.grant_id));
             revoked.into_iter().for_each(|alias| self.delete_alias(entry, alias));
-            self.overlay.put_value(
-                &order.level.build_queue_key(order.sequence),
-                &entry.encode_value(origin, &current),
-            );
+            self.write_aliases(order, current);
         }
         self.is_within_reserve() && !self.split_aliases(order).1.is_full()
     }
 
     /// Replaces the current signer's alias of `order`. A full list loses its oldest element.
     fn set_alias(&mut self, order: Order, alias: Option<Alias>) {
-        let (entry, origin) = QueueEntry::decode_stored(self.read_queue_value(order));
+        let (entry, _) = QueueEntry::decode_stored(self.read_queue_value(order));
         let (old_alias, mut aliases) = self.split_aliases(order);
         // A cancel would otherwise find the order twice.
         let alias = alias.filter(|(alias, _)| alias.order_id != entry.order_id);
         aliases.extend(alias.map(|(alias, _)| alias));
-        let value = entry.encode_value(origin, &aliases);
-        self.overlay.put_value(&order.level.build_queue_key(order.sequence), &value);
+        self.write_aliases(order, aliases);
         if let Some(old_alias) = old_alias {
             self.delete_alias(entry, old_alias);
         }

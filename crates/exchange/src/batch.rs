@@ -55,8 +55,12 @@ impl TransactionContext<'_, '_, '_> {
     fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
         let trade_count = self.ledger.trades.len();
         self.ledger.overlay.begin_savepoint();
+        self.ledger.truncating_limit = None;
         let execute_item = |item_index: u32| match self.execute_item(items, item_index as usize) {
-            Ok(receipt) if receipt.is_incomplete() => Err((item_index, FailureReason::WorkLimit)),
+            Ok(receipt) if receipt.is_incomplete() => {
+                let limit = self.ledger.truncating_limit.filter(|_| self.ledger.has_version_5());
+                Err((item_index, limit.unwrap_or(FailureReason::WorkLimit)))
+            }
             result => result.map_err(|reason| (item_index, reason)),
         };
         let outcome: Result<Vec<Receipt>, _> = (0..items.len() as u32).map(execute_item).collect();
@@ -69,7 +73,7 @@ impl TransactionContext<'_, '_, '_> {
             Err((item_index, reason)) => {
                 self.ledger.overlay.roll_back_to_savepoint();
                 self.ledger.trades.truncate(trade_count);
-                self.ledger.order_count_change = 0;
+                (self.ledger.order_count_change, self.ledger.deposit_change) = (0, 0);
                 // A restored order may have a better price than the bound that was found without it.
                 let markets = items.iter().filter_map(Operation::get_market);
                 for market in markets.filter(|market| *market < self.parameters.market_count) {

@@ -6,10 +6,10 @@ use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    Balance, Level, LevelId, Order, OrderAliases, QueueEntry, build_level_prefix, build_order_key,
+    Balance, Level, LevelId, Order, OrderExtension, QueueEntry, build_level_prefix, build_order_key,
     convert_price_rank, decode_value, encode_inline,
 };
-use crate::{Fill, OrderId, Receipt, TimeInForce, Trade};
+use crate::{FailureReason, Fill, OrderId, Receipt, TimeInForce, Trade};
 
 #[derive(Clone, Copy)]
 pub struct NewOrder {
@@ -19,8 +19,14 @@ pub struct NewOrder {
     pub level: LevelId,
     pub quantity: u64,
     pub time_in_force: TimeInForce,
-    /// False if a limit on the state forbids one more open order.
-    pub can_rest: bool,
+    /// The limit on the state that forbids one more open order, if any.
+    pub exceeded_limit: Option<FailureReason>,
+}
+
+impl NewOrder {
+    pub fn can_rest(&self) -> bool {
+        self.time_in_force != TimeInForce::Ioc && self.exceeded_limit.is_none()
+    }
 }
 
 /// The progress of one incoming order. Its owner's balances are written once, after all fills.
@@ -74,6 +80,7 @@ impl Ledger<'_, '_> {
 
     /// Matches `order`, then rests or drops the unfilled quantity.
     pub fn execute_order(&mut self, order: NewOrder) -> Receipt {
+        self.open_bid_balance(order.level);
         let mut taker = Taker {
             owner: order.owner,
             order_id: order.order_id,
@@ -91,7 +98,8 @@ impl Ledger<'_, '_> {
             self.match_level(&mut taker, level_id, level);
         }
         let is_ioc = order.time_in_force == TimeInForce::Ioc;
-        taker.is_truncated |= !is_ioc && !order.can_rest && taker.remaining_quantity > 0;
+        self.truncating_limit = order.exceeded_limit.filter(|_| taker.is_matching());
+        taker.is_truncated |= self.truncating_limit.is_some();
         let resting_quantity = if is_ioc || taker.is_truncated { 0 } else { taker.remaining_quantity };
         if resting_quantity > 0 {
             self.insert_order(NewOrder { quantity: resting_quantity, ..order });
@@ -215,9 +223,10 @@ impl Ledger<'_, '_> {
         self.update_level(level_id, |level| sequence = level.append_order(quantity));
         let order = Order { level: level_id, sequence, quantity, time_in_force };
         self.put_entry(&build_order_key(owner, order_id), &order);
+        let extension = OrderExtension { deposit: self.pay_order_deposit(level_id), ..Default::default() };
         self.overlay.insert_value(
             &level_id.build_queue_key(sequence),
-            &QueueEntry { owner, order_id }.encode_value(self.order_origin, &[]),
+            &QueueEntry { owner, order_id }.encode_value(self.order_origin, &extension),
         );
         self.change_order_count(owner, 1);
     }
@@ -229,12 +238,13 @@ impl Ledger<'_, '_> {
             self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
         } else {
             self.overlay.delete_value(&order_key);
-            let mut aliases = OrderAliases::new();
+            let mut extension = OrderExtension::default();
             self.overlay.update_value(&order.level.build_queue_key(order.sequence), |value| {
-                aliases = QueueEntry::decode_aliases(value.expect(SCHEMA_INVARIANT));
+                extension = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT));
                 None::<&[u8]>
             });
-            for alias in aliases {
+            self.refund_order_deposit(entry.owner, order.level, extension.deposit);
+            for alias in extension.aliases {
                 self.delete_alias(entry, alias);
             }
             self.change_order_count(entry.owner, -1);

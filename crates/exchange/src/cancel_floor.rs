@@ -1,4 +1,4 @@
-//! The cancels of signers without an account, in a full state.
+//! The cancels of signers without an account, in a full state of rules versions 3 and 4. Later rules only let it expire.
 //!
 //! Such signers are free, so a page for each would make the state unbounded. One entry instead holds the greatest
 //! `valid_from` of their cancels. An account that is created while it exists treats its older orders as voided.

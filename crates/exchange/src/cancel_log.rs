@@ -87,9 +87,9 @@ impl CancelLog {
 impl VoidedOrders {
     pub fn find_reason(&self, market: MarketId, order_id: OrderId) -> Option<FailureReason> {
         if self.orders.contains(&(market, order_id)) {
-            return Some(FailureReason::OrderNotFound);
+            return Some(FailureReason::OrderVoided);
         }
-        self.is_incomplete.then_some(FailureReason::WorkLimit)
+        self.is_incomplete.then_some(FailureReason::CancelLogLimit)
     }
 
     /// As [`Self::find_reason`], for a schedule-cancel.
@@ -202,7 +202,7 @@ impl Ledger<'_, '_> {
             return;
         }
         let valid_from = self.order_origin.valid_from;
-        if !self.can_have_account(self.account) {
+        if !self.has_version_5() && !self.can_have_account(self.account) {
             return self.raise_cancel_floor(valid_from);
         }
         if let Some(floor) = self.find_cancel_floor(self.account) {
@@ -341,6 +341,6 @@ mod tests {
                 Operation::Place { market: 0, order_id: 1, side, price: 1, quantity: 1, time_in_force };
             ledger.find_voided_orders(&[order]).find_reason(0, 1)
         };
-        assert_eq!([find_reason(0), find_reason(100)], [Some(FailureReason::WorkLimit), None]);
+        assert_eq!([find_reason(0), find_reason(100)], [Some(FailureReason::CancelLogLimit), None]);
     }
 }

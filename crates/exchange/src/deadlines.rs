@@ -14,7 +14,7 @@ use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     DEADLINE_QUEUE_TAG, LAST_PASSED_DEADLINE_KEY, build_deadline_key, build_deadline_queue_key, decode_value,
 };
-use crate::{DecodeError, FailureReason, Query, RangeRequest, Receipt};
+use crate::{DEADLINE_DEPOSIT_COUNT, DecodeError, FailureReason, Query, RangeRequest, Receipt};
 
 /// The client library sets `valid_from` this long before the time of signing, because the block time may be behind
 /// its clock. An order counts as signed before a deadline if its `valid_from` is more than this before it.
@@ -74,6 +74,7 @@ impl Ledger<'_, '_> {
             self.budget.begin_transaction(owner, 0);
             let (_, next_order_id) = self.cancel_all_orders(owner, None, 0, None);
             self.flush_order_count();
+            self.delete_unused_balances();
             if next_order_id.is_some() {
                 break;
             }
@@ -115,15 +116,21 @@ impl Ledger<'_, '_> {
         require_condition(!has_expired_orders, FailureReason::DeadlinePassed)?;
         if let Some(old_deadline) = self.get_entry(&key) {
             self.overlay.delete_value(&build_deadline_queue_key(old_deadline, owner));
-        } else if deadline.is_some() && self.is_state_full() {
-            require_condition(self.count_account_orders() > 0, FailureReason::TooManyKeys)?;
+        } else if deadline.is_some() {
+            require_condition(
+                !self.is_state_full() || self.count_account_orders() > 0,
+                FailureReason::StateFull,
+            )?;
+            let deposit = self.compute_deposit(DEADLINE_DEPOSIT_COUNT);
+            self.pay_deposit(deposit.into())?;
+            self.record_entry_deposit(&key, deposit);
         }
         if let Some(deadline) = deadline {
             self.put_entry(&key, &deadline);
             self.put_entry(&build_deadline_queue_key(deadline, owner), &());
             self.deadlines.has_backlog |= deadline <= self.block_time;
         } else {
-            self.overlay.delete_value(&key);
+            self.delete_and_refund_entry(&key);
         }
         Ok(Receipt::EMPTY_SUCCESS)
     }

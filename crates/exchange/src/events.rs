@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use jonquil_types::{Address, BlockEvents, EventProof, Hash, Height, encode_value};
+use jonquil_types::{Address, BlockEvents, EventProof, EventTopic, Hash, Height, encode_value};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -65,6 +65,8 @@ pub struct LevelChange {
 pub enum EventError {
     #[error("the events of market {0} do not match the certified events root")]
     InvalidProof(MarketId),
+    #[error("the fees of topic {0} do not match the certified events root")]
+    InvalidFeeProof(EventTopic),
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }
@@ -95,6 +97,11 @@ pub fn verify_market_events(
         return Err(EventError::InvalidProof(market));
     }
     Ok(MarketEvents::from_bytes(bytes)?)
+}
+
+/// Returns the encoded events of each market that has any, by ascending market.
+pub fn iter_market_topics(events: &BlockEvents) -> impl Iterator<Item = (MarketId, &[u8])> {
+    events.iter_topics().map_while(|(topic, bytes)| Some((topic.try_into().ok()?, bytes)))
 }
 
 fn decode_level_totals(bytes: Option<&[u8]>) -> (u128, u32) {

@@ -9,14 +9,17 @@ use jonquil_types::{
 use crate::book::{NewOrder, get_counterpart};
 use crate::budget::WorkBudget;
 use crate::cancel_log::VoidedOrders;
+use crate::charges::ChargeList;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::payload::has_version_2_operation;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key};
+use crate::schema::{
+    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key,
+};
 use crate::{
-    AssetId, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, StateLimits,
-    TimeInForce, decode_payload, iter_named_accounts,
+    AssetId, Charges, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt,
+    StateLimits, TimeInForce, decode_payload, iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -91,7 +94,7 @@ impl Exchange {
             begin_version_2_block(&mut ledger, block);
         }
         let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
-        let mut receipts = ReceiptList::new(block);
+        let (mut receipts, mut charges) = (ReceiptList::new(block), ChargeList::default());
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
@@ -105,6 +108,7 @@ impl Exchange {
             for (request, transaction) in requests.iter().zip(batch) {
                 if request.is_skip {
                     receipts.push_skip(request);
+                    charges.push_charges(Charges::default());
                     ledger.transaction_index += 1;
                     continue;
                 }
@@ -115,7 +119,8 @@ impl Exchange {
                     FailureReason::InsufficientFee,
                 )
                 .and_then(|()| execute_request(&mut ledger, parameters, request))
-                .unwrap_or_else(Receipt::from);
+                .unwrap_or_else(|reason| reason.convert_to_version(ledger.rules_version).into());
+                charges.push_charges(ledger.take_charges());
                 receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
                 ledger.inherit_cancel_floors(missing_accounts);
                 ledger.transaction_index += 1;
@@ -130,6 +135,9 @@ impl Exchange {
         let mut receipts = receipts.encode_receipts();
         receipts.unfunded_removal_indexes = std::mem::take(&mut ledger.unfunded_removal_indexes);
         receipts.events = ledger.build_events(block.get_height());
+        if let Some(parameters) = parameters.filter(|_| block.get_rules_version() >= RulesVersion::V5) {
+            charges.write_events(parameters.fee_account, &mut receipts.events);
+        }
         receipts
     }
 }
@@ -143,12 +151,17 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.rules_version = block.get_rules_version();
     ledger.budget = WorkBudget::new(Some(block_cost));
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
+    if ledger.has_version_5() {
+        ledger.deposit = ledger.get_entry(DEPOSIT_KEY).unwrap_or(0);
+    }
     ledger.block_time = block.get_header().time;
     ledger.open_cancel_log(ledger.block_time);
     ledger.open_cancel_floor();
     ledger.initialize_order_counts();
     ledger.initialize_supplies();
     ledger.cancel_expired_orders();
+    // Those refunds belong to no transaction.
+    ledger.deposit_change = 0;
 }
 
 /// A transaction with its payload decoded.
@@ -185,7 +198,7 @@ fn execute_request(
     parameters: &Parameters,
     request: &Request,
 ) -> Result<Receipt, FailureReason> {
-    ledger.was_state_full = ledger.is_state_full();
+    ledger.was_state_full = ledger.is_account_limit_reached();
     let (owner, is_authorized) = ledger.find_payer(request);
     let is_fee_paid = ledger.charge_fee(owner, parameters);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
@@ -195,6 +208,9 @@ fn execute_request(
         FailureReason::InsufficientFee,
     )?;
     let PayloadView { delegation, operation, .. } = request.payload.as_ref().map_err(|reason| *reason)?;
+    if ledger.has_version_5() && parameters.fee == 0 {
+        require_condition(ledger.can_have_history(owner, false), FailureReason::NoAccount)?;
+    }
     ledger.account = owner;
     ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
     let mut voided_orders = VoidedOrders::default();
@@ -206,12 +222,13 @@ fn execute_request(
     let result =
         TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation, &[]);
     ledger.flush_order_count();
+    ledger.delete_unused_balances();
     if !is_fee_paid {
         require_condition(
             result.as_ref().is_ok_and(Receipt::has_removed_entry),
             FailureReason::InsufficientFee,
         )?;
-        // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
+        // The released holds and deposits pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
         ledger.overlay.record_unfunded_removal(request.signer, request.valid_from);
         ledger.unfunded_removal_indexes.push(ledger.transaction_index);
@@ -244,7 +261,7 @@ impl TransactionContext<'_, '_, '_> {
         let inherited_alias = self.find_inherited_alias(operation);
         let result = self.apply_operation(operation, later_items);
         self.update_aliases(operation, result.is_err(), inherited_alias);
-        result
+        result.map_err(|reason| reason.convert_to_version(self.ledger.rules_version))
     }
 
     fn apply_operation(
@@ -259,7 +276,8 @@ impl TransactionContext<'_, '_, '_> {
         match *operation {
             Operation::Transfer { to, asset, amount } => {
                 self.check_amount(asset, amount)?;
-                require_condition(self.ledger.can_have_balance(to, asset), FailureReason::TooManyKeys)?;
+                require_condition(self.ledger.can_have_balance(to, asset), FailureReason::StateFull)?;
+                self.ledger.open_recipient_balances(to, asset, amount)?;
                 self.ledger.transfer_amount(owner, to, asset, amount)?;
                 Ok(Receipt::EMPTY_SUCCESS)
             }
@@ -273,8 +291,9 @@ impl TransactionContext<'_, '_, '_> {
             }
             Operation::Place { market, order_id, side, price, quantity, time_in_force } => {
                 let level = LevelId { market, side, price };
-                let can_rest = time_in_force != TimeInForce::Ioc && self.ledger.can_add_order();
-                self.place_order(NewOrder { owner, order_id, level, quantity, time_in_force, can_rest })
+                let exceeded_limit =
+                    if time_in_force == TimeInForce::Ioc { None } else { self.ledger.find_exceeded_limit() };
+                self.place_order(NewOrder { owner, order_id, level, quantity, time_in_force, exceeded_limit })
             }
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old_order = self.get_open_order(market, order_id)?;
@@ -285,7 +304,7 @@ impl TransactionContext<'_, '_, '_> {
                     level,
                     quantity,
                     time_in_force,
-                    can_rest: true,
+                    exceeded_limit: None,
                 };
                 self.replace_order((order_id, old_order), order, post_only)
             }
@@ -307,7 +326,7 @@ impl TransactionContext<'_, '_, '_> {
             Operation::ScheduleCancel { deadline } => match self.voided_orders.find_deadline_reason() {
                 None => self.ledger.schedule_cancel(deadline),
                 // A later one has executed, which would have replaced this deadline anyway.
-                Some(FailureReason::OrderNotFound) => Ok(Receipt::EMPTY_SUCCESS),
+                Some(FailureReason::OrderVoided) => Ok(Receipt::EMPTY_SUCCESS),
                 Some(reason) => Err(reason),
             },
             Operation::Reduce { market, order_id, quantity } => {
@@ -334,12 +353,12 @@ impl TransactionContext<'_, '_, '_> {
     fn place_order(&mut self, order: NewOrder) -> Result<Receipt, FailureReason> {
         self.voided_orders.find_reason(order.level.market, order.order_id).map_or(Ok(()), Err)?;
         self.check_order(order, None, false)?;
-        let can_execute = order.can_rest
-            || order.time_in_force == TimeInForce::Ioc
-            || self.ledger.find_crossing_level(order.level).is_some();
+        if let Some(reason) = order.exceeded_limit {
+            require_condition(self.ledger.find_crossing_level(order.level).is_some(), reason)?;
+        }
         let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
         let can_receive = self.ledger.can_have_balance(order.owner, received_asset);
-        require_condition(can_execute && can_receive, FailureReason::TooManyKeys)?;
+        require_condition(can_receive, FailureReason::StateFull)?;
         Ok(self.ledger.execute_order(order))
     }
 
@@ -352,7 +371,7 @@ impl TransactionContext<'_, '_, '_> {
         let is_voided = self.voided_orders.find_reason(order.level.market, order.order_id).is_some();
         if is_voided {
             // A later order that reuses `old_order_id` is not the order that this replacement names.
-            require_condition(!self.ledger.is_later_order(old_order), FailureReason::OrderNotFound)?;
+            require_condition(!self.ledger.is_later_order(old_order), FailureReason::OrderVoided)?;
         } else {
             self.check_order(order, Some((old_order_id, old_order)), force_post_only)?;
         }
@@ -386,6 +405,7 @@ impl TransactionContext<'_, '_, '_> {
         let released = replaced.map_or(0, |(_, old)| old.level.compute_hold(old.quantity).1);
         let available = self.ledger.get_balance(owner, asset).free + released;
         require_condition(hold <= available, FailureReason::InsufficientBalance)?;
+        self.ledger.check_order_deposit(order, replaced.map(|(_, old)| old))?;
         let may_cross = !force_post_only && time_in_force != TimeInForce::PostOnly;
         require_condition(
             may_cross || self.ledger.find_crossing_level(level).is_none(),

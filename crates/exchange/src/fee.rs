@@ -44,7 +44,9 @@ impl Ledger<'_, '_> {
 
     /// Returns false, and writes nothing, if the free balance of `payer` is below the fee.
     pub fn charge_fee(&mut self, payer: Address, &Parameters { fee, fee_account, .. }: &Parameters) -> bool {
-        fee == 0 || self.transfer_amount(payer, fee_account, QUOTE_ASSET, fee).is_ok()
+        let is_paid = fee == 0 || self.transfer_amount(payer, fee_account, QUOTE_ASSET, fee).is_ok();
+        self.paid_fee = if is_paid { fee } else { 0 };
+        is_paid
     }
 
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a

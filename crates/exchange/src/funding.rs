@@ -10,7 +10,7 @@ use crate::draft_order::DraftOrder;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{OrderOrigin, build_balance_key};
+use crate::schema::{DEPOSIT_KEY, OrderOrigin, build_balance_key};
 use crate::{
     Delegation, Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side,
 };
@@ -31,12 +31,19 @@ fn compute_max_debit(item: &Operation) -> u128 {
 }
 
 /// Charges both a trade key and its account, which needs no read of the grant.
-fn add_debit(debits: &mut BlockDebits, fee: u64, Request { signer, payload, is_skip, .. }: &Request) {
+fn add_debit(
+    debits: &mut BlockDebits,
+    fee: u64,
+    deposit: u128,
+    Request { signer, payload, is_skip, .. }: &Request,
+) {
     if *is_skip {
         return;
     }
     let items = payload.iter().flat_map(|payload| payload.operation.get_items());
-    let amount = u128::from(fee) + items.map(compute_max_debit).sum::<u128>();
+    let compute_debit =
+        |item: &Operation| compute_max_debit(item) + deposit * u128::from(item.count_max_deposits());
+    let amount = u128::from(fee) + items.map(compute_debit).sum::<u128>();
     *debits.amounts.entry(*signer).or_default() += amount;
     let Ok(payload) = payload else { return };
     if let Some(delegation) = payload.delegation {
@@ -47,11 +54,23 @@ fn add_debit(debits: &mut BlockDebits, fee: u64, Request { signer, payload, is_s
     }
 }
 
+/// An ancestor is summed without the state, which has the amount of the deposit.
+fn add_deposit_count(debits: &mut BlockDebits, Request { signer, payload, .. }: &Request) {
+    let Ok(payload) = payload else { return };
+    let account = payload.delegation.map_or(*signer, |delegation| delegation.account);
+    let counts = payload.operation.get_items().iter().map(Operation::count_max_deposits);
+    *debits.deposit_counts.entry(account).or_default() += counts.sum::<u64>();
+}
+
 pub(crate) fn sum_debits(block: &Block, fee: u64) -> BlockDebits {
     let mut debits = BlockDebits::for_block(block);
+    debits.deposit_counts.reserve(block.get_transactions().len());
     for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
         batch.iter().for_each(Transaction::prefetch_header);
-        batch.iter().for_each(|transaction| add_debit(&mut debits, fee, &Request::new(transaction)));
+        for request in batch.iter().map(Request::new) {
+            add_debit(&mut debits, fee, 0, &request);
+            add_deposit_count(&mut debits, &request);
+        }
     }
     debits
 }
@@ -65,11 +84,16 @@ fn check_bounds(
     fee: u64,
 ) -> Vec<bool> {
     let (transactions, mut debits) = (block.get_transactions(), BlockDebits::for_block(block));
+    let deposit = u128::from(ledger.get_entry::<u64>(DEPOSIT_KEY).unwrap_or(0));
     let mut balances = HashMap::with_capacity(transactions.len());
     let mut verdicts = Vec::with_capacity(transactions.len());
     visit_requests(ledger, transactions, |ledger, request, payer| {
         let balance = *balances.entry(payer).or_insert_with(|| {
-            let debit = ancestors.iter().map(|(_, debits)| debits.get_amount(&payer)).sum();
+            let mut debit: u128 = ancestors.iter().map(|(_, debits)| debits.get_amount(&payer)).sum();
+            if deposit > 0 {
+                let counts = ancestors.iter().filter_map(|(_, debits)| debits.deposit_counts.get(&payer));
+                debit += deposit * u128::from(counts.sum::<u64>());
+            }
             ledger.get_balance(payer, QUOTE_ASSET).free.saturating_sub(debit)
         });
         let is_grant_changed = |Delegation { account, .. }| {
@@ -79,7 +103,7 @@ fn check_bounds(
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
         let is_covered = request.is_skip || balance >= debits.get_amount(&payer) + u128::from(fee);
         verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
-        add_debit(&mut debits, fee, request);
+        add_debit(&mut debits, fee, deposit, request);
     });
     verdicts
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::schema::{
-    BALANCE_TAG, Balance, InlineBytes, PARAMETERS_KEY, STATE_LIMITS_KEY, build_balance_key,
+    BALANCE_TAG, Balance, DEPOSIT_KEY, InlineBytes, PARAMETERS_KEY, STATE_LIMITS_KEY, build_balance_key,
     concatenate_parts, encode_inline, get_key_suffix,
 };
 use crate::{AssetId, DecodeError, ParametersQuery, Query, StateLimits};
@@ -91,13 +91,14 @@ pub fn build_genesis_state(
     parameters: Parameters,
     allocations: Vec<Allocation>,
 ) -> Result<State, GenesisStateError> {
-    build_limited_genesis_state(parameters, StateLimits::DEFAULT, allocations)
+    build_limited_genesis_state(parameters, StateLimits::DEFAULT, 0, allocations)
 }
 
-/// The default `limits` have no entry, so they leave the state root and the chain ID unchanged.
+/// The default `limits` and a `deposit` of 0 have no entry, so they leave the state root and the chain ID unchanged.
 pub fn build_limited_genesis_state(
     parameters: Parameters,
     limits: StateLimits,
+    deposit: u64,
     allocations: Vec<Allocation>,
 ) -> Result<State, GenesisStateError> {
     let (allocation_count, max_state_entries) = (allocations.len() as u64, limits.max_state_entries);
@@ -106,7 +107,9 @@ pub fn build_limited_genesis_state(
     if allocation_count >= max_state_entries {
         return Err(GenesisStateError::TooManyAllocations { allocation_count, max_state_entries });
     }
-    let entries = build_genesis_entries(parameters, allocations)?.chain(limits_entry);
+    let deposit_entry = (deposit > 0).then(|| (concatenate_parts(&[DEPOSIT_KEY]), encode_inline(&deposit)));
+    let mut entries = build_genesis_entries(parameters, allocations)?;
+    let entries = entries.next().into_iter().chain(deposit_entry).chain(entries).chain(limits_entry);
     Ok(State::from_entries(entries).expect("the entries are ascending and within the size limits"))
 }
 

@@ -65,6 +65,11 @@ impl LinkedReceipt {
         borsh::from_slice(bytes).map_err(|_| DecodeError("receipt"))
     }
 
+    /// Returns the account that `transaction`, whose receipt this is, has acted for. It has paid the charges.
+    pub fn get_sender(&self, transaction: &Transaction) -> Address {
+        Request::new(transaction).get_accounts(self.receipt.get_failure_reason()).0
+    }
+
     /// Returns `None` unless `transaction`, whose receipt this is, is in the history of `address`.
     pub fn find_link(&self, transaction: &Transaction, address: Address) -> Option<Link> {
         let (sender, recipient) = Request::new(transaction).get_accounts(self.receipt.get_failure_reason());
@@ -93,10 +98,17 @@ impl ReceiptList {
         let (sender, recipient) = request.get_accounts(failure);
         let recipient = recipient.filter(|_| failure.is_none() || ledger.has_version_3());
         let [sender_link, recipient_link] = [Some(sender), recipient].map(|address| {
-            let may_create = (!has_fee || failure.is_none()) && ledger.can_have_account(address?);
-            let link = ledger.append_entry(AccountList::History, address?, position, may_create)?;
+            let address = address?;
+            let link = ledger.append_entry(AccountList::History, address, position, false).or_else(|| {
+                let may_create = if ledger.has_version_5() {
+                    ledger.can_have_history(address, has_fee)
+                } else {
+                    (!has_fee || failure.is_none()) && ledger.can_have_account(address)
+                };
+                ledger.append_entry(AccountList::History, address, position, may_create)
+            })?;
             if link.previous.height == position.height {
-                self.supersede_link(link.previous.index as usize, address?);
+                self.supersede_link(link.previous.index as usize, address);
             }
             Some(link)
         });

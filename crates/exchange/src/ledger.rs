@@ -11,7 +11,7 @@ use crate::deadlines::DeadlineSummary;
 use crate::schema::{
     Balance, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key, decode_value, encode_inline,
 };
-use crate::{AssetId, FailureReason, Market, MarketId, Side, StateLimits, Trade};
+use crate::{AssetId, FailureReason, Market, MarketId, QUOTE_ASSET, Side, StateLimits, Trade};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -40,8 +40,18 @@ pub struct Ledger<'a, 'state> {
     pub order_origin: OrderOrigin,
     /// The open orders that `account` has gained in the current transaction, and that its stored count lacks.
     pub order_count_change: i32,
-    /// Whether the state was full at the start of the current transaction.
+    /// Whether the state had no room for an account at the start of the current transaction.
     pub was_state_full: bool,
+    /// The limit on the state that has dropped the remainder of the last order, if any.
+    pub truncating_limit: Option<FailureReason>,
+    /// The deposit for one new entry.
+    pub deposit: u64,
+    /// The fee that the current transaction has paid.
+    pub paid_fee: u64,
+    /// The deposits that `account` has paid in the current transaction, less those refunded to it.
+    pub deposit_change: i128,
+    /// The balances that the end of the current transaction deletes if they have a deposit and are unused.
+    pub emptied_balances: Vec<(Address, AssetId)>,
 }
 
 impl<'a, 'state> Ledger<'a, 'state> {
@@ -64,6 +74,11 @@ impl<'a, 'state> Ledger<'a, 'state> {
             order_origin: OrderOrigin::default(),
             order_count_change: 0,
             was_state_full: false,
+            truncating_limit: None,
+            deposit: 0,
+            paid_fee: 0,
+            deposit_change: 0,
+            emptied_balances: Vec::new(),
         }
     }
 
@@ -80,6 +95,11 @@ impl<'a, 'state> Ledger<'a, 'state> {
     /// Earlier rules keep eight aliases for an ID and one for an order, and a cancel-all matches none.
     pub fn has_version_4(&self) -> bool {
         self.rules_version >= RulesVersion::V4
+    }
+
+    /// Earlier rules have no deposits and state no fees, and they execute the cancels of a signer without an account.
+    pub fn has_version_5(&self) -> bool {
+        self.rules_version >= RulesVersion::V5
     }
 
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {
@@ -133,6 +153,9 @@ impl<'a, 'state> Ledger<'a, 'state> {
             let (Balance { free, held }, suffix) = Balance::decode_stored(bytes);
             let free = change_amount(free, credit.free, debit.free);
             let held = change_amount(held, credit.held, debit.held);
+            if free == 0 && held == 0 && asset != QUOTE_ASSET {
+                self.emptied_balances.push((address, asset));
+            }
             Some(Balance { free, held }.encode_value(suffix))
         });
     }
@@ -152,6 +175,9 @@ impl<'a, 'state> Ledger<'a, 'state> {
         self.overlay.try_put_value(&build_balance_key(from, asset), |bytes| {
             let (balance, suffix) = Balance::decode_stored(bytes);
             let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
+            if free == 0 && asset != QUOTE_ASSET {
+                self.emptied_balances.push((from, asset));
+            }
             Ok::<_, FailureReason>(Balance { free, ..balance }.encode_value(suffix))
         })?;
         self.credit_free(to, asset, amount.into());

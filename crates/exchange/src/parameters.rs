@@ -11,7 +11,7 @@ use serde_with::{DisplayFromStr, DurationMicroSeconds, serde_as};
 
 use crate::query::decode_entries;
 use crate::schema::{
-    ASSET_TAG, BLOCK_INTERVAL_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
+    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
     build_numbered_key, decode_value, get_key_suffix,
 };
 use crate::{
@@ -24,6 +24,10 @@ use crate::{
 pub struct ChainParameters {
     #[serde(flatten)]
     pub base: Parameters,
+    /// Held in asset 0 for each new state entry.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default)]
+    pub deposit: u64,
     #[serde(flatten)]
     pub limits: StateLimits,
     #[serde_as(as = "DurationMicroSeconds")]
@@ -125,8 +129,10 @@ impl Query for ChainParametersQuery {
         };
         let build_market = |market| Market::from_entry(market, markets.remove(&market));
         let interval_us = decode_entries(&ranges[5], |_, value| decode_value(value))?.pop();
+        let deposit_entry = ranges[0].entries.iter().find(|(key, _)| key == DEPOSIT_KEY);
         Ok(ChainParameters {
             base,
+            deposit: deposit_entry.map_or(Ok(0), |(_, value)| decode_value(value))?,
             limits: StateLimitsQuery.decode_ranges(&ranges[1..])?,
             block_interval: interval_us.map_or(self.genesis_interval, Duration::from_micros),
             assets: (0..base.asset_count).map(build_asset).collect(),

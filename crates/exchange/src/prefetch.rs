@@ -87,6 +87,7 @@ impl Ledger<'_, '_> {
         for (owner, order_id, new_price) in orders {
             if let Some(order) = self.get_entry::<Order>(&build_order_key(owner, order_id)) {
                 keys.extend(list_cancel_keys(owner, order));
+                keys.extend((self.deposit > 0).then(|| build_balance_key(owner, order.level.market + 1)));
                 keys.extend(new_price.map(|price| LevelId { price, ..order.level }.build_level_key()));
             }
         }
@@ -148,7 +149,10 @@ mod tests {
         for stride in [1, 2, 3, 64] {
             let build_entry = |order_id| {
                 let entry = QueueEntry { owner: jonquil_types::PublicKey([0; 32]), order_id };
-                (level_id.build_queue_key(order_id * stride), entry.encode_value(Default::default(), &[]))
+                (
+                    level_id.build_queue_key(order_id * stride),
+                    entry.encode_value(Default::default(), &Default::default()),
+                )
             };
             let state = State::from_entries((0..order_count).map(build_entry)).unwrap();
             let level = Level { next_sequence: order_count * stride, ..Level::default() };

@@ -139,7 +139,7 @@ pub struct OpenOrdersQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AllOpenOrdersQuery(pub OpenOrdersQuery);
 
-/// Lists each asset that the account has ever held, and asset 0 once it has any history.
+/// Lists each asset that the account holds, asset 0 once it has any history, and possibly empty balances.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub address: Address,
@@ -153,7 +153,7 @@ pub struct AssetBalance {
     pub asset: AssetId,
     #[serde_as(as = "DisplayFromStr")]
     pub free: u128,
-    /// Held by open orders.
+    /// Held by open orders, and for asset 0 also as deposits.
     #[serde_as(as = "DisplayFromStr")]
     pub held: u128,
 }
@@ -204,7 +204,7 @@ pub struct OpenOrder {
 }
 
 impl Account {
-    /// Returns zero amounts for an asset that the account never held.
+    /// Returns zero amounts for an asset without a balance.
     pub fn get_balance(&self, asset: AssetId) -> AssetBalance {
         let balance = self.balances.iter().find(|balance| balance.asset == asset);
         balance.copied().unwrap_or(AssetBalance { asset, free: 0, held: 0 })

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::batch::read_batch_list;
-use crate::{DecodeError, GrantId, LinkedReceipt, OrderId, PayloadError, Side};
+use crate::{DecodeError, FailureReason, GrantId, LinkedReceipt, OrderId, Side};
 
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -65,68 +65,6 @@ pub struct Fill {
     pub quantity: u64,
 }
 
-/// New reasons go at the end, because the variant index is certified.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    thiserror::Error,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum FailureReason {
-    #[error("the free balance of asset 0 is below the fee")]
-    InsufficientFee,
-    #[error("the payload is malformed or its memo is too long")]
-    MalformedPayload,
-    #[error("the recipient or the trade key is a small-order key, for which anyone can sign")]
-    SmallOrderRecipient,
-    #[error("the asset does not exist")]
-    UnknownAsset,
-    #[error("the market does not exist")]
-    UnknownMarket,
-    #[error("amount, price and quantity must be greater than 0")]
-    ZeroAmount,
-    #[error("price * quantity exceeds 2^64 - 1")]
-    Overflow,
-    #[error("the free balance is below the amount to transfer, to burn or to hold")]
-    InsufficientBalance,
-    #[error("the account already has an open order with this order_id")]
-    DuplicateOrderId,
-    #[error("the account has no open order with this order_id in this market, or a later cancel voided it")]
-    OrderNotFound,
-    #[error("the post-only order crosses the book")]
-    PostOnlyCrosses,
-    #[error("the signer is not a trade key of the account with this grant_id, or a trade key cannot do this")]
-    UnauthorizedKey,
-    #[error("the key is already a trade key of the account")]
-    DuplicateKey,
-    #[error("the key is not a trade key of the account")]
-    KeyNotFound,
-    #[error("the state is full, or the account is at its limit of open orders or trade keys")]
-    TooManyKeys,
-    #[error("the item reaches more open orders, or was overtaken by more cancels, than the limits allow")]
-    WorkLimit,
-    #[error(
-        "the account's cancel deadline has passed: the order was signed before it, or its orders are still being removed"
-    )]
-    DeadlinePassed,
-    #[error("the signer is not the issuer of the asset")]
-    NotIssuer,
-    #[error("the price is not a multiple of the market's tick size")]
-    InvalidPrice,
-    #[error("the quantity is not a multiple of the market's lot size")]
-    InvalidQuantity,
-}
-
 impl Receipt {
     /// The receipt of a successful transfer, cancel or revocation.
     pub const EMPTY_SUCCESS: Self =
@@ -170,17 +108,5 @@ impl Receipt {
 impl From<FailureReason> for Receipt {
     fn from(reason: FailureReason) -> Self {
         Self::Failure { reason }
-    }
-}
-
-impl From<PayloadError> for FailureReason {
-    fn from(error: PayloadError) -> Self {
-        match error {
-            PayloadError::Malformed(_) | PayloadError::MemoTooLong(_) | PayloadError::InvalidBatchItem(_) => {
-                Self::MalformedPayload
-            }
-            PayloadError::SmallOrderRecipient => Self::SmallOrderRecipient,
-            PayloadError::ForbiddenForTradeKey => Self::UnauthorizedKey,
-        }
     }
 }

@@ -3,10 +3,11 @@
 //! | Key | Value |
 //! |---|---|
 //! | `0` | [`Parameters`](crate::Parameters) |
-//! | `1 ‖ address ‖ asset` | [`Balance`], and for asset 0 the [`ListHeads`](crate::ListHeads) |
+//! | `0 ‖ 1` | The deposit per entry as a `u64`, unless it is 0. Released clients ignore it in the range of key `0` |
+//! | `1 ‖ address ‖ asset` | [`Balance`], and the [`ListHeads`](crate::ListHeads) for asset 0 or a [`BalanceDeposit`], without trailing zeros |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
-//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and a counted list of [`AliasId`], without trailing zeros |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and [`OrderExtension`], without trailing zeros |
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
@@ -23,10 +24,12 @@
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
 //! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
+//! | `21 ‖ key` | The deposit of the trade key or the deadline with that key as a `u64`, which its account has paid |
 //! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.
+//! Only version 5 and later write deposits.
 
 use std::io::{self, Read};
 
@@ -39,6 +42,7 @@ use crate::ledger::SCHEMA_INVARIANT;
 use crate::{AssetId, DecodeError, GrantId, MAX_ORDER_ALIASES, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
+pub const DEPOSIT_KEY: &[u8] = &[0, 1];
 pub const BALANCE_TAG: u8 = 1;
 pub const ORDER_TAG: u8 = 2;
 pub const LEVEL_TAG: u8 = 3;
@@ -59,6 +63,7 @@ pub const MARKET_TAG: u8 = 17;
 pub const BLOCK_INTERVAL_KEY: &[u8] = &[18];
 const ALIAS_TAG: u8 = 19;
 pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
+pub const ENTRY_DEPOSIT_TAG: u8 = 21;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -67,8 +72,19 @@ pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     pub free: u128,
-    /// The sum that the account's open orders hold.
+    /// The sum that the account's open orders hold, and for asset 0 the deposits that the account has paid.
     pub held: u128,
+}
+
+/// Follows a balance of another asset than 0 for which a deposit was paid.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BalanceDeposit {
+    /// It is greater than 0.
+    pub amount: u64,
+    /// The open bids with a deposit whose fill would credit the balance.
+    pub bid_count: u32,
+    /// `None` for the owner of the balance.
+    pub payer: Option<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -124,6 +140,15 @@ pub struct AliasId {
 
 /// At most one for each signer.
 pub type OrderAliases = ArrayVec<AliasId, MAX_ORDER_ALIASES>;
+
+/// What a queue entry has after the origin of its order.
+#[derive(Clone, Debug, Default)]
+pub struct OrderExtension {
+    /// Encoded after their count as a `u8`.
+    pub aliases: OrderAliases,
+    /// What the owner has paid for the entries of the order.
+    pub deposit: u64,
+}
 
 /// The counters are never deleted, so that an account does not reuse a grant ID.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -285,10 +310,16 @@ impl LevelId {
 impl QueueEntry {
     const FIXED_LENGTH: usize = size_of::<(Self, OrderOrigin)>();
 
-    pub fn encode_value(self, origin: OrderOrigin, aliases: &[AliasId]) -> ArrayVec<u8, MAX_VALUE_BYTES> {
+    pub fn encode_value(
+        self,
+        origin: OrderOrigin,
+        extension: &OrderExtension,
+    ) -> ArrayVec<u8, MAX_VALUE_BYTES> {
+        let OrderExtension { aliases, deposit } = extension;
         let mut bytes = ArrayVec::new();
         let result = (self, origin, aliases.len() as u8).serialize(&mut bytes);
         let result = result.and_then(|()| aliases.iter().try_for_each(|alias| alias.serialize(&mut bytes)));
+        let result = result.and_then(|()| deposit.serialize(&mut bytes));
         result.expect("a queue entry with MAX_ORDER_ALIASES fits a value");
         bytes.truncate(compute_trimmed_length(&bytes).max(size_of::<Self>()));
         bytes
@@ -301,15 +332,27 @@ impl QueueEntry {
     }
 
     /// Decodes the rest of such a value.
-    pub fn decode_aliases(bytes: &[u8]) -> OrderAliases {
-        let Some([count, bytes @ ..]) = bytes.get(Self::FIXED_LENGTH..) else { return OrderAliases::new() };
+    pub fn decode_extension(bytes: &[u8]) -> OrderExtension {
+        let Some([count, bytes @ ..]) = bytes.get(Self::FIXED_LENGTH..) else {
+            return OrderExtension::default();
+        };
         let mut padded = bytes.chain(io::repeat(0));
-        (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect()
+        let aliases =
+            (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect();
+        OrderExtension { aliases, deposit: u64::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT) }
+    }
+}
+
+impl BalanceDeposit {
+    /// Decodes the suffix of a balance of the node's own state.
+    pub fn decode_stored(suffix: &[u8]) -> Option<Self> {
+        let decode_padded = || Self::deserialize_reader(&mut suffix.chain(io::repeat(0)));
+        (!suffix.is_empty()).then(|| decode_padded().expect(SCHEMA_INVARIANT))
     }
 }
 
 /// Decodes up to 16 little-endian bytes. Two overlapping reads avoid the stall of reading back a padded copy.
-fn decode_amount(bytes: &[u8]) -> Option<u128> {
+pub fn decode_amount(bytes: &[u8]) -> Option<u128> {
     let read_word = |word: &[u8; 4]| u64::from(u32::from_le_bytes(*word));
     match bytes.len() {
         length @ 4..=8 => Some(

@@ -9,7 +9,7 @@ use jonquil_types::{Address, ParameterChange};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    ASSET_TAG, BLOCK_INTERVAL_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
+    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
     build_numbered_key,
 };
 use crate::{
@@ -32,6 +32,8 @@ pub enum Setting {
     FeeAccount(Address),
     MaxStateEntries(u64),
     MaxAccountOrders(u32),
+    /// The deposit for each new state entry. Those that were paid keep their amount.
+    Deposit(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +75,7 @@ impl ChainParameters {
                 Setting::Asset(asset, definition) => self.set_asset(asset, definition)?,
                 Setting::Market(market) => self.set_market(market)?,
                 Setting::Fee(fee) => self.base.fee = fee,
+                Setting::Deposit(deposit) => self.deposit = deposit,
                 Setting::FeeAccount(address) => self.base.fee_account = address,
                 Setting::MaxStateEntries(0) => return Err(SettingError::ZeroValue("max_state_entries")),
                 Setting::MaxStateEntries(count) => self.limits.max_state_entries = count,
@@ -134,6 +137,12 @@ impl Ledger<'_, '_> {
         }
         let old = self.read_chain_parameters();
         let Ok(new) = old.clone().apply_change(change) else { return };
+        let mut settings = decode_settings(&change.settings).into_iter().flatten();
+        if !self.has_version_5() && settings.any(|setting| matches!(setting, Setting::Deposit(_))) {
+            // Earlier rules cannot decode that setting.
+            return;
+        }
+        self.overlay.update_value(DEPOSIT_KEY, |_| (new.deposit > 0).then(|| new.deposit.to_le_bytes()));
         self.put_entry(PARAMETERS_KEY, &new.base);
         self.put_entry(STATE_LIMITS_KEY, &new.limits);
         for asset in new.assets.iter().filter(|it| old.assets.get(usize::from(it.asset)) != Some(it)) {

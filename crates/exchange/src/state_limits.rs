@@ -11,16 +11,20 @@ use crate::schema::{
     CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, STATE_LIMITS_KEY, build_balance_key, build_balance_prefix,
     build_order_count_key, decode_value,
 };
-use crate::{AssetId, DecodeError, QUOTE_ASSET, Query, RangeRequest};
+use crate::{AssetId, DecodeError, FailureReason, QUOTE_ASSET, Query, RangeRequest};
 
 /// Existing accounts can receive new assets until the state exceeds its limit by that limit divided by this.
 pub const BALANCE_RESERVE_DIVISOR: u64 = 4;
+/// Accounts are permanent, so no new one takes the last part of the limit: that limit divided by this.
+pub const ORDER_RESERVE_DIVISOR: u64 = 8;
+/// Entries beyond the reserve for balances with which a chain without a fee or deposit gives new signers a history.
+pub const SIGNER_RESERVE_ENTRIES: u64 = 1 << 16;
 
 /// Parameters of the chain. A state without their entry has the default values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct StateLimits {
-    /// At this [`count_state_entries`], no order, trade key or account is created.
+    /// At this [`count_state_entries`], no order or trade key is created.
     pub max_state_entries: u64,
     /// Limit on the open orders of one account.
     pub max_account_orders: u32,
@@ -64,6 +68,20 @@ impl Ledger<'_, '_> {
         self.count_entries() >= self.limits.max_state_entries
     }
 
+    pub(crate) fn is_account_limit_reached(&self) -> bool {
+        let limit = self.limits.max_state_entries;
+        self.count_entries() >= limit - if self.has_version_5() { limit / ORDER_RESERVE_DIVISOR } else { 0 }
+    }
+
+    /// Whether rules version 5 give `address` a history. Only where nothing is charged does a signer get an account
+    /// from its own transaction.
+    pub(crate) fn can_have_history(&mut self, address: Address, has_fee: bool) -> bool {
+        let limit = self.limits.max_state_entries;
+        let excess_count = self.count_entries().saturating_sub(limit);
+        let has_room = excess_count < limit / BALANCE_RESERVE_DIVISOR + SIGNER_RESERVE_ENTRIES;
+        (!has_fee && self.deposit == 0 && has_room) || self.has_account(address)
+    }
+
     pub(crate) fn has_account(&mut self, address: Address) -> bool {
         let prefix = build_balance_prefix(address);
         self.overlay.get_value(&build_balance_key(address, QUOTE_ASSET)).is_some()
@@ -92,9 +110,12 @@ impl Ledger<'_, '_> {
         stored_count.saturating_add_signed(self.order_count_change)
     }
 
-    /// Whether the account of the current transaction can have one more open order.
-    pub(crate) fn can_add_order(&self) -> bool {
-        self.count_account_orders() < self.limits.max_account_orders && !self.is_state_full()
+    /// Returns the limit that forbids one more open order of the current transaction's account.
+    pub(crate) fn find_exceeded_limit(&self) -> Option<FailureReason> {
+        if self.count_account_orders() >= self.limits.max_account_orders {
+            return Some(FailureReason::TooManyOrders);
+        }
+        self.is_state_full().then_some(FailureReason::StateFull)
     }
 
     /// The changes of the current account are summed until its transaction ends, so a requote writes no count.

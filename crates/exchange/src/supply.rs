@@ -29,7 +29,8 @@ impl Ledger<'_, '_> {
         amount: u64,
     ) -> Result<Receipt, FailureReason> {
         self.check_issuer(asset)?;
-        require_condition(self.can_have_balance(to, asset), FailureReason::TooManyKeys)?;
+        require_condition(self.can_have_balance(to, asset), FailureReason::StateFull)?;
+        self.open_recipient_balances(to, asset, 0)?;
         self.credit_free(to, asset, amount.into());
         Ok(self.change_supply(asset, amount.into()))
     }

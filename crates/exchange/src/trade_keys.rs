@@ -15,7 +15,9 @@ use crate::schema::{
     GrantCounters, build_grant_counters_key, build_grant_key, build_grant_prefix, decode_value,
     get_key_suffix,
 };
-use crate::{DecodeError, Delegation, FailureReason, GrantId, Query, RangeRequest, Receipt};
+use crate::{
+    DecodeError, Delegation, FailureReason, GrantId, Query, RangeRequest, Receipt, TRADE_KEY_DEPOSIT_COUNT,
+};
 
 pub const MAX_TRADE_KEYS: u32 = 64;
 
@@ -76,7 +78,13 @@ impl Ledger<'_, '_> {
     pub fn grant_key(&mut self, account: Address, key: PublicKey) -> Result<Receipt, FailureReason> {
         let GrantCounters { key_count, last_grant_id } = self.get_grant_counters(account);
         require_condition(self.get_grant_id(account, key).is_none(), FailureReason::DuplicateKey)?;
-        require_condition(key_count < MAX_TRADE_KEYS && !self.is_state_full(), FailureReason::TooManyKeys)?;
+        require_condition(key_count < MAX_TRADE_KEYS, FailureReason::TooManyKeys)?;
+        require_condition(!self.is_state_full(), FailureReason::StateFull)?;
+        // The first grant creates the counters, which are permanent.
+        let counter_deposit = self.compute_deposit((last_grant_id == 0).into());
+        let key_deposit = self.compute_deposit(TRADE_KEY_DEPOSIT_COUNT);
+        self.pay_deposit(u128::from(counter_deposit) + u128::from(key_deposit))?;
+        self.record_entry_deposit(&build_grant_key(account, key), key_deposit);
         let grant_id = last_grant_id + 1;
         let counters = GrantCounters { key_count: key_count + 1, last_grant_id: grant_id };
         self.put_entry(&build_grant_counters_key(account), &counters);
@@ -90,7 +98,7 @@ impl Ledger<'_, '_> {
         let mut counters = self.get_grant_counters(account);
         counters.key_count -= 1;
         self.put_entry(&build_grant_counters_key(account), &counters);
-        self.overlay.delete_value(&build_grant_key(account, key));
+        self.delete_and_refund_entry(&build_grant_key(account, key));
         Ok(Receipt::EMPTY_SUCCESS)
     }
 }

@@ -89,7 +89,7 @@ fn only_an_executed_schedule_cancel_overtakes_another() {
         chain.commit_timed(1, 2, build_batch(mode, &items));
         assert_eq!(chain.commit_timed(1, 1, SCHEDULE), Receipt::EMPTY_SUCCESS);
         assert_eq!(chain.run_query(CancelDeadlineQuery { address: get_address(1) }).deadline, expected);
-        assert_eq!(chain.commit_timed(1, 1, build_order(7, Side::Sell, 10, 1)), OrderNotFound.into());
+        assert_eq!(chain.commit_timed(1, 1, build_order(7, Side::Sell, 10, 1)), OrderVoided.into());
     }
 }
 
@@ -99,7 +99,7 @@ fn full_state_refuses_a_deadline_only_to_an_account_without_orders() {
     chain.commit_operations((0..20).map(|id| (1, build_order(id, Side::Sell, 10, 1))));
     assert_eq!(
         chain.commit_operations([(1, SCHEDULE), (2, SCHEDULE)]),
-        [Receipt::EMPTY_SUCCESS, TooManyKeys.into()]
+        [Receipt::EMPTY_SUCCESS, StateFull.into()]
     );
 }
 

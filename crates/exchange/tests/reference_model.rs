@@ -10,7 +10,7 @@ use jonquil_exchange::*;
 use jonquil_types::{Address, Block, Height, RulesVersion, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
-use support::{Chain, get_address};
+use support::{Chain, Statements, get_address};
 
 const ACCOUNT_COUNT: u64 = 5;
 /// The genesis has the assets up to 2.
@@ -33,6 +33,15 @@ struct Alias {
     is_version_4: bool,
 }
 
+/// An entry of an account, other than an order, that can have a deposit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Entry {
+    Balance(AssetId),
+    GrantCounter,
+    TradeKey(Address),
+    Deadline,
+}
+
 #[derive(Clone, Default)]
 struct Model {
     /// Free plus held.
@@ -49,6 +58,15 @@ struct Model {
     is_version_2: bool,
     is_version_3: bool,
     is_version_4: bool,
+    is_version_5: bool,
+    /// The parameter, which only version 5 applies.
+    deposit: u64,
+    /// The deposit of the newest order with each owner and ID. It counts only while that order is open.
+    order_deposits: BTreeMap<(Address, OrderId), i128>,
+    /// The payer and the amount, which is not 0.
+    entry_deposits: BTreeMap<(Address, Entry), (Address, i128)>,
+    /// Those of the transactions of the current block.
+    charges: Vec<Charges>,
     /// Oldest first. An element counts only while its order is open.
     aliases: Vec<Alias>,
     /// The items of the current batch that have yet to start.
@@ -81,7 +99,86 @@ impl Model {
         let holds =
             self.orders.iter().filter(|(owner, _)| *owner == address).map(|(_, order)| get_hold(order));
         let held: i128 = holds.filter(|hold| hold.0 == asset).map(|hold| hold.1).sum();
+        let held = held + if asset == 0 { self.sum_deposits(address) } else { 0 };
         (self.totals.get(&(address, asset)).unwrap_or(&0) - held, held)
+    }
+
+    fn compute_deposit(&self, entry_count: i128) -> i128 {
+        if self.is_version_5 { entry_count * i128::from(self.deposit) } else { 0 }
+    }
+
+    fn sum_deposits(&self, payer: Address) -> i128 {
+        let orders = self.orders.iter().filter(|(owner, _)| *owner == payer);
+        let entries = self.entry_deposits.values().filter(|it| it.0 == payer).map(|it| it.1);
+        orders.map(|(_, order)| self.order_deposits[&(payer, order.order_id)]).chain(entries).sum()
+    }
+
+    /// Does nothing if the entry exists.
+    fn create_entry(&mut self, payer: Address, owner: Address, entry: Entry) -> Result<(), FailureReason> {
+        let exists = match entry {
+            Entry::Balance(0) => self.has_account(owner),
+            Entry::Balance(asset) => self.totals.contains_key(&(owner, asset)),
+            Entry::GrantCounter => self.grants.contains_key(&owner),
+            Entry::TradeKey(key) => self.list_keys(owner).iter().any(|it| it.key == key),
+            Entry::Deadline => self.deadlines.contains_key(&owner),
+        };
+        let entry_count = match entry {
+            Entry::TradeKey(_) => 2,
+            Entry::Deadline => 3,
+            _ => 1,
+        };
+        if !exists && self.compute_deposit(1) > 0 {
+            self.entry_deposits.insert((owner, entry), (payer, self.compute_deposit(entry_count)));
+            if let Entry::Balance(asset) = entry {
+                self.totals.insert((owner, asset), 0);
+            }
+        }
+        if self.get_balance(payer, 0).0 < 0 { Err(InsufficientDeposit) } else { Ok(()) }
+    }
+
+    /// `payer` has been debited.
+    fn credit_recipient(
+        &mut self,
+        payer: Address,
+        to: Address,
+        asset: AssetId,
+        amount: i128,
+    ) -> Result<Receipt, FailureReason> {
+        self.create_entry(payer, to, Entry::Balance(0))?;
+        self.create_entry(payer, to, Entry::Balance(asset))?;
+        *self.totals.entry((to, asset)).or_default() += amount;
+        Ok(Receipt::EMPTY_SUCCESS)
+    }
+
+    fn delete_unused_balances(&mut self) {
+        for key in Vec::from_iter(self.entry_deposits.keys().copied()) {
+            let (owner, Entry::Balance(asset @ 1..)) = key else { continue };
+            let has_bid = self.orders.iter().any(|(other, order)| {
+                (*other, order.market + 1, order.side) == (owner, asset, Side::Buy)
+                    && self.order_deposits[&(owner, order.order_id)] > 0
+            });
+            if !has_bid && self.totals[&(owner, asset)] == 0 {
+                self.totals.remove(&(owner, asset));
+                self.entry_deposits.remove(&key);
+            }
+        }
+    }
+
+    fn has_account(&self, address: Address) -> bool {
+        self.totals.contains_key(&(address, 0)) || self.entries.iter().any(|entry| entry.1 == address)
+    }
+
+    fn select_reason(&self, reason: FailureReason, earlier_reason: FailureReason) -> FailureReason {
+        if self.is_version_5 { reason } else { earlier_reason }
+    }
+
+    fn charge_fee(&mut self, payer: Address, fee: u64) -> bool {
+        let can_pay = self.get_balance(payer, 0).0 >= fee.into();
+        if can_pay && fee > 0 {
+            self.move_amount(payer, get_address(0), 0, fee.into());
+            self.charges.last_mut().unwrap().fee = fee;
+        }
+        can_pay
     }
 
     fn move_amount(&mut self, from: Address, to: Address, asset: AssetId, amount: i128) {
@@ -116,10 +213,9 @@ impl Model {
             self.list_keys(account).contains(&TradeKey { key: signer, grant_id }).then_some(account)
         });
         let payer = owner.filter(|_| !is_forbidden).unwrap_or(signer);
-        let can_pay = self.get_balance(payer, 0).0 >= fee.into();
-        if can_pay {
-            self.move_amount(payer, get_address(0), 0, fee.into());
-        }
+        self.charges.push(Charges::default());
+        let (old_deposits, can_pay) = (self.sum_deposits(payer), self.charge_fee(payer, fee));
+        let has_history = (fee == 0 && self.compute_deposit(1) == 0) || self.has_account(payer);
         let recipient =
             if let Transfer { to, .. } | Mint { to, .. } = payload.operation { Some(to) } else { None };
         let receipt = match owner {
@@ -129,11 +225,15 @@ impl Model {
             }
             _ if !can_pay => InsufficientFee.into(),
             _ if is_malformed => MalformedPayload.into(),
-            _ if is_forbidden => UnauthorizedKey.into(),
+            _ if is_forbidden => self.select_reason(ForbiddenOperation, UnauthorizedKey).into(),
+            _ if !has_history => NoAccount.into(),
             _ => self.execute_atomically(payer, payload.operation.clone()),
         };
+        self.delete_unused_balances();
+        let (change, charges) = (self.sum_deposits(payer) - old_deposits, self.charges.last_mut().unwrap());
+        *(if change > 0 { &mut charges.deposit } else { &mut charges.refund }) = change.unsigned_abs();
         if self.is_version_2
-            && !matches!(receipt.get_failure_reason(), Some(InsufficientFee | UnauthorizedKey))
+            && !matches!(receipt.get_failure_reason(), Some(InsufficientFee | UnauthorizedKey | NoAccount))
         {
             for (index, item) in payload.operation.get_items().iter().enumerate() {
                 let has_failed = receipt.get_failure_reason().is_some()
@@ -150,9 +250,7 @@ impl Model {
         let recipient =
             if is_unpaid_new && self.is_version_3 { Some(payer) } else { recipient.filter(|_| is_success) };
         let payer = if is_unpaid_new { signer } else { payer };
-        let has_account =
-            self.totals.contains_key(&(payer, 0)) || self.entries.iter().any(|entry| entry.1 == payer);
-        let sender = (fee == 0 || has_account).then_some(payer);
+        let sender = ((fee == 0 && self.compute_deposit(1) == 0) || self.has_account(payer)).then_some(payer);
         for address in sender.into_iter().chain(recipient.filter(|recipient| *recipient != payer)) {
             let position = Position { height: self.height, index: self.transaction_index };
             self.entries.push((AccountList::History, address, position));
@@ -174,9 +272,8 @@ impl Model {
         if count_entries(self) == entry_count {
             return InsufficientFee.into();
         }
-        if self.get_balance(owner, 0).0 >= fee.into() {
-            self.move_amount(owner, get_address(0), 0, fee.into());
-        }
+        self.delete_unused_balances();
+        self.charge_fee(owner, fee);
         receipt
     }
 
@@ -204,13 +301,12 @@ impl Model {
         asset: AssetId,
         amount: i128,
     ) -> Result<Receipt, FailureReason> {
-        *self.totals.entry((to, asset)).or_default() += amount;
         self.assets[usize::from(asset)].1 += amount;
         match amount {
             0 => Err(ZeroAmount),
             _ if self.assets[usize::from(asset)].0 != Some(signer) => Err(NotIssuer),
-            _ if self.get_balance(to, asset).0 < 0 => Err(InsufficientBalance),
-            _ => Ok(Receipt::EMPTY_SUCCESS),
+            _ if self.get_balance(to, asset).0 + amount < 0 => Err(InsufficientBalance),
+            _ => self.credit_recipient(signer, to, asset, amount),
         }
     }
 
@@ -228,6 +324,7 @@ impl Model {
                 }
                 Setting::Fee(new_fee) => fee = new_fee,
                 Setting::MaxAccountOrders(count) => self.max_account_orders = count,
+                Setting::Deposit(deposit) => self.deposit = self.is_version_5.then_some(deposit)?,
                 _ => unreachable!("generate_setting has no other setting"),
             }
         }
@@ -256,6 +353,7 @@ impl Model {
                 self.orders.retain(|(owner, _)| owner != account);
             }
         }
+        self.delete_unused_balances();
     }
 
     fn is_expiring(&self, account: Address) -> bool {
@@ -273,6 +371,10 @@ impl Model {
         if !items.any(|item| matches!(item.2, Operation::ScheduleCancel { .. })) {
             if self.is_expiring(owner) && self.orders.iter().any(|order| order.0 == owner) {
                 return Err(DeadlinePassed);
+            }
+            match deadline {
+                Some(_) => self.create_entry(owner, owner, Entry::Deadline)?,
+                None => _ = self.entry_deposits.remove(&(owner, Entry::Deadline)),
             }
             self.deadlines.remove(&owner);
             self.deadlines.extend(deadline.map(|deadline| (owner, (deadline, false))));
@@ -458,8 +560,9 @@ impl Model {
             self.execute_atomically(owner, items[index].clone())
         };
         let results: Vec<_> = (0..items.len()).map(execute_item).collect();
+        let limit_reason = self.select_reason(TooManyOrders, WorkLimit);
         let get_reason =
-            |result: &Receipt| result.get_failure_reason().or(result.is_incomplete().then_some(WorkLimit));
+            |result: &Receipt| result.get_failure_reason().or(result.is_incomplete().then_some(limit_reason));
         let failure = (0..).zip(&results).find_map(|(index, result)| Some((index, get_reason(result)?)));
         match failure.filter(|_| mode == BatchMode::AllOrNothing) {
             Some((item_index, reason)) => Receipt::BatchAborted { item_index, reason },
@@ -473,6 +576,12 @@ impl Model {
         key: Address,
         is_grant: bool,
     ) -> Result<Receipt, FailureReason> {
+        if is_grant {
+            self.create_entry(owner, owner, Entry::GrantCounter)?;
+            self.create_entry(owner, owner, Entry::TradeKey(key))?;
+        } else {
+            self.entry_deposits.remove(&(owner, Entry::TradeKey(key)));
+        }
         let grants = self.grants.entry(owner).or_default();
         match (grants.iter().position(|granted| *granted == Some(key)), is_grant) {
             (Some(_), true) => Err(DuplicateKey),
@@ -508,14 +617,14 @@ impl Model {
                 Err(InsufficientBalance)
             }
             Operation::Transfer { to, asset, amount } => {
-                self.move_amount(signer, to, asset, amount.into());
-                Ok(Receipt::EMPTY_SUCCESS)
+                *self.totals.entry((signer, asset)).or_default() -= i128::from(amount);
+                self.credit_recipient(signer, to, asset, amount.into())
             }
             _ if operation.get_market().is_some_and(|market| !self.markets.contains_key(&market)) => {
                 Err(UnknownMarket)
             }
             Operation::Place { market, order_id, .. } if self.is_voided(signer, market, order_id) => {
-                Err(OrderNotFound)
+                Err(self.select_reason(OrderVoided, OrderNotFound))
             }
             Operation::Replace { market, order_id, new_order_id, .. }
                 if self.is_voided(signer, market, new_order_id) =>
@@ -523,7 +632,11 @@ impl Model {
                 self.remove_order(signer, market, order_id)?;
                 let is_later =
                     self.order_origins.get(&(signer, order_id)).is_some_and(|origin| self.is_later(*origin));
-                if is_later { Err(OrderNotFound) } else { Ok(Receipt::EMPTY_SUCCESS) }
+                if is_later {
+                    Err(self.select_reason(OrderVoided, OrderNotFound))
+                } else {
+                    Ok(Receipt::EMPTY_SUCCESS)
+                }
             }
             Operation::Place { market, order_id, side, price, quantity, time_in_force }
                 if time_in_force != TimeInForce::Ioc && self.is_account_full(signer) =>
@@ -537,6 +650,7 @@ impl Model {
                 signer,
                 OpenOrder { order_id, market, side, price, quantity, time_in_force },
                 false,
+                time_in_force != TimeInForce::Ioc,
             ),
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old = self.remove_order(signer, market, order_id)?;
@@ -544,6 +658,7 @@ impl Model {
                     signer,
                     OpenOrder { order_id: new_order_id, price, quantity, ..old },
                     post_only,
+                    true,
                 )
             }
             Operation::Cancel { market, order_id } => {
@@ -577,8 +692,8 @@ impl Model {
 
     fn place_without_resting(&mut self, owner: Address, order: OpenOrder) -> Result<Receipt, FailureReason> {
         let is_crossing = self.find_best_match(&order).is_some();
-        match self.place_order(owner, order, false)? {
-            _ if !is_crossing => Err(TooManyKeys),
+        match self.place_order(owner, order, false, false)? {
+            _ if !is_crossing => Err(self.select_reason(TooManyOrders, TooManyKeys)),
             Receipt::Success { fills, self_trade_order_ids, resting_quantity: 1.. } => {
                 self.orders.pop();
                 Ok(Receipt::Truncated { fills, self_trade_order_ids })
@@ -641,8 +756,17 @@ impl Model {
         signer: Address,
         mut order: OpenOrder,
         post_only: bool,
+        may_rest: bool,
     ) -> Result<Receipt, FailureReason> {
         self.check_order(signer, &order)?;
+        let (deposit, is_bid) = (self.compute_deposit(8 * i128::from(may_rest)), order.side == Side::Buy);
+        if is_bid {
+            self.create_entry(signer, signer, Entry::Balance(order.market + 1))?;
+        }
+        if self.get_balance(signer, 0).0 < deposit + i128::from(is_bid) * get_hold(&order).1 {
+            return Err(InsufficientDeposit);
+        }
+        self.order_deposits.insert((signer, order.order_id), deposit);
         let (mut fills, mut self_trade_order_ids) = (Vec::new(), Vec::new());
         while let Some(index) = self.find_best_match(&order).filter(|_| order.quantity > 0) {
             if post_only || order.time_in_force == TimeInForce::PostOnly {
@@ -738,6 +862,12 @@ impl Model {
             for asset in 0..=MAX_ASSET {
                 let AssetBalance { free, held, .. } = account.get_balance(asset);
                 assert_eq!((free as i128, held as i128), self.get_balance(address, asset));
+                let is_expected = if asset == 0 {
+                    self.has_account(address)
+                } else {
+                    self.totals.contains_key(&(address, asset))
+                };
+                assert_eq!(account.balances.iter().any(|it| it.asset == asset), is_expected);
             }
             for list in [AccountList::History, AccountList::Fills] {
                 let head = chain.run_query(ListHeadsQuery { address }).get_head(list);
@@ -821,6 +951,7 @@ fn generate_setting() -> impl Strategy<Value = Setting> {
         2 => (0..MAX_ASSET, 1..3u64, 1..3u64)
             .prop_map(|(market, tick_size, lot_size)| Setting::Market(Market { market, tick_size, lot_size })),
         1 => (0..3u64).prop_map(Setting::Fee),
+        1 => (0..4u64).prop_map(Setting::Deposit),
         1 => (2..20u32).prop_map(Setting::MaxAccountOrders),
     ]
 }
@@ -867,19 +998,23 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    // Each case runs under rules version 2 alone, with an upgrade to version 3, and with a further one to version 4.
-    let check_case = |case: Case, version_2_block_count: u64, version_3_block_count: u64| {
+    // Each case runs under rules version 2 alone, and with upgrades to each later version.
+    let check_case = |case: Case, block_counts: [u64; 3]| {
+        let [version_2_block_count, version_3_block_count, version_4_block_count] = block_counts;
+        let deposit = case.2.len() as u64 % 3;
         let (mut fee, amounts, blocks, rules) = case;
         let (upgrade_height, max_account_orders) = rules;
         let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
-        let mut chain = Chain::with_limits(
+        let mut chain = Chain::with_deposit(
             fee,
             StateLimits { max_account_orders, ..StateLimits::DEFAULT },
+            deposit,
             allocations.clone(),
         );
         let totals =
             allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
-        let mut model = Model { totals: totals.collect(), max_account_orders, ..Model::default() };
+        let mut model = Model { totals: totals.collect(), max_account_orders, deposit, ..Model::default() };
+        let mut statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
         let asset_totals = compute_asset_totals(&chain.state).unwrap();
         model.assets = asset_totals.into_iter().map(|total| (None, total as i128)).collect();
         model.markets = [(0, (1, 1)), (1, (1, 1))].into();
@@ -896,7 +1031,11 @@ fn receipts_and_state_match_the_reference_model() {
                 model.is_version_2 && model.height.0 - upgrade_height >= version_2_block_count;
             model.is_version_4 = model.is_version_3
                 && model.height.0 - upgrade_height - version_2_block_count >= version_3_block_count;
-            let versions = [true, model.is_version_2, model.is_version_3, model.is_version_4];
+            model.is_version_5 = model.is_version_4
+                && model.height.0 - upgrade_height - version_2_block_count - version_3_block_count
+                    >= version_4_block_count;
+            let versions =
+                [true, model.is_version_2, model.is_version_3, model.is_version_4, model.is_version_5];
             chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
@@ -907,6 +1046,14 @@ fn receipts_and_state_match_the_reference_model() {
                 model.origin = (payload.delegation, valid_from);
                 assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
                 model.transaction_index += 1;
+            }
+            for (index, charges) in (0..).zip(std::mem::take(&mut model.charges)) {
+                assert_eq!(chain.get_charges(index), model.is_version_5.then_some(charges));
+            }
+            if model.is_version_5 {
+                statements.reconcile_block(&chain, &block);
+            } else {
+                statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
             }
             model.add_fill_entries();
             model.assert_equal_links(&chain, &block);
@@ -923,13 +1070,14 @@ fn receipts_and_state_match_the_reference_model() {
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
-        check_case(case.clone(), u64::MAX, u64::MAX);
-        check_case(case.clone(), case.0, u64::MAX);
-        check_case(case.clone(), 0, 2 * case.0);
+        check_case(case.clone(), [u64::MAX; 3]);
+        check_case(case.clone(), [case.0, u64::MAX, u64::MAX]);
+        check_case(case.clone(), [0, 2 * case.0, u64::MAX]);
+        check_case(case.clone(), [0, 0, case.0]);
         Ok(())
     });
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
     // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction.
-    assert_eq!(covered_cases.borrow().len(), 18 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
+    assert_eq!(covered_cases.borrow().len(), 23 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
 }

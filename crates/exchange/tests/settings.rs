@@ -59,7 +59,7 @@ fn state_limit_and_fee_account_apply_from_the_next_block() {
         [build_order(2, Side::Buy, 1, 1), Operation::Mint { to: get_address(9), asset: 0, amount: 1 }]
             .map(|item| (1, item));
     chain.settings = Some(vec![Setting::MaxStateEntries(100)]);
-    assert_eq!(chain.commit_operations(operations.clone()), vec![FailureReason::TooManyKeys.into(); 2]);
+    assert_eq!(chain.commit_operations(operations.clone()), vec![FailureReason::StateFull.into(); 2]);
     assert!(chain.commit_operations(operations).iter().all(|receipt| receipt.get_failure_reason().is_none()));
     let balances = [0, 2, 9]
         .map(|account| chain.run_query(AccountQuery { address: get_address(account) }).get_balance(0).free);

@@ -22,7 +22,7 @@ fn build_full_chain() -> Chain {
         Chain::with_limits(0, limits, (1..=40).map(|account| (account, 0, 1000)).chain([(1, 1, 1000)]));
     assert_eq!(chain.run_query(StateLimitsQuery), limits);
     let receipts = chain.commit_operations((0..50).map(|id| (1, build_order(id, Side::Sell, 10 + id, 2))));
-    assert_eq!(receipts.last(), Some(&TooManyKeys.into()));
+    assert_eq!(receipts.last(), Some(&StateFull.into()));
     assert!((100..104).contains(&count_state_entries(&chain.state).unwrap()));
     chain
 }
@@ -30,6 +30,48 @@ fn build_full_chain() -> Chain {
 #[test]
 fn full_state_creates_no_order_key_or_account() {
     let mut chain = build_full_chain();
+    let (entry_count, grant) = (chain.state.get_entry_count(), Operation::GrantKey { key: get_address(3) });
+    let operations = [build_order(0, Side::Buy, 1, 1), grant, build_transfer(99, 0)];
+    assert_eq!(
+        chain.commit_operations(operations.map(|operation| (2, operation))),
+        vec![StateFull.into(); 3]
+    );
+    assert_eq!(chain.state.get_entry_count(), entry_count);
+}
+
+#[test]
+fn new_signer_in_a_full_state_has_a_history_or_is_told_that_it_has_no_account() {
+    let (mut chain, mut refused_count) = (build_full_chain(), 0);
+    let signers = Vec::from_iter(100..200 + SIGNER_RESERVE_ENTRIES);
+    for signers in signers.chunks(10_000) {
+        chain.commit_block(&chain.build_timed_block(signers.iter().map(|signer| (*signer, 10, CANCEL_ALL))));
+        for LinkedReceipt { receipt, sender_link, .. } in chain.list_linked_receipts() {
+            assert_eq!(receipt.get_failure_reason(), sender_link.is_none().then_some(NoAccount));
+            refused_count += usize::from(sender_link.is_none());
+        }
+    }
+    assert!((1..100).contains(&refused_count), "{refused_count} signers got no account");
+    assert_eq!(count_state_entries(&chain.state), Ok(125 + SIGNER_RESERVE_ENTRIES));
+
+    let entries = chain.compute_unchanged_entries(&[]);
+    assert_eq!(chain.commit_timed(98, 10, build_cancel(1)), NoAccount.into());
+    assert!(chain.list_entries() == entries, "the refused cancel has left a record");
+}
+
+#[test]
+fn new_accounts_leave_room_for_orders() {
+    let limits = StateLimits { max_state_entries: 800, ..StateLimits::DEFAULT };
+    let mut chain = Chain::with_limits(1, limits, [(1, 0, 10_000), (2, 0, 1000)]);
+    let receipts = chain.commit_operations((100..900).map(|recipient| (1, build_transfer(recipient, 0))));
+    assert_eq!((receipts.last(), count_state_entries(&chain.state)), (Some(&StateFull.into()), Ok(700)));
+    chain.commit_operations((0..49).map(|order_id| (2, build_order(order_id, Side::Buy, 1, 1))));
+    assert_eq!(chain.list_order_ids(2).len(), 49);
+}
+
+#[test]
+fn full_state_of_rules_version_4_creates_no_order_key_or_account() {
+    let mut chain = build_full_chain();
+    chain.rules_version = RulesVersion::V4;
     let (entry_count, grant) = (chain.state.get_entry_count(), Operation::GrantKey { key: get_address(3) });
     let operations =
         [(2, build_order(0, Side::Buy, 1, 1)), (2, grant.clone()), (2, build_transfer(99, 0)), (99, grant)];
@@ -56,14 +98,20 @@ fn rules_version_2_records_nothing_for_a_signer_without_an_account_in_a_full_sta
 #[test]
 fn cancel_of_a_signer_without_an_account_voids_its_order_in_a_full_state() {
     // The account is created by a deposit, by another transaction of its own, or by another cancel.
-    for first_operation in [None, Some(build_transfer(2, 0)), Some(build_cancel(5))] {
+    let first_operations = [None, Some(build_transfer(2, 0)), Some(build_cancel(5))];
+    // The rules of the cancel, the rules of the later blocks, and the reason of the order.
+    let versions = [(4, 4, WorkLimit), (4, 5, CancelLogLimit), (5, 5, OrderVoided)];
+    let cases = first_operations.iter().flat_map(|operation| versions.map(|it| (operation.clone(), it)));
+    for (first_operation, (cancel_version, later_version, reason)) in cases {
         let mut chain = build_full_chain();
+        chain.rules_version = RulesVersion(cancel_version);
         chain.commit_timed(99, 10, build_cancel(1));
+        chain.rules_version = RulesVersion(later_version);
         chain.commit_timed(1, 0, CANCEL_ALL);
         chain.commit_operations(first_operation.map(|operation| (99, operation)));
         chain.commit_operations(vec![(1, build_transfer(99, 0)); 2]);
         let bid = build_order(1, Side::Buy, 1, 1);
-        assert_eq!(chain.commit_timed(99, 9, bid.clone()), WorkLimit.into());
+        assert_eq!(chain.commit_timed(99, 9, bid.clone()), reason.into());
         assert_eq!(chain.commit_timed(99, 11, bid.clone()).get_failure_reason(), None);
         assert_eq!(
             chain.commit_timed(2, 9, bid).get_failure_reason(),
@@ -106,8 +154,8 @@ fn full_state_allows_fills_transfers_replacements_and_cancels() {
 fn new_balances_of_existing_accounts_end_at_their_reserve() {
     let mut chain = build_full_chain();
     let receipts = chain.commit_operations((2..=40).map(|recipient| (1, build_transfer(recipient, 1))));
-    assert_eq!(receipts.last(), Some(&TooManyKeys.into()));
-    assert_eq!(chain.commit_timed(40, 0, build_order(0, Side::Buy, 10, 1)), TooManyKeys.into());
+    assert_eq!(receipts.last(), Some(&StateFull.into()));
+    assert_eq!(chain.commit_timed(40, 0, build_order(0, Side::Buy, 10, 1)), StateFull.into());
     assert_eq!(chain.commit_timed(2, 0, build_order(0, Side::Buy, 10, 1)).get_fills().len(), 1);
     assert_eq!(count_state_entries(&chain.state), Ok(100 + 100 / BALANCE_RESERVE_DIVISOR + 1));
 }
@@ -152,13 +200,11 @@ fn removal_without_a_free_balance_pays_from_its_hold_or_is_prepaid() {
 }
 
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "the cancel of another signer voided the order")]
 fn cancel_in_a_full_state_voids_no_order_of_another_signer() {
     let mut chain = build_full_chain();
     chain.commit_timed(98, 10, build_cancel(1));
     chain.commit_timed(1, 0, CANCEL_ALL);
     assert_eq!(chain.commit_operations([(1, build_transfer(99, 0))]), [Receipt::EMPTY_SUCCESS]);
     let receipt = chain.commit_timed(99, 9, build_order(1, Side::Buy, 1, 1));
-    assert_ne!(receipt, WorkLimit.into(), "the cancel of another signer voided the order");
+    assert_eq!(receipt.get_failure_reason(), None, "the cancel of another signer voided the order");
 }

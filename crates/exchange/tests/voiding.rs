@@ -269,7 +269,7 @@ fn only_a_matching_order_of_the_same_signer_with_a_smaller_valid_from_is_voided(
     ];
     for (index, (account, valid_from, payload, is_voided)) in cases.into_iter().enumerate() {
         let receipt = chain.commit_timed(account, valid_from, payload);
-        assert_eq!(receipt.get_failure_reason(), is_voided.then_some(OrderNotFound), "case {index}");
+        assert_eq!(receipt.get_failure_reason(), is_voided.then_some(OrderVoided), "case {index}");
     }
 }
 
@@ -294,7 +294,7 @@ fn aborted_batch_voids_with_all_of_its_items_and_a_voided_order_aborts_its_batch
     );
     let bids = [3, 2, 1].map(build_bid);
     let receipt = chain.commit_timed(1, 9, build_batch(BatchMode::AllOrNothing, &bids));
-    assert_eq!(receipt, Receipt::BatchAborted { item_index: 1, reason: OrderNotFound });
+    assert_eq!(receipt, Receipt::BatchAborted { item_index: 1, reason: OrderVoided });
     chain.commit_timed(1, 9, build_batch(BatchMode::PerItem, &bids));
     assert_eq!(chain.list_order_ids(1), [3]);
     chain.commit_timed(1, 11, build_batch(BatchMode::PerItem, &[CANCEL_ALL, build_bid(1)]));
@@ -305,12 +305,12 @@ fn aborted_batch_voids_with_all_of_its_items_and_a_voided_order_aborts_its_batch
 fn long_log_is_exact_within_the_limit_on_page_reads() {
     let mut chain = build_chain();
     commit_cancel_batches(&mut chain, 1200);
-    assert_eq!(chain.commit_timed(1, 0, build_bid(0)), OrderNotFound.into());
+    assert_eq!(chain.commit_timed(1, 0, build_bid(0)), OrderVoided.into());
     let orders = [(0, 200_000), (0, 200_001), (1200, 0)];
     let block =
         chain.build_timed_block(orders.map(|(valid_from, order_id)| (1, valid_from, build_bid(order_id))));
     let reasons = Vec::from_iter(chain.commit_block(&block).iter().map(Receipt::get_failure_reason));
-    assert_eq!(reasons, [None, Some(WorkLimit), None]);
+    assert_eq!(reasons, [None, Some(CancelLogLimit), None]);
 }
 
 #[test]

@@ -46,6 +46,7 @@ pub fn build_change(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Parameter
             }
             "fee" => settings.push(Setting::Fee(convert_argument(name, &value)?)),
             "fee_account" => settings.push(Setting::FeeAccount(convert_argument(name, &value)?)),
+            "deposit" => settings.push(Setting::Deposit(convert_argument(name, &value)?)),
             "max_state_entries" => settings.push(Setting::MaxStateEntries(convert_argument(name, &value)?)),
             "max_account_orders" => settings.push(Setting::MaxAccountOrders(convert_argument(name, &value)?)),
             "block_interval" => {

@@ -276,6 +276,12 @@ impl NativeClient {
         self.start_stream(py, async move |client| client.subscribe_blocks(from_height.map(Height)).await)
     }
 
+    /// Stream what every block pays to the fee account. Blocks before rules version 5 state no income.
+    #[pyo3(signature = (*, from_height=None))]
+    fn subscribe_fees(&self, py: Python<'_>, from_height: Option<u64>) -> PyResult<Call> {
+        self.start_stream(py, async move |client| client.subscribe_fees(from_height.map(Height)).await)
+    }
+
     /// Stream the best `depth` levels of each side: a snapshot, and then the book after every block.
     #[pyo3(signature = (market, *, depth=20))]
     fn subscribe_book(&self, py: Python<'_>, market: u16, depth: u32) -> PyResult<Call> {

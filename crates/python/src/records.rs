@@ -5,8 +5,8 @@ use jonquil_client::{
     Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
-    Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, Fill, LevelChange, Market,
-    OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
+    Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill, LevelChange,
+    Market, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -148,7 +148,7 @@ convert_variants! { Receipt:
 convert_structs! {
     AssetBalance { asset, free, held }
     Fill { maker, maker_order_id, maker_side, price, quantity }
-    AccountEntry { confirmation, transaction }
+    FeeIncome { account, asset, amount }
     AccountFill { market, trade }
     Delegation { account, grant_id }
     TradeKey { key, grant_id }
@@ -180,6 +180,13 @@ convert_records! {
         time_us: header.header.time,
         orders: value.orders,
         has_more: value.has_more,
+    }
+    AccountEntry: AccountEntry { confirmation, transaction, charges, .. } => AccountEntry {
+        confirmation,
+        transaction,
+        fee: charges.map(|charges| charges.fee),
+        deposit: charges.map(|charges| charges.deposit),
+        refund: charges.map(|charges| charges.refund),
     }
     Verified<HistoryPage>: Verified { header, value } => HistoryPage {
         height: header.header.height,
@@ -216,6 +223,7 @@ convert_records! {
         max_state_entries: value.limits.max_state_entries,
         max_account_orders: value.limits.max_account_orders,
         block_interval_us: value.block_interval.as_micros(),
+        deposit: value.deposit,
     }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {
         height: header.header.height,

@@ -1,11 +1,13 @@
-//! What it takes to prove the market events of one block. It needs no transaction.
+//! What it takes to prove the events of one block. It needs no transaction.
 
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use jonquil_api::{Base64, BlockResult, Encoded, EventBatch, OptionalHeader, ProvenEvents};
-use jonquil_exchange::{Link, MarketEvents, MarketId};
-use jonquil_types::{Address, EventTree, ExecutionOutput, Height};
+use jonquil_api::{
+    Base64, BlockFees, BlockResult, Encoded, EventBatch, OptionalHeader, ProvenEvents, ProvenTopic,
+};
+use jonquil_exchange::{FEE_INCOME_TOPIC, FeeIncome, Link, MarketEvents, MarketId, iter_market_topics};
+use jonquil_types::{Address, EventTopic, EventTree, ExecutionOutput, Height};
 use smallvec::SmallVec;
 
 type FillTable = HashMap<Address, SmallVec<[(MarketId, Link); 1]>>;
@@ -21,9 +23,9 @@ pub struct EventProver {
 
 /// Returns the accounts that traded in each market, by ascending market.
 pub fn iter_traders(output: &ExecutionOutput) -> impl Iterator<Item = (MarketId, Address, Link)> {
-    output.receipts.events.iter_topics().flat_map(|(topic, bytes)| {
+    iter_market_topics(&output.receipts.events).flat_map(|(market, bytes)| {
         let traders = MarketEvents::from_bytes(bytes).unwrap_or_default().traders;
-        traders.into_iter().map(move |(address, link)| (topic as MarketId, address, link))
+        traders.into_iter().map(move |(address, link)| (market, address, link))
     })
 }
 
@@ -49,15 +51,32 @@ impl EventProver {
         self.output.receipts.events.get_events(market.into()).len()
     }
 
+    fn get_tree(&self) -> &EventTree {
+        self.tree.get_or_init(|| self.output.receipts.events.build_tree())
+    }
+
+    pub fn prove_topic(&self, topic: EventTopic) -> ProvenTopic {
+        ProvenTopic::new(&self.output.receipts.events, self.get_tree(), topic)
+    }
+
+    pub fn build_block_fees(&self, proof_only: bool) -> BlockFees {
+        let bytes = self.output.receipts.events.get_events(FEE_INCOME_TOPIC);
+        BlockFees {
+            height: self.height,
+            certified_header: self.certified_header.clone(),
+            income: self.prove_topic(FEE_INCOME_TOPIC),
+            value: if proof_only { None } else { FeeIncome::decode_list(bytes).ok() },
+        }
+    }
+
     pub fn build_event_batch(&self, markets: &[MarketId], proof_only: bool) -> EventBatch {
         let events = &self.output.receipts.events;
-        let tree = self.tree.get_or_init(|| events.build_tree());
         let prove_market = |&market: &MarketId| {
             let bytes = events.get_events(market.into());
             ProvenEvents {
                 market,
                 events: Base64::from_bytes(bytes),
-                proof: Encoded::from_value(&tree.build_proof(market.into())),
+                proof: Encoded::from_value(&self.get_tree().build_proof(market.into())),
                 value: if proof_only { None } else { MarketEvents::from_bytes(bytes).ok() },
             }
         };

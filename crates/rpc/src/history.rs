@@ -117,7 +117,7 @@ fn fill_page(
         })?;
         let selected = &entries[(last + 1).saturating_sub(remaining_count)..=last];
         let indexes: Vec<_> = selected.iter().map(|(index, _)| *index).collect();
-        let mut batch = block.build_account_batch(&indexes, proof_only);
+        let mut batch = block.build_account_batch(address, &indexes, proof_only);
         batch.confirmations.certified_header.take_if(|_| known_heights.contains(&height));
         page.batches.push(batch);
         page.next_cursor = selected[0].1.previous.to_entry();

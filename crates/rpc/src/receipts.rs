@@ -1,12 +1,13 @@
 //! What it takes to prove the receipts of one block.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
     AccountBatch, Base64, BlockResult, ConfirmationBatch, ConfirmedTransaction, DecodedTransaction, Encoded,
     ReceiptsCommitment, TransactionOutcome,
 };
-use jonquil_exchange::{Link, LinkedReceipt, Receipt};
+use jonquil_exchange::{Charges, Link, LinkedReceipt, Receipt, get_charges_topic};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{Address, Block, CertifiedHeader, ExecutionOutput, TransactionId};
 
@@ -133,13 +134,25 @@ impl BlockReceipts {
         self.get_accounts().iter_indexes(address).filter_map(find_entry).collect()
     }
 
-    /// As [`Self::build_confirmations`], with the transactions.
-    pub fn build_account_batch(&self, indexes: &[usize], proof_only: bool) -> AccountBatch {
+    /// As [`Self::build_confirmations`], with the transactions and with the charges of `address`.
+    pub fn build_account_batch(&self, address: Address, indexes: &[usize], proof_only: bool) -> AccountBatch {
         let transactions = self.block.get_transactions();
+        let is_sent = |index: usize| {
+            let receipt = LinkedReceipt::from_bytes(self.get_receipt(index));
+            receipt.is_ok_and(|receipt| receipt.get_sender(&transactions[index]) == address)
+        };
+        let sent_indexes = indexes.iter().filter(|&&index| is_sent(index));
+        let topics = BTreeSet::from_iter(sent_indexes.map(|&index| get_charges_topic(index as u32)));
         let decode_entry = |&index: &usize| {
+            let page = self.output.receipts.events.get_events(get_charges_topic(index as u32));
             Some(DecodedTransaction::new(
                 &transactions[index],
                 self.decode_receipt(index)?,
+                if is_sent(index) {
+                    Charges::from_page(page, index as u32).ok()?
+                } else {
+                    Some(Charges::default())
+                },
                 self.summary.time,
             ))
         };
@@ -149,6 +162,7 @@ impl BlockReceipts {
                 .iter()
                 .map(|&index| Base64::from_bytes(transactions[index].as_bytes()))
                 .collect(),
+            charges: topics.into_iter().map(|topic| self.events.prove_topic(topic)).collect(),
             value: if proof_only { None } else { indexes.iter().map(decode_entry).collect() },
         }
     }

@@ -204,6 +204,7 @@ fn build_table() -> RouteTable {
     table.add_stream(BLOCKS, StreamRequest::for_blocks);
     table.add_stream(ACCOUNT, StreamRequest::for_account);
     table.add_stream(FILLS, StreamRequest::for_fills);
+    table.add_stream(FEES, StreamRequest::for_fees);
     table.add_stream(BOOK, StreamRequest::for_book);
     table
 }

@@ -2,7 +2,7 @@
 
 use jonquil_api::{
     ErrorKind, Notification, RpcError, SubscribeAccountParameters, SubscribeBlocksParameters,
-    SubscribeBookParameters, SubscribeFillsParameters,
+    SubscribeBookParameters, SubscribeFeesParameters, SubscribeFillsParameters,
 };
 use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
@@ -16,6 +16,7 @@ pub enum Topic {
     Blocks,
     Account { address: Address, proof_only: bool },
     Events { filter: EventFilter, proof_only: bool },
+    Fees { proof_only: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +63,10 @@ impl StreamRequest {
         }
     }
 
+    pub fn for_fees(parameters: SubscribeFeesParameters) -> Result<Self, RpcError> {
+        Self::new(Topic::Fees { proof_only: parameters.proof_only }, parameters.from_height)
+    }
+
     pub fn for_book(parameters: SubscribeBookParameters) -> Result<Self, RpcError> {
         let SubscribeBookParameters { market, from_height, proof_only } = parameters;
         let request =
@@ -76,12 +81,17 @@ impl Topic {
         match self {
             Self::Account { address, .. } => Some((address, AccountList::History)),
             Self::Events { filter: EventFilter::Trader(address), .. } => Some((address, AccountList::Fills)),
-            Self::Blocks | Self::Events { .. } => None,
+            Self::Blocks | Self::Events { .. } | Self::Fees { .. } => None,
         }
     }
 
     pub fn is_proof_only(self) -> bool {
-        matches!(self, Self::Account { proof_only: true, .. } | Self::Events { proof_only: true, .. })
+        matches!(
+            self,
+            Self::Account { proof_only: true, .. }
+                | Self::Events { proof_only: true, .. }
+                | Self::Fees { proof_only: true }
+        )
     }
 
     pub fn may_have_entry(self, block: &BlockReceipts) -> bool {
@@ -97,7 +107,7 @@ impl Topic {
     /// Returns the bytes of `block` that its notification has to encode.
     pub fn estimate_size(self, block: &BlockReceipts) -> usize {
         match self {
-            Self::Blocks => 0,
+            Self::Blocks | Self::Fees { .. } => 0,
             Self::Account { address, .. } => {
                 block.get_accounts().iter_indexes(address).map(|index| block.get_entry_size(index)).sum()
             }
@@ -115,9 +125,10 @@ impl Topic {
                 let indexes: Vec<_> =
                     block.list_history_entries(address).iter().map(|entry| entry.0).collect();
                 (!indexes.is_empty())
-                    .then(|| Notification::Account(block.build_account_batch(&indexes, proof_only)))
+                    .then(|| Notification::Account(block.build_account_batch(address, &indexes, proof_only)))
             }
             Self::Events { filter, proof_only } => filter.build_notification(&block.events, proof_only),
+            Self::Fees { proof_only } => Some(Notification::Fees(block.events.build_block_fees(proof_only))),
         }
     }
 
@@ -132,6 +143,9 @@ impl Topic {
         }
         Ok(match self {
             Self::Blocks => Some(Notification::Block(blocks.read_summary(height)?)),
+            Self::Fees { proof_only } => {
+                Some(Notification::Fees(blocks.load_events(height)?.build_block_fees(proof_only)))
+            }
             Self::Account { .. } => self.build_notification(&*blocks.load_block(height)?),
             Self::Events { filter, proof_only } => {
                 filter.build_notification(&*blocks.load_events(height)?, proof_only)

@@ -6,6 +6,8 @@ use jonquil_types::{Address, Block, PublicKey};
 pub struct BlockDebits {
     /// The most that the block can take from the balance with which each address pays fees.
     pub amounts: HashMap<Address, u128>,
+    /// The most state entries for which the block can also take a deposit from that balance.
+    pub deposit_counts: HashMap<Address, u64>,
     /// Each account with a key whose right to spend from it the block may change.
     pub changed_grants: HashSet<(Address, PublicKey)>,
 }
@@ -15,6 +17,7 @@ impl BlockDebits {
     pub fn for_block(block: &Block) -> Self {
         Self {
             amounts: HashMap::with_capacity(block.get_transactions().len()),
+            deposit_counts: HashMap::new(),
             changed_grants: HashSet::new(),
         }
     }

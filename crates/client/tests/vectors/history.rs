@@ -1,8 +1,8 @@
 //! `history.json`: complete and incomplete pages of one account. Each proof in an incomplete page is valid.
 
-use jonquil_api::{AccountBatch, Base64, Encoded, GetAccountHistoryParameters};
+use jonquil_api::{AccountBatch, Base64, Encoded, GetAccountHistoryParameters, ProvenTopic};
 use jonquil_client::{AccountEntry, Verifier};
-use jonquil_exchange::{ListHeadsQuery, Operation, Payload, Query};
+use jonquil_exchange::{ListHeadsQuery, Operation, Payload, Query, get_charges_topic};
 use jonquil_types::testing::sign_transaction;
 use serde_json::{Value, json};
 
@@ -11,6 +11,8 @@ use crate::{GENESIS, START_TIME, check_cases, get_address, parse_member, read_ve
 
 /// It sends transactions 7, 27 and 47 of height 1, and receives transactions 0 and 2 of height 3.
 const ACCOUNT: u64 = 7;
+/// It sends the transactions of height 3, each with a fee of 1.
+const SENDER: u64 = 8;
 const ABSENT_ACCOUNT: u64 = 99;
 
 /// Heights, each with indexes in its block.
@@ -23,7 +25,7 @@ impl Chain {
     fn new() -> Self {
         let sign_payment = |(nonce, amount)| {
             let payload = Payload::from(Operation::Transfer { to: get_address(ACCOUNT), asset: 0, amount });
-            sign_transaction(GENESIS.compute_chain_id(), 8, nonce, START_TIME, &payload.to_bytes())
+            sign_transaction(GENESIS.compute_chain_id(), SENDER, nonce, START_TIME, &payload.to_bytes())
         };
         let first = Fixture::new();
         let second = first.commit_child(Vec::new());
@@ -36,9 +38,11 @@ impl Chain {
         let mut confirmations = fixture.prove_receipts(indexes);
         confirmations["certifiedHeader"] = json!(Encoded::from_value(&fixture.certified));
         let encode = |&index: &usize| Base64::from_bytes(fixture.block.get_transactions()[index].as_bytes());
+        let events = &fixture.output.receipts.events;
         AccountBatch {
             confirmations: serde_json::from_value(confirmations).unwrap(),
             transactions: indexes.iter().map(encode).collect(),
+            charges: vec![ProvenTopic::new(events, &events.build_tree(), get_charges_topic(0))],
             value: None,
         }
     }
@@ -67,7 +71,14 @@ impl Chain {
 
     fn list_cases(&self) -> Vec<Value> {
         let accept_case = |mut case: Value, positions: &[&str]| {
-            case["expected"] = json!({"positions": positions, "nextCursor": case["page"]["nextCursor"]});
+            // Height 1 has rules version 1, which states no charges.
+            let get_fee = |position: &&str| {
+                (!position.starts_with("1:"))
+                    .then_some(u64::from(case["address"] == json!(get_address(SENDER))))
+            };
+            let fees: Vec<_> = positions.iter().map(get_fee).collect();
+            case["expected"] =
+                json!({"positions": positions, "fees": fees, "nextCursor": case["page"]["nextCursor"]});
             case
         };
         let build_absence_case = |name, address| {
@@ -75,7 +86,15 @@ impl Chain {
             json!({"name": name, "address": get_address(address), "cursor": null, "page": page, "expected": null})
         };
         let (received, sent) = ((3, &[0, 2][..]), (1, &[7, 27, 47][..]));
+        let change_charges = |mut case: Value, name: &str, pointer: &str, value: Value| {
+            case["name"] = json!(name);
+            *case["page"]["batches"][0].pointer_mut(pointer).unwrap() = value;
+            case
+        };
+        let mut sender_case = self.build_case("fees of a sender", Some("3:2"), &[(3, &[1, 2])], Some("3:0"));
+        sender_case["address"] = json!(get_address(SENDER));
         vec![
+            accept_case(sender_case.clone(), &["3:2", "3:1"]),
             accept_case(
                 self.build_case("whole history", None, &[received, sent], None),
                 &["3:2", "3:0", "1:47", "1:27", "1:7"],
@@ -100,6 +119,8 @@ impl Chain {
             self.build_case("repeated block", None, &[received, received], Some("1:47")),
             self.build_case("failed transfer to the account", None, &[(3, &[0, 1, 2])], Some("1:47")),
             self.build_case("transaction of another account", Some("1:8"), &[(1, &[8])], None),
+            change_charges(sender_case.clone(), "charges of the sender omitted", "/charges", json!([])),
+            change_charges(sender_case, "charges denied", "/charges/0/events", json!("")),
         ]
     }
 }
@@ -112,6 +133,7 @@ fn history_vectors_hold() {
         let request: GetAccountHistoryParameters = serde_json::from_value(parameters).unwrap();
         let page = Verifier::new(&GENESIS).verify_history(&request, &parse_member(case, "page")).ok()?.value;
         let positions: Vec<_> = page.entries.iter().map(AccountEntry::get_position).collect();
-        Some(json!({"positions": positions, "nextCursor": page.next_cursor}))
+        let fees: Vec<_> = page.entries.iter().map(|entry| Some(entry.charges?.fee)).collect();
+        Some(json!({"positions": positions, "fees": fees, "nextCursor": page.next_cursor}))
     });
 }

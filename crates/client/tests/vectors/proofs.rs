@@ -21,7 +21,7 @@ const TRANSACTION_COUNT: usize = 67;
 
 pub struct Fixture {
     pub block: Block,
-    output: Arc<ExecutionOutput>,
+    pub output: Arc<ExecutionOutput>,
     pub state: State,
     pub certified: CertifiedHeader,
 }
@@ -77,19 +77,24 @@ impl Fixture {
         let parent_id = GENESIS.compute_chain_id().to_genesis_block_id();
         let position = BlockPosition { height: Height(1), parent_id, time: START_TIME, ..Default::default() };
         let transactions = (0..TRANSACTION_COUNT as u64).map(build_transaction).collect();
-        Self::commit_block(GENESIS_STATE.clone(), position, transactions)
+        Self::commit_block(GENESIS_STATE.clone(), position, RulesVersion::V1, transactions)
     }
 
     pub fn commit_child(&self, transactions: Vec<Transaction>) -> Self {
         let (parent, parent_id) = (self.block.get_header(), self.block.get_id());
         let (height, time) = (parent.height + 1, parent.time + GENESIS.block_interval);
         let position = BlockPosition { height, parent_id, time, ..Default::default() };
-        Self::commit_block(self.state.clone(), position, transactions)
+        Self::commit_block(self.state.clone(), position, RulesVersion::V5, transactions)
     }
 
-    fn commit_block(mut state: State, position: BlockPosition, transactions: Vec<Transaction>) -> Self {
+    fn commit_block(
+        mut state: State,
+        position: BlockPosition,
+        rules_version: RulesVersion,
+        transactions: Vec<Transaction>,
+    ) -> Self {
         let (chain_id, height) = (GENESIS.compute_chain_id(), position.height);
-        let metadata = BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() };
+        let metadata = BlockMetadata { rules_version, ..Default::default() };
         let block = Block::new(position, metadata, transactions);
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };

@@ -1,11 +1,15 @@
 //! A chain of blocks without consensus, shared by the tests and the benchmark.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+mod statements;
+
 use std::sync::Arc;
 
 use jonquil_exchange::*;
 use jonquil_state::{Application, FeeVerdict, OverlayBuilder, State, execute_block};
 use jonquil_types::*;
+#[allow(unused_imports, reason = "each test binary uses a subset")]
+pub use statements::Statements;
 
 pub struct Chain {
     pub state: State,
@@ -82,13 +86,23 @@ impl Chain {
         limits: StateLimits,
         allocations: impl IntoIterator<Item = (u64, AssetId, u64)>,
     ) -> Self {
+        Self::with_deposit(fee, limits, 0, allocations)
+    }
+
+    pub fn with_deposit(
+        fee: u64,
+        limits: StateLimits,
+        deposit: u64,
+        allocations: impl IntoIterator<Item = (u64, AssetId, u64)>,
+    ) -> Self {
         let allocations = allocations.into_iter().map(|(account, asset, amount)| Allocation {
             address: get_address(account),
             asset,
             amount,
         });
         let state =
-            build_limited_genesis_state(build_parameters(fee), limits, allocations.collect()).unwrap();
+            build_limited_genesis_state(build_parameters(fee), limits, deposit, allocations.collect())
+                .unwrap();
         let (rules_version, time) = (RulesVersion::LATEST, Timestamp(0));
         Self { state, rules_version, time, settings: None, block_id: BlockId::default(), last_output: None }
     }
@@ -188,6 +202,17 @@ impl Chain {
         let proof = receipts.events.build_tree().build_proof(market.into());
         let bytes = receipts.events.get_events(market.into());
         verify_market_events(result.events_root, market, bytes, &proof).unwrap()
+    }
+
+    /// Returns the charges of the transaction at `index` in the last block.
+    pub fn get_charges(&self, index: u32) -> Option<Charges> {
+        let events = &self.last_output.as_deref().unwrap().receipts.events;
+        Charges::from_page(events.get_events(get_charges_topic(index)), index).unwrap()
+    }
+
+    pub fn list_fee_incomes(&self) -> Vec<FeeIncome> {
+        let events = &self.last_output.as_deref().unwrap().receipts.events;
+        FeeIncome::decode_list(events.get_events(FEE_INCOME_TOPIC)).unwrap()
     }
 
     /// Answers through a proof, and checks that the direct read agrees.

@@ -79,7 +79,10 @@ fn prove_entry(chain: &Chain, index: usize) -> Value {
         proof: Encoded::from_value(&committed.receipt_tree.build_proof(&[index]).unwrap()),
     };
     let transactions = vec![Base64::from_bytes(transaction.as_bytes())];
-    json!(Notification::Account(AccountBatch { confirmations, transactions, value: None }))
+    let (events, topic) =
+        (&committed.output.receipts.events, jonquil_exchange::get_charges_topic(index as u32));
+    let charges = vec![jonquil_api::ProvenTopic::new(events, &events.build_tree(), topic)];
+    json!(Notification::Account(AccountBatch { confirmations, transactions, charges, value: None }))
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod account_history;
 mod account_streams;
 mod backfill;
 mod bounded_calls;
+mod charges;
 mod checkpoints;
 mod client_shares;
 mod dispatch;

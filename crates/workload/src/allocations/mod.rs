@@ -7,7 +7,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
-use jonquil_exchange::{Allocation, AssetId, Parameters, QUOTE_ASSET, Side, build_genesis_state};
+use jonquil_exchange::{
+    Allocation, AssetId, ORDER_DEPOSIT_COUNT, Parameters, QUOTE_ASSET, Side, StateLimits,
+    build_limited_genesis_state,
+};
 use jonquil_state::State;
 use jonquil_types::testing::derive_account_key;
 
@@ -24,7 +27,7 @@ pub const FILLER_ACCOUNTS: Range<u64> = FEE_ACCOUNT + 1..FEE_ACCOUNT + 1 + 4096;
 const DEFAULT_FEE_COUNT: u64 = 1_000_000_000;
 
 /// Every account holds `header.initial_balance` of asset 0, and of each asset that `holdings` lists for it.
-/// On a chain with a fee it also holds the fees of its transactions.
+/// It also holds the fees and deposits of its transactions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Allocations {
     pub header: TraceHeader,
@@ -33,6 +36,7 @@ pub struct Allocations {
     /// The transactions of each account that has any; `None` for the built-in workload.
     transaction_counts: Option<BTreeMap<u32, u64>>,
     fee: u64,
+    deposit: u64,
 }
 
 impl Allocations {
@@ -42,7 +46,7 @@ impl Allocations {
         let population = Population::new(account_count);
         let accounts = population.makers.clone().chain(population.traders.clone());
         let holdings = accounts.map(|account| (account, population.get_market(account) + 1)).collect();
-        Ok(Self { header: population.header, holdings, transaction_counts: None, fee: 0 })
+        Ok(Self { header: population.header, holdings, transaction_counts: None, fee: 0, deposit: 0 })
     }
 
     /// Reads and validates the whole trace. An account holds each asset that it transfers or sells.
@@ -61,11 +65,15 @@ impl Allocations {
             };
             holdings.insert((record.account, asset));
         }
-        Ok(Self { header, holdings, transaction_counts: Some(counts), fee: 0 })
+        Ok(Self { header, holdings, transaction_counts: Some(counts), fee: 0, deposit: 0 })
     }
 
     pub fn with_fee(self, fee: u64) -> Self {
         Self { fee, ..self }
+    }
+
+    pub fn with_deposit(self, deposit: u64) -> Self {
+        Self { deposit, ..self }
     }
 
     fn compute_balance(&self, account: u32, asset: AssetId) -> u64 {
@@ -74,7 +82,9 @@ impl Allocations {
             Some(counts) => counts.get(&account).copied().unwrap_or(0),
             None => DEFAULT_FEE_COUNT,
         };
-        self.header.initial_balance.saturating_add(self.fee.saturating_mul(fee_count))
+        // The dearest transaction is a bid that also opens a balance.
+        let max_charge = self.fee.saturating_add(self.deposit.saturating_mul(ORDER_DEPOSIT_COUNT + 1));
+        self.header.initial_balance.saturating_add(max_charge.saturating_mul(fee_count))
     }
 
     /// Builds the state at height 0, with the account keys of `network_seed`.
@@ -102,6 +112,6 @@ impl Allocations {
             fee_account = derive_address(FEE_ACCOUNT);
         }
         let parameters = Parameters { asset_count, market_count, fee, fee_account };
-        Ok(build_genesis_state(parameters, allocations)?)
+        Ok(build_limited_genesis_state(parameters, StateLimits::DEFAULT, self.deposit, allocations)?)
     }
 }

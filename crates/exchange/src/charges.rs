@@ -1,0 +1,131 @@
+//! What each transaction of a block has paid, and what the fee account has received.
+//!
+//! Released clients reject a receipt with further bytes, so these are events, in the topics above those of the markets.
+//! See `journal/charges.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_types::{Address, BlockEvents, EventTopic, encode_value};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::ledger::Ledger;
+use crate::schema::decode_amount;
+use crate::{AssetId, DecodeError, MarketId, QUOTE_ASSET};
+
+/// Its events are a list of [`FeeIncome`].
+pub const FEE_INCOME_TOPIC: EventTopic = 1 << MarketId::BITS;
+const FIRST_CHARGES_TOPIC: EventTopic = 2 << MarketId::BITS;
+/// Transactions whose [`Charges`] share a topic, and so a proof.
+const CHARGES_PAGE_LENGTH: u32 = 256;
+
+/// What one transaction has cost the account that it acted for, in asset 0.
+#[serde_as]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charges {
+    #[serde_as(as = "DisplayFromStr")]
+    pub fee: u64,
+    /// The net amount that has moved from the free to the held balance, for new state entries.
+    #[serde_as(as = "DisplayFromStr")]
+    pub deposit: u128,
+    /// The net amount that has moved back, for deleted entries. It is 0 unless `deposit` is.
+    #[serde_as(as = "DisplayFromStr")]
+    pub refund: u128,
+}
+
+/// The sum of the fees in one asset that one block has paid to `account`.
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FeeIncome {
+    pub account: Address,
+    pub asset: AssetId,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u128,
+}
+
+/// The charges of a block so far.
+#[derive(Default)]
+pub(crate) struct ChargeList {
+    pages: Vec<Vec<u8>>,
+    transaction_count: u32,
+    fee_sum: u128,
+}
+
+/// Returns the topic whose events have the charges of the transaction at `index`.
+pub fn get_charges_topic(index: u32) -> EventTopic {
+    FIRST_CHARGES_TOPIC + index / CHARGES_PAGE_LENGTH
+}
+
+/// Removes `length: u8 ‖ field` from the start of `bytes`, and returns the field.
+fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::from(*bytes.split_off_first()?);
+    bytes.split_off(..length)
+}
+
+impl Charges {
+    /// `page` is the events of [`get_charges_topic`] for `index`. A block of rules before version 5 has none, which
+    /// gives `None`.
+    pub fn from_page(mut page: &[u8], index: u32) -> Result<Option<Self>, DecodeError> {
+        if page.is_empty() {
+            return Ok(None);
+        }
+        let record = std::iter::from_fn(|| take_field(&mut page)).nth((index % CHARGES_PAGE_LENGTH) as usize);
+        record.and_then(Self::decode_record).map(Some).ok_or(DecodeError("charges"))
+    }
+
+    /// An absent field is 0, and further fields are ignored, so that later rules can add some.
+    fn decode_record(mut record: &[u8]) -> Option<Self> {
+        let mut take_amount =
+            || if record.is_empty() { Some(0) } else { decode_amount(take_field(&mut record)?) };
+        Some(Self { fee: take_amount()?.try_into().ok()?, deposit: take_amount()?, refund: take_amount()? })
+    }
+
+    fn encode_record(self, page: &mut Vec<u8>) {
+        let (start, amounts) = (page.len(), [self.fee.into(), self.deposit, self.refund]);
+        let field_count = amounts.iter().rposition(|amount| *amount > 0).map_or(0, |index| index + 1);
+        page.push(0);
+        for amount in &amounts[..field_count] {
+            let byte_count = (u128::BITS - amount.leading_zeros()).div_ceil(8) as usize;
+            page.push(byte_count as u8);
+            page.extend_from_slice(&amount.to_le_bytes()[..byte_count]);
+        }
+        page[start] = (page.len() - start - 1) as u8;
+    }
+}
+
+impl FeeIncome {
+    /// Decodes the events of [`FEE_INCOME_TOPIC`], which are empty for a block without fees.
+    pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
+        if bytes.is_empty() {
+            return Ok(Vec::new());
+        }
+        borsh::from_slice(bytes).map_err(|_| DecodeError("fee income"))
+    }
+}
+
+impl ChargeList {
+    pub fn push_charges(&mut self, charges: Charges) {
+        if self.transaction_count.is_multiple_of(CHARGES_PAGE_LENGTH) {
+            self.pages.push(Vec::with_capacity(4 * CHARGES_PAGE_LENGTH as usize));
+        }
+        charges.encode_record(self.pages.last_mut().expect("the first transaction has added a page"));
+        self.transaction_count += 1;
+        self.fee_sum += u128::from(charges.fee);
+    }
+
+    /// Adds the topics, which follow those of the markets in `events`.
+    pub fn write_events(self, fee_account: Address, events: &mut BlockEvents) {
+        if self.fee_sum > 0 {
+            let income = FeeIncome { account: fee_account, asset: QUOTE_ASSET, amount: self.fee_sum };
+            events.push_topic(FEE_INCOME_TOPIC, encode_value(&vec![income]));
+        }
+        (FIRST_CHARGES_TOPIC..).zip(self.pages).for_each(|(topic, page)| events.push_topic(topic, page));
+    }
+}
+
+impl Ledger<'_, '_> {
+    /// Returns the charges of the current transaction, and resets them for the next.
+    pub(crate) fn take_charges(&mut self) -> Charges {
+        let (fee, change) = (std::mem::take(&mut self.paid_fee), std::mem::take(&mut self.deposit_change));
+        Charges { fee, deposit: change.max(0).unsigned_abs(), refund: change.min(0).unsigned_abs() }
+    }
+}

@@ -1,0 +1,215 @@
+//! The deposit for each state entry, which makes filling the state cost capital.
+//!
+//! A deposit moves from the free to the held balance of its payer, and back when the entry is deleted. So it changes
+//! neither the supply nor the total of an account, and a refund needs no history entry. See `journal/deposits.md`.
+
+use jonquil_types::Address;
+
+use crate::book::NewOrder;
+use crate::execution::require_condition;
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{
+    Balance, BalanceDeposit, ENTRY_DEPOSIT_TAG, LevelId, Order, QueueEntry, build_balance_key,
+    concatenate_parts, encode_trimmed,
+};
+use crate::{AssetId, FailureReason, MAX_ORDER_ALIASES, Operation, QUOTE_ASSET, Side};
+
+/// The default deposit of a new network is its fee times this.
+pub const DEFAULT_DEPOSIT_FEE_COUNT: u64 = 100;
+/// An order prepays its two entries, a price level, its account's count of orders, and its aliases.
+pub const ORDER_DEPOSIT_COUNT: u64 = 4 + MAX_ORDER_ALIASES as u64;
+/// The grant and the record of its deposit.
+pub const TRADE_KEY_DEPOSIT_COUNT: u64 = 2;
+/// The deadline, its queue entry and the record of its deposit.
+pub const DEADLINE_DEPOSIT_COUNT: u64 = 3;
+
+impl Operation {
+    /// Returns the most entries for which the item, which is no batch, can take a deposit.
+    pub(crate) fn count_max_deposits(&self) -> u64 {
+        match self {
+            Self::Transfer { .. } | Self::Mint { .. } => 2,
+            Self::Place { .. } | Self::Replace { .. } => ORDER_DEPOSIT_COUNT + 1,
+            Self::GrantKey { .. } => TRADE_KEY_DEPOSIT_COUNT + 1,
+            Self::ScheduleCancel { .. } => DEADLINE_DEPOSIT_COUNT,
+            Self::Cancel { .. }
+            | Self::CancelAll { .. }
+            | Self::Batch { .. }
+            | Self::RevokeKey { .. }
+            | Self::Reduce { .. }
+            | Self::Burn { .. } => 0,
+        }
+    }
+}
+
+impl Ledger<'_, '_> {
+    pub(crate) fn compute_deposit(&self, entry_count: u64) -> u64 {
+        self.deposit.saturating_mul(entry_count)
+    }
+
+    /// Takes `amount` from the current account, or fails and writes nothing.
+    pub(crate) fn pay_deposit(&mut self, amount: u128) -> Result<(), FailureReason> {
+        let is_covered = self.get_balance(self.account, QUOTE_ASSET).free >= amount;
+        require_condition(is_covered, FailureReason::InsufficientDeposit).map(|()| self.hold_deposit(amount))
+    }
+
+    /// The caller has checked that the free balance of the current account covers `amount`.
+    fn hold_deposit(&mut self, amount: u128) {
+        let (credit, debit) = (Balance { free: 0, held: amount }, Balance { free: amount, held: 0 });
+        self.change_balance(self.account, QUOTE_ASSET, credit, debit);
+        self.deposit_change += amount as i128;
+    }
+
+    fn refund_deposit(&mut self, payer: Address, amount: u64) {
+        let (credit, debit) =
+            (Balance { free: amount.into(), held: 0 }, Balance { free: 0, held: amount.into() });
+        self.change_balance(payer, QUOTE_ASSET, credit, debit);
+        if payer == self.account {
+            self.deposit_change -= i128::from(amount);
+        }
+    }
+
+    /// Records that the current account has paid `amount` for the entry with `key`.
+    pub(crate) fn record_entry_deposit(&mut self, key: &[u8], amount: u64) {
+        if amount > 0 {
+            self.put_entry(&concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]), &amount);
+        }
+    }
+
+    /// Deletes the entry of the current account with `key`, and refunds its recorded deposit.
+    pub(crate) fn delete_and_refund_entry(&mut self, key: &[u8]) {
+        self.overlay.delete_value(key);
+        let record_key = concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]);
+        if let Some(amount) = self.get_entry(&record_key) {
+            self.overlay.delete_value(&record_key);
+            self.refund_deposit(self.account, amount);
+        }
+    }
+
+    fn needs_balance_deposit(&self, address: Address, asset: AssetId) -> bool {
+        self.deposit > 0 && self.overlay.get_value(&build_balance_key(address, asset)).is_none()
+    }
+
+    /// Creates an empty balance, whose deposit the caller has checked that the current account can pay. That of asset 0
+    /// has the heads of the account's lists, so it is permanent and needs no record.
+    fn open_balance(&mut self, address: Address, asset: AssetId) {
+        let payer = (address != self.account).then_some(self.account);
+        let record = BalanceDeposit { amount: self.deposit, bid_count: 0, payer };
+        let suffix = if asset == QUOTE_ASSET { Default::default() } else { encode_trimmed(&record) };
+        self.overlay.put_value(&build_balance_key(address, asset), &Balance::default().encode_value(&suffix));
+        self.hold_deposit(self.deposit.into());
+    }
+
+    /// Makes the current account pay for the balances that `recipient` lacks to receive `asset`. It fails, and writes
+    /// nothing, unless the account can then still send `amount` of `asset`.
+    pub(crate) fn open_recipient_balances(
+        &mut self,
+        recipient: Address,
+        asset: AssetId,
+        amount: u64,
+    ) -> Result<(), FailureReason> {
+        let assets = [Some(QUOTE_ASSET), (asset != QUOTE_ASSET).then_some(asset)];
+        let assets = assets.map(|asset| asset.filter(|asset| self.needs_balance_deposit(recipient, *asset)));
+        let deposit = u128::from(self.deposit) * assets.iter().flatten().count() as u128;
+        if deposit > 0 {
+            let remainder = self.get_balance(self.account, asset).free.checked_sub(amount.into());
+            let remainder = remainder.ok_or(FailureReason::InsufficientBalance)?;
+            let available = if asset == QUOTE_ASSET {
+                remainder
+            } else {
+                self.get_balance(self.account, QUOTE_ASSET).free
+            };
+            require_condition(available >= deposit, FailureReason::InsufficientDeposit)?;
+            assets.into_iter().flatten().for_each(|asset| self.open_balance(recipient, asset));
+        }
+        Ok(())
+    }
+
+    fn needs_bid_balance(&self, level: LevelId) -> bool {
+        level.side == Side::Buy && self.needs_balance_deposit(self.account, level.market + 1)
+    }
+
+    /// Checks that the current account can pay the deposits of `order` beside its hold, once `replaced` is cancelled.
+    pub(crate) fn check_order_deposit(
+        &self,
+        order: NewOrder,
+        replaced: Option<Order>,
+    ) -> Result<(), FailureReason> {
+        if self.deposit == 0 {
+            return Ok(());
+        }
+        let compute_quote_hold = |level: LevelId, quantity| match level.compute_hold(quantity) {
+            (QUOTE_ASSET, amount) => amount,
+            _ => 0,
+        };
+        let required = compute_quote_hold(order.level, order.quantity)
+            + u128::from(self.compute_deposit(if order.can_rest() { ORDER_DEPOSIT_COUNT } else { 0 }))
+            + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()));
+        let shortfall = required.saturating_sub(self.get_balance(self.account, QUOTE_ASSET).free);
+        let covers_shortfall = |old: Order| {
+            let value = self.overlay.get_value(&old.level.build_queue_key(old.sequence));
+            let refund = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit;
+            compute_quote_hold(old.level, old.quantity) + u128::from(refund) >= shortfall
+        };
+        require_condition(
+            shortfall == 0 || replaced.is_some_and(covers_shortfall),
+            FailureReason::InsufficientDeposit,
+        )
+    }
+
+    /// Creates the balance that a fill of the current account's order at `level` credits, so that no fill needs a deposit.
+    pub(crate) fn open_bid_balance(&mut self, level: LevelId) {
+        if self.needs_bid_balance(level) {
+            self.open_balance(self.account, level.market + 1);
+            self.emptied_balances.push((self.account, level.market + 1));
+        }
+    }
+
+    /// Takes the deposit for a new order of the current account at `level`, and returns it.
+    pub(crate) fn pay_order_deposit(&mut self, level: LevelId) -> u64 {
+        let amount = self.compute_deposit(ORDER_DEPOSIT_COUNT);
+        if amount > 0 {
+            self.hold_deposit(amount.into());
+            self.change_bid_count(self.account, level, 1);
+        }
+        amount
+    }
+
+    pub(crate) fn refund_order_deposit(&mut self, owner: Address, level: LevelId, amount: u64) {
+        if amount > 0 {
+            self.refund_deposit(owner, amount);
+            self.change_bid_count(owner, level, -1);
+        }
+    }
+
+    /// A balance without a deposit is never deleted, so it counts no bids.
+    fn change_bid_count(&mut self, owner: Address, level: LevelId, change: i32) {
+        let asset = level.market + 1;
+        if level.side == Side::Buy
+            && let Some((balance, mut record)) = self.find_balance_deposit(owner, asset)
+        {
+            record.bid_count = record.bid_count.checked_add_signed(change).expect(SCHEMA_INVARIANT);
+            self.overlay
+                .put_value(&build_balance_key(owner, asset), &balance.encode_value(&encode_trimmed(&record)));
+            self.emptied_balances.extend((record.bid_count == 0).then_some((owner, asset)));
+        }
+    }
+
+    /// `asset` is not 0.
+    fn find_balance_deposit(&self, address: Address, asset: AssetId) -> Option<(Balance, BalanceDeposit)> {
+        let (balance, suffix) =
+            Balance::decode_stored(self.overlay.get_value(&build_balance_key(address, asset)));
+        Some((balance, BalanceDeposit::decode_stored(suffix)?))
+    }
+
+    /// It runs only at the end of a transaction, so that a replacement or a batch keeps the balance of its bids.
+    pub(crate) fn delete_unused_balances(&mut self) {
+        while let Some((address, asset)) = self.emptied_balances.pop() {
+            if let Some((Balance { free: 0, held: 0 }, BalanceDeposit { amount, bid_count: 0, payer })) =
+                self.find_balance_deposit(address, asset)
+            {
+                self.overlay.delete_value(&build_balance_key(address, asset));
+                self.refund_deposit(payer.unwrap_or(address), amount);
+            }
+        }
+    }
+}

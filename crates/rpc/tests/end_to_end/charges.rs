@@ -1,0 +1,55 @@
+//! Fees in histories and in the stream of the fee account, also from nodes that lie.
+
+use jonquil_exchange::Operation;
+use jonquil_types::Height;
+use serde_json::json;
+
+use crate::mock_chain::*;
+use crate::proxy::{Rewrite, start_proxy};
+
+const FEE: u64 = 10;
+
+#[tokio::test]
+async fn history_has_the_fee_of_each_sent_transaction_and_the_stream_has_their_sum() {
+    let chain = Chain::with_fee(4, FEE);
+    let node = chain.start_node().await;
+    // Account 1 sends and receives in each of three pages of charges.
+    let sign_payment = |index: u64| {
+        let (sender, recipient) = [(1, 2), (2, 1)].get(index as usize % 100).copied().unwrap_or((2, 3));
+        let payment = Operation::Transfer { to: get_address(recipient), asset: 0, amount: 1 };
+        chain.build_signer(sender).sign_operation(payment, &[]).unwrap()
+    };
+    chain.commit_block((0..600).map(sign_payment).collect());
+    chain.commit_block(Vec::new());
+    let client = chain.build_client(&[node.get_endpoint()]);
+
+    let entries = client.get_account_history(get_address(1), None, 100).await.unwrap().value.entries;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.charges.unwrap().fee)), [0, FEE].repeat(6));
+    let mut fees = client.subscribe_fees(Some(Height(1))).await.unwrap();
+    for expected in [vec![u128::from(600 * FEE)], Vec::new()] {
+        let incomes = fees.receive_update().await.unwrap().value;
+        assert_eq!(Vec::from_iter(incomes.iter().map(|income| income.amount)), expected);
+    }
+}
+
+#[tokio::test]
+async fn omitted_or_denied_fees_are_rejected() {
+    let chain = Chain::with_fee(4, FEE);
+    let node = chain.start_node().await;
+    chain.commit_block(vec![chain.build_signer(1).sign_operation(build_transfer(1), &[]).unwrap()]);
+    let rewrites: [Rewrite; 2] = [
+        |result| result.pointer_mut("/batches/0/charges").into_iter().for_each(|it| *it = json!([])),
+        |result| result.pointer_mut("/batches/0/charges/0/events").into_iter().for_each(|it| *it = json!("")),
+    ];
+    for (rewrite, expected) in rewrites.into_iter().zip(["charges", "the fees of topic"]) {
+        let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), rewrite).await]);
+        let error = client.get_account_history(get_address(1), None, 1).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+
+    let deny_income: Rewrite =
+        |result| result.pointer_mut("/fees/income/events").into_iter().for_each(|it| *it = json!(""));
+    let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), deny_income).await]);
+    let error = client.subscribe_fees(Some(Height(1))).await.unwrap().receive_update().await.unwrap_err();
+    assert!(error.to_string().contains("the fees of topic"), "{error}");
+}
