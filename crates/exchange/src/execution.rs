@@ -2,8 +2,7 @@
 
 use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, ScanCounts, State};
 use jonquil_types::{
-    Address, Block, Funding, Height, Priority, Receipts, RulesVersion, Timestamp, Transaction,
-    VerifiedTransaction,
+    Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
 };
 
 use crate::book::{NewOrder, get_counterpart};
@@ -33,10 +32,6 @@ impl Application for Exchange {
         crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.is_removal())
     }
 
-    fn may_execute_late(payload: &[u8]) -> bool {
-        crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.may_execute_late())
-    }
-
     fn compute_cost(payload: &[u8]) -> u32 {
         crate::compute_cost(payload)
     }
@@ -57,14 +52,8 @@ impl Application for Exchange {
         crate::funding::sum_debits(block, fee)
     }
 
-    fn find_unpaid(
-        state: &State,
-        ancestors: &[(&Block, &BlockDebits)],
-        block: &Block,
-        pool_height: Height,
-        arrival_indexes: &[u64],
-    ) -> Vec<FeeVerdict> {
-        crate::funding::find_unpaid(state, ancestors, block, pool_height, arrival_indexes)
+    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
+        crate::funding::find_unpaid(state, ancestors, block)
     }
 
     fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
@@ -78,16 +67,16 @@ impl Application for Exchange {
     /// # Panics
     /// If the block has a transaction and the state does not descend from [`crate::build_genesis_state`].
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
-        Self::execute_filtered_block(block, overlay, |_, _, _| true)
+        Self::execute_filtered_block(block, overlay, |_, execute_transaction| _ = execute_transaction())
     }
 }
 
 impl Exchange {
-    /// A request for which `may_execute` is false fails as unpaid. Its last argument is the fee.
+    /// A transaction executes, and gets a receipt, only if `select_transaction` calls its second argument.
     pub(crate) fn execute_filtered_block(
         block: &Block,
         overlay: &mut OverlayBuilder<'_>,
-        mut may_execute: impl FnMut(&mut Ledger<'_, '_>, &Request, u64) -> bool,
+        mut select_transaction: impl FnMut(&Transaction, &mut dyn FnMut() -> FeeVerdict),
     ) -> Receipts {
         let mut ledger = Ledger::new(overlay);
         if block.get_rules_version() >= RulesVersion::V2 {
@@ -106,23 +95,23 @@ impl Exchange {
             };
             ledger.prefetch_requests(&requests);
             for (request, transaction) in requests.iter().zip(batch) {
-                if request.is_skip {
-                    receipts.push_skip(request);
-                    charges.push_charges(Charges::default());
-                    ledger.transaction_index += 1;
-                    continue;
-                }
-                let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
-                let missing_accounts = ledger.list_missing_accounts(list_addresses);
-                let receipt = require_condition(
-                    may_execute(&mut ledger, request, parameters.fee),
-                    FailureReason::InsufficientFee,
-                )
-                .and_then(|()| execute_request(&mut ledger, parameters, request))
-                .unwrap_or_else(|reason| reason.convert_to_version(ledger.rules_version).into());
-                charges.push_charges(ledger.take_charges());
-                receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
-                ledger.inherit_cancel_floors(missing_accounts);
+                select_transaction(transaction, &mut || {
+                    if request.is_skip {
+                        receipts.push_skip(request);
+                        charges.push_charges(Charges::default());
+                        return FeeVerdict::Paid;
+                    }
+                    let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
+                    let missing_accounts = ledger.list_missing_accounts(list_addresses);
+                    let result = execute_request(&mut ledger, parameters, request);
+                    let is_paid = result.is_ok() || ledger.paid_fee == parameters.fee;
+                    let receipt = result
+                        .unwrap_or_else(|reason| reason.convert_to_version(ledger.rules_version).into());
+                    charges.push_charges(ledger.take_charges());
+                    receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
+                    ledger.inherit_cancel_floors(missing_accounts);
+                    if is_paid { FeeVerdict::Paid } else { FeeVerdict::Unpaid }
+                });
                 ledger.transaction_index += 1;
             }
         }
@@ -133,7 +122,6 @@ impl Exchange {
             }
         }
         let mut receipts = receipts.encode_receipts();
-        receipts.unfunded_removal_indexes = std::mem::take(&mut ledger.unfunded_removal_indexes);
         receipts.events = ledger.build_events(block.get_height());
         if let Some(parameters) = parameters.filter(|_| block.get_rules_version() >= RulesVersion::V5) {
             charges.write_events(parameters.fee_account, &mut receipts.events);
@@ -230,8 +218,6 @@ fn execute_request(
         )?;
         // The released holds and deposits pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
-        ledger.overlay.record_unfunded_removal(request.signer, request.valid_from);
-        ledger.unfunded_removal_indexes.push(ledger.transaction_index);
     }
     if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));

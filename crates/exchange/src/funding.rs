@@ -2,18 +2,15 @@
 //! the validity or the result of a block.
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, ScanCounts, State};
-use jonquil_types::{Address, Block, Funding, Height, Transaction, VerifiedTransaction, hash_parts};
+use jonquil_state::{Application, BlockDebits, DraftVerdicts, FeeVerdict, OverlayBuilder, ScanCounts, State};
+use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
 
 use crate::budget::{MAX_BLOCK_SKIPS, RESERVE_DIVISOR, compute_reserve_share};
-use crate::draft_order::DraftOrder;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{DEPOSIT_KEY, OrderOrigin, build_balance_key};
-use crate::{
-    Delegation, Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side,
-};
+use crate::{Delegation, Exchange, Operation, ParametersQuery, QUOTE_ASSET, Query, Side};
 
 /// Orders of other markets that the search for one transaction's removal may always skip. That costs less than its
 /// signature check.
@@ -205,51 +202,16 @@ pub(crate) fn find_unpaid(
     state: &State,
     ancestors: &[(&Block, &BlockDebits)],
     block: &Block,
-    pool_height: Height,
-    arrival_indexes: &[u64],
 ) -> Vec<FeeVerdict> {
-    let transactions = block.get_transactions();
-    let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
-    let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
-    // Only the pool knows whether a removal without a balance has passed a transaction, and it decides at the commit.
-    let awaits_commit = |overlay: &OverlayBuilder, item: &Transaction| {
-        let is_missed_by_pool =
-            state.get_height() > pool_height && state.find_later_unfunded_removal(item) > Some(pool_height);
-        (is_missed_by_pool
-            || overlay.has_later_unfunded_removal(item.get_signer(), item.get_window().valid_from))
-            && !Exchange::may_execute_late(item.get_payload())
-    };
-    if is_fee_current(ancestors)
-        && !verdicts.contains(&false)
-        && (state.get_height() <= pool_height
-            || !transactions.iter().any(|item| awaits_commit(&overlay, item)))
-    {
-        return vec![FeeVerdict::Paid; verdicts.len()];
+    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
+    let covered_flags = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
+    if is_fee_current(ancestors) && !covered_flags.contains(&false) {
+        return vec![FeeVerdict::Paid; covered_flags.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
-    let is_unpaid = |(receipt, is_covered): (&[u8], bool)| {
-        match Receipt::from_bytes(receipt).ok().and_then(|receipt| receipt.get_failure_reason()) {
-            Some(FailureReason::InsufficientFee) => true,
-            // This receipt does not say whether the signer has paid.
-            Some(FailureReason::UnauthorizedKey) => !is_covered,
-            _ => false,
-        }
-    };
-    let get_initial_verdict =
-        |item| if awaits_commit(&overlay, item) { FeeVerdict::Deferred } else { FeeVerdict::Paid };
-    let mut order = DraftOrder::new(transactions.iter().map(get_initial_verdict).collect(), arrival_indexes);
-    let receipts = Exchange::execute_filtered_block(block, &mut overlay, |ledger, request, fee| {
-        order.check_request(ledger, request, fee)
+    let mut verdicts = DraftVerdicts::default();
+    Exchange::execute_filtered_block(block, &mut overlay, |transaction, execute_transaction| {
+        verdicts.check_transaction(transaction, execute_transaction);
     });
-    let unpaid_flags = receipts.iter_receipts().zip(verdicts).map(is_unpaid);
-    let merge_verdict = |(verdict, is_unpaid)| match verdict {
-        FeeVerdict::Paid if is_unpaid => FeeVerdict::Unpaid,
-        _ => verdict,
-    };
-    order
-        .finish_draft(&receipts.unfunded_removal_indexes)
-        .into_iter()
-        .zip(unpaid_flags)
-        .map(merge_verdict)
-        .collect()
+    verdicts.into_list()
 }

@@ -24,8 +24,6 @@ pub struct Ledger<'a, 'state> {
     markets: Vec<Option<Market>>,
     /// The index in the block of the transaction that is executing.
     pub transaction_index: u32,
-    /// Becomes the field of the same name in `Receipts`.
-    pub unfunded_removal_indexes: Vec<u32>,
     pub trades: Vec<(MarketId, Trade)>,
     pub budget: WorkBudget,
     pub rules_version: RulesVersion,
@@ -61,7 +59,6 @@ impl<'a, 'state> Ledger<'a, 'state> {
             min_price_ranks: Vec::new(),
             markets: Vec::new(),
             transaction_index: 0,
-            unfunded_removal_indexes: Vec::new(),
             trades: Vec::new(),
             budget: WorkBudget::new(None),
             rules_version: RulesVersion::V1,

@@ -14,7 +14,6 @@ mod charges;
 mod cost;
 mod deadlines;
 mod deposits;
-mod draft_order;
 mod events;
 mod execution;
 mod failure_reason;

@@ -1,4 +1,4 @@
-//! The order of a signer in a draft with an unpaid transaction.
+//! The order of a session in a draft with an unpaid transaction.
 
 mod support;
 
@@ -24,79 +24,17 @@ fn build_draft(chain: &Chain, start: u64, operations: Vec<(u64, Operation)>) -> 
 }
 
 #[test]
-fn only_a_removal_without_a_balance_passes_an_unpaid_transaction() {
-    let chain = Chain::new(FEE, [(1, 0, 100), (2, 0, 100)]);
-    let (bid, payment) = ((1, build_order(7, Side::Buy, 1, 90)), (1, build_transfer(2, 1)));
-    for (release, expected) in [((2, build_transfer(1, 50)), Deferred), ((1, build_cancel(7)), Paid)] {
-        let operations = vec![bid.clone(), payment.clone(), release, payment.clone(), (1, build_cancel(8))];
-        let verdicts = chain.check_draft(&build_draft(&chain, 0, operations));
-        assert_eq!(verdicts, [Paid, Deferred, Paid, expected, expected]);
-    }
-}
-
-#[test]
-fn payment_that_arrived_after_the_removal_defers_its_successor() {
-    let chain = Chain::new(FEE, [(1, 0, 100)]);
-    let operations =
-        [build_order(7, Side::Buy, 1, 90), build_transfer(2, 1), build_cancel(7), build_transfer(2, 2)];
-    let draft = build_draft(&chain, 0, operations.map(|operation| (1, operation)).into());
-    let verdicts = Exchange::find_unpaid(&chain.state, &[], &draft, chain.state.get_height(), &[0, 2, 1, 3]);
-    assert_eq!(verdicts, [Paid, Deferred, Paid, Deferred]);
-}
-
-#[test]
-fn unpaid_replacement_defers_the_cancel_of_its_new_id_and_later_orders() {
-    let chain = Chain::new(FEE, [(1, 0, 111)]);
-    let operations = [
-        build_order(1, Side::Buy, 1, 1),
-        build_order(6, Side::Buy, 1, 90),
-        build_replacement(1, 2, 1),
-        build_cancel(6),
-        build_cancel(2),
-        build_order(7, Side::Buy, 1, 60),
-    ];
-    let draft = build_draft(&chain, 0, operations.map(|operation| (1, operation)).into());
-    assert_eq!(chain.check_draft(&draft), [Paid, Paid, Deferred, Paid, Deferred, Deferred]);
-}
-
-#[test]
-fn unpaid_transactions_leave_the_pool_unless_their_payer_is_credited_before_a_successor() {
-    let chain = Chain::new(FEE, [(1, 0, 100)]);
-    let operations =
-        [build_order(7, Side::Buy, 1, 90), build_transfer(2, 1), build_cancel(8), build_transfer(2, 2)];
-    let draft = build_draft(&chain, 0, operations.map(|operation| (1, operation)).into());
-    assert_eq!(chain.check_draft(&draft), [Paid, Unpaid, Unpaid, Unpaid]);
-}
-
-#[test]
-fn unpaid_removal_defers_a_later_order_and_no_later_removal() {
-    let chain = Chain::new(FEE, [(1, 0, 100)]);
-    let operations = [
-        build_order(6, Side::Buy, 1, 40),
-        build_order(7, Side::Buy, 1, 40),
-        build_cancel(8),
-        build_cancel(7),
-        build_cancel(6),
-        build_order(8, Side::Buy, 1, 1),
-    ];
-    let draft = build_draft(&chain, 0, operations.map(|operation| (1, operation)).into());
-    assert_eq!(chain.check_draft(&draft), [Paid, Paid, Deferred, Paid, Paid, Deferred]);
-}
-
-#[test]
-fn transaction_with_the_valid_from_of_a_removal_waits_only_if_that_is_in_an_earlier_block() {
-    let mut chain = Chain::new(FEE, [(1, 0, 100)]);
-    let operations = [build_order(7, Side::Buy, 1, 90), build_cancel(7), build_transfer(2, 1)];
-    let parent = chain.build_timed_block(operations.map(|operation| (1, 5, operation)));
-    assert_eq!(chain.check_draft(&parent), [Paid; 3]);
-    chain.commit_block(&parent);
-    for (valid_from, expected) in [(5, Deferred), (6, Paid)] {
-        let draft = build_draft(&chain, valid_from, vec![(1, build_transfer(2, 2))]);
-        assert_eq!(
-            Exchange::find_unpaid(&chain.state, &[], &draft, parent.get_height() - 1, &[]),
-            [expected]
-        );
-    }
+fn successors_of_an_unpaid_transaction_are_deferred_and_credit_nobody() {
+    let chain = Chain::new(FEE, [(2, 0, 100)]);
+    let encode_transfer = |to, amount| Payload::from(build_transfer(to, amount)).to_bytes();
+    let draft = chain.build_raw_block(vec![
+        build_session_transaction(1, 1, 0, &encode_transfer(3, 1)),
+        build_transaction(2, &encode_transfer(1, 50)),
+        build_session_transaction(1, 2, 1, &encode_transfer(3, 20)),
+        build_transaction(3, &encode_transfer(2, 1)),
+        build_transaction(1, &encode_transfer(2, 1)),
+    ]);
+    assert_eq!(chain.check_draft(&draft), [Unpaid, Paid, Deferred, Unpaid, Paid]);
 }
 
 #[test]

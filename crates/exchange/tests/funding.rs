@@ -3,7 +3,7 @@
 mod support;
 
 use jonquil_exchange::*;
-use jonquil_state::FeeVerdict::{Deferred, Paid};
+use jonquil_state::FeeVerdict::Paid;
 use jonquil_state::{Application, ScanCounts};
 use jonquil_types::testing::{derive_account_key, sign_transaction};
 use jonquil_types::{Block, ChainId, Timestamp, verify_transactions};
@@ -116,25 +116,15 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
         let draft = chain.build_block(draw_requests());
-        let (debits, receipts) =
-            (Exchange::sum_debits(&parent, FEE), &chain.last_output.as_ref().unwrap().receipts);
-        let verdicts = Exchange::find_unpaid(&state, &[(&parent, &debits)], &draft, state.get_height(), &[]);
-        let removals =
-            receipts.unfunded_removal_indexes.iter().map(|it| &parent.get_transactions()[*it as usize]);
-        let mut waiting_signers = Vec::from_iter(removals.map(|removal| removal.get_signer()));
+        let verdicts =
+            Exchange::find_unpaid(&state, &[(&parent, &Exchange::sum_debits(&parent, FEE))], &draft);
         for (transaction, verdict) in draft.get_transactions().iter().zip(verdicts) {
             let is_dropped = verdict != Paid;
-            if verdict == Deferred && waiting_signers.contains(&transaction.get_signer()) {
-                continue;
-            }
-            waiting_signers.extend(is_dropped.then(|| transaction.get_signer()));
             let previous_fees = read_fees(&chain);
             let reason =
                 chain.commit_block(&chain.build_raw_block(vec![transaction.clone()]))[0].get_failure_reason();
             let is_paid = read_fees(&chain) > previous_fees;
-            // An unauthorized key achieves nothing, so it may be dropped even if it could pay.
-            let is_optional = is_paid && reason == Some(FailureReason::UnauthorizedKey);
-            assert!(is_optional || is_dropped == (!is_paid && reason.is_some()), "seed {seed}: {reason:?}");
+            assert_eq!(is_dropped, !is_paid && reason.is_some(), "seed {seed}: {reason:?}");
             dropped_count += usize::from(is_dropped);
             prepaid_count += usize::from(!is_paid && !is_dropped);
         }
@@ -296,56 +286,6 @@ fn searches_of_many_payers_leave_a_share_to_the_others() {
 }
 
 #[test]
-fn removal_without_a_balance_leaves_the_earlier_transactions_of_its_signer_unpaid() {
-    let signer = derive_account_key(0, 0).get_public_key();
-    let sign_operation = |valid_from, operation: Operation| {
-        sign_transaction(
-            ChainId::default(),
-            0,
-            valid_from,
-            Timestamp(valid_from),
-            &Payload::from(operation).to_bytes(),
-        )
-    };
-    let transfer = Operation::Transfer { to: get_address(1), asset: 0, amount: 5 };
-    let transactions = vec![
-        sign_operation(2, transfer.clone()),
-        sign_operation(3, build_cancel(8)),
-        sign_operation(5, transfer),
-    ];
-    for (quantity, is_unfunded) in [(80, true), (70, false)] {
-        let mut chain = Chain::new(FEE, [(1, 0, 1000)]);
-        chain.commit_operations([(1, Operation::Transfer { to: signer, asset: 0, amount: 101 })]);
-        let orders = [build_order(7, Side::Buy, 1, quantity), build_order(8, Side::Buy, 1, 1)];
-        chain.commit_block(
-            &chain.build_raw_block(Vec::from_iter((0..).zip(orders).map(|it| sign_operation(it.0, it.1)))),
-        );
-        let parent = chain.build_raw_block(vec![sign_operation(4, build_cancel(7))]);
-        let mut position = parent.get_header().get_position();
-        position.height = position.height + 1;
-        let draft = Block::new(position, parent.get_metadata().clone(), transactions.clone());
-        // The successors of the first transfer wait with it.
-        let expected = [if is_unfunded { Deferred } else { Paid }; 3];
-        let (debits, height) = (Exchange::sum_debits(&parent, FEE), parent.get_height());
-        assert_eq!(
-            Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft, height - 1, &[]),
-            expected
-        );
-        chain.commit_block(&parent);
-        let indexes = &chain.last_output.as_ref().unwrap().receipts.unfunded_removal_indexes;
-        assert_eq!(indexes[..], [0][..is_unfunded.into()]);
-        assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft, height - 1, &[]), expected);
-        // What the pool has kept at the commit can spend the released balance, whatever its `valid_from`.
-        assert_eq!(chain.check_draft(&draft), [Paid; 3]);
-        let verified = Vec::from_iter(
-            verify_transactions(ChainId::default(), transactions.clone()).into_iter().flatten(),
-        );
-        let items = Exchange::read_funding(&chain.state, &verified, &mut ScanCounts::default());
-        assert!(items.iter().all(|funding| funding.balance >= FEE.into()));
-    }
-}
-
-#[test]
 fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order() {
     let sign_operation = |valid_from, operation: Operation| {
         let payload = Payload::from(operation).to_bytes();
@@ -357,8 +297,6 @@ fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order(
     let passing = [(1, build_order(6, Side::Buy, 1, 100 - FEE)), (3, build_cancel(6)), (4, build_cancel(2))];
     chain.commit_block(&chain.build_raw_block(passing.map(|it| sign_operation(it.0, it.1)).into()));
     let draft = chain.build_raw_block(vec![sign_operation(2, build_replacement(1, 2, 1))]);
-    assert_eq!(Exchange::find_unpaid(&chain.state, &[], &draft, Default::default(), &[]), [Paid]);
-    assert!(Exchange::may_execute_late(draft.get_transactions()[0].get_payload()));
     assert_eq!(chain.find_omitted(&draft), [false]);
     chain.commit_block(&draft);
     assert_eq!(chain.run_query(AccountQuery { address: signer }).get_balance(0).held, 0);

@@ -4,12 +4,11 @@ mod support;
 
 use jonquil_exchange::*;
 use jonquil_state::Application;
-use jonquil_types::{Priority, Transaction, encode_value};
-use support::{Chain, build_order, build_transaction, get_address};
+use jonquil_types::{Priority, Transaction};
+use support::{Chain, build_order, build_session_transaction, build_transaction, get_address};
 
 fn build_skip(account: u64) -> Transaction {
-    let envelope = encode_value(&(2u8, get_address(account), 0u64, 1u64, 2u64, 0u32));
-    Transaction::from_bytes(&[envelope.as_slice(), &[0; 64]].concat()).unwrap()
+    build_session_transaction(account, 1, 0, &[])
 }
 
 #[test]
@@ -39,9 +38,12 @@ fn skip_counts_in_the_positions_of_links_and_trades() {
 #[test]
 fn fee_check_reserves_no_fee_for_a_skip() {
     let chain = Chain::new(10, [(1, 0, 10)]);
-    let ask = build_transaction(1, &Payload::from(build_order(1, Side::Sell, 1, 1)).to_bytes());
-    let draft = chain.build_raw_block(vec![build_skip(1), ask.clone(), build_skip(1), ask]);
-    assert_eq!(chain.find_omitted(&draft), [false, false, false, true]);
+    let ask = Payload::from(build_order(1, Side::Sell, 1, 1)).to_bytes();
+    let payloads = (1..).zip([[].as_slice(), &ask].repeat(2));
+    let build_item =
+        |(valid_from, payload)| build_session_transaction(1, valid_from, (valid_from > 1).into(), payload);
+    let draft = chain.build_raw_block(payloads.map(build_item).collect());
+    assert_eq!(chain.find_omitted(&draft), [false, false, true, true]);
     assert_eq!(Exchange::find_uncertain(&chain.state, &[], &draft), [false, false, false, true]);
 }
 

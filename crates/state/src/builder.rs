@@ -1,12 +1,9 @@
 //! The view of the state that an application executes against.
 
-use jonquil_types::{Address, Height, Timestamp};
-
 use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
 use crate::key_order::KeyOrder;
 use crate::record::is_within_limits;
 use crate::state::State;
-use crate::unfunded_removals::UnfundedRemovals;
 
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
@@ -16,7 +13,6 @@ pub struct OverlayBuilder<'a> {
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
     pub(crate) entry_count: usize,
-    pub(crate) unfunded_removals: UnfundedRemovals,
 }
 
 /// The net effect of a block on one key. `None` means absent; the two values may be equal.
@@ -35,29 +31,12 @@ impl<'a> OverlayBuilder<'a> {
     pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
-        Self {
-            state,
-            cache,
-            key_order,
-            undo_log: None,
-            entry_count,
-            unfunded_removals: UnfundedRemovals::default(),
-        }
+        Self { state, cache, key_order, undo_log: None, entry_count }
     }
 
     /// Returns the number of entries, with the writes so far.
     pub fn get_entry_count(&self) -> usize {
         self.entry_count
-    }
-
-    /// Notes a removal that executes while its payer cannot pay the fee. That affects no result.
-    pub fn record_unfunded_removal(&mut self, signer: Address, valid_from: Timestamp) {
-        self.unfunded_removals.record_removal(signer, valid_from, Height(0));
-    }
-
-    /// Whether this builder has such a removal of `signer` with at least this `valid_from`.
-    pub fn has_later_unfunded_removal(&self, signer: Address, valid_from: Timestamp) -> bool {
-        self.unfunded_removals.find_later_removal(signer, valid_from).is_some()
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {

@@ -16,7 +16,6 @@ use crate::parallel::{map_parts, run_both, sort_items};
 use crate::record::{SENTINEL, Slot, build_sort_prefix};
 use crate::state::State;
 use crate::tree::{Layout, Node};
-use crate::unfunded_removals::UnfundedRemovals;
 
 /// New or deleted keys whose neighbors are found together; the records that one pass reads fit in the second-level cache.
 const SEARCH_BATCH_LENGTH: usize = 1024;
@@ -33,7 +32,6 @@ pub(crate) struct Delta {
     pub links: Vec<Link>,
     /// The batches are in ascending order.
     pub leaf_batches: Vec<LeafBatch>,
-    pub unfunded_removals: UnfundedRemovals,
 }
 
 /// A delta whose links are being resolved.
@@ -175,7 +173,6 @@ impl Delta {
             inserted_keys: Vec::with_capacity(entry_count / 2),
             links: Vec::with_capacity(entry_count),
             leaf_batches: Vec::new(),
-            unfunded_removals: builder.unfunded_removals.clone(),
         };
         let patches = PatchList::with_capacity(2 * entry_count);
         let mut draft = Draft { builder, delta, patches };

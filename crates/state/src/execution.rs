@@ -40,11 +40,6 @@ pub trait Application {
         false
     }
 
-    /// Whether a transaction with the untrusted `payload` stays pending after a removal without a balance has passed it.
-    fn may_execute_late(_payload: &[u8]) -> bool {
-        false
-    }
-
     /// Returns what a transaction with the untrusted `payload` counts toward
     /// [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST): at least 1, and far below that limit.
     fn compute_cost(_payload: &[u8]) -> u32 {
@@ -75,17 +70,9 @@ pub trait Application {
         BlockDebits::for_block(block)
     }
 
-    /// Returns for each transaction of the block whether it would pay its fee in its signer's order, if the ancestors and
-    /// then the block were executed on the state. Their heights must continue that of the state. The pool that selected
-    /// the block had committed `pool_height`, and got its transactions in the order of `arrival_indexes`. If that is
-    /// empty, they arrived in block order.
-    fn find_unpaid(
-        _state: &State,
-        _ancestors: &[(&Block, &BlockDebits)],
-        _block: &Block,
-        _pool_height: Height,
-        _arrival_indexes: &[u64],
-    ) -> Vec<FeeVerdict> {
+    /// Returns for each transaction of the block whether it would pay its fee, if the ancestors and then the block were
+    /// executed on the state. Their heights must continue that of the state. The paid transactions form a valid block.
+    fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<FeeVerdict> {
         Vec::new()
     }
 

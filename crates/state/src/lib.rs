@@ -30,7 +30,6 @@ mod slot_table;
 mod snapshot;
 mod state;
 mod tree;
-mod unfunded_removals;
 
 pub use accumulator::ACCUMULATOR_KEY;
 pub use block_proof::{BlockProof, MAX_PROVEN_HEIGHTS, ProvenLeaves};

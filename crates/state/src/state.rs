@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use jonquil_types::{BlockId, Certificate, Hash, Height, Transaction};
+use jonquil_types::{BlockId, Certificate, Hash, Height};
 
 use crate::delta::Delta;
 use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
@@ -17,7 +17,6 @@ use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_w
 use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
 use crate::tree::{Layout, Node, Tree, hash_leaves};
-use crate::unfunded_removals::UnfundedRemovals;
 
 /// An ordered, authenticated map from short byte strings to short byte strings, at one height.
 #[derive(Clone)]
@@ -34,8 +33,6 @@ pub struct State {
     pub(crate) tree: Tree,
     pub(crate) snapshots: SnapshotRegistry,
     pub(crate) provers: ProverRegistry,
-    /// Has only those of committed blocks.
-    pub(crate) unfunded_removals: UnfundedRemovals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -123,7 +120,6 @@ impl State {
             tree,
             snapshots,
             provers: ProverRegistry::default(),
-            unfunded_removals: UnfundedRemovals::default(),
         })
     }
 
@@ -194,15 +190,7 @@ impl State {
             return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
         }
         self.write_overlay(overlay);
-        self.unfunded_removals.add_removals(&overlay.delta.unfunded_removals, height);
         Ok(overlay.committed_output.clone())
-    }
-
-    /// Returns the height of a removal that found its payer unable to pay, and that has the signer of `transaction` and at
-    /// least its `valid_from`. Nodes may differ in this, so no result may depend on it.
-    pub fn find_later_unfunded_removal(&self, transaction: &Transaction) -> Option<Height> {
-        self.unfunded_removals
-            .find_later_removal(transaction.get_signer(), transaction.get_window().valid_from)
     }
 
     pub(crate) fn write_overlay(&mut self, overlay: &Overlay) {

@@ -17,21 +17,11 @@ pub struct ExecutionResult {
 }
 
 /// The application-encoded receipts of a block in transaction order, in one buffer, and its events.
-#[derive(Clone, Debug, Default, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipts {
     bytes: Vec<u8>,
     end_offsets: Vec<u32>,
     pub events: BlockEvents,
-    /// The removals that executed while their payer could not pay the fee. Only a local execution sets them, for the
-    /// mempool: they are neither encoded, hashed nor compared.
-    #[borsh(skip)]
-    pub unfunded_removal_indexes: Vec<u32>,
-}
-
-impl PartialEq for Receipts {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.bytes, &self.end_offsets, &self.events) == (&other.bytes, &other.end_offsets, &other.events)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -91,7 +91,7 @@ impl<A: Application> FeeWorker<A> {
         }
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
-            let verdicts = A::find_unpaid(state, &ancestors, &block, state.get_height(), &[]);
+            let verdicts = A::find_unpaid(state, &ancestors, &block);
             if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
                 return FeeReport::Proposal { draft_id, block, unpaid_ids };
             }

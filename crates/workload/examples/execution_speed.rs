@@ -163,8 +163,6 @@ impl Pipeline {
             &self.worker.get_shared_state().read_committed().state,
             &ancestors,
             block,
-            block.get_height() - 1,
-            &[],
         ));
         start.elapsed()
     }

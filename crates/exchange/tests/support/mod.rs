@@ -50,6 +50,17 @@ pub fn build_timed_transaction(account: u64, valid_from: u64, payload: &[u8]) ->
     Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap()
 }
 
+/// As [`build_timed_transaction`], in session 0 of `account`.
+pub fn build_session_transaction(
+    account: u64,
+    valid_from: u64,
+    after_offset: u32,
+    payload: &[u8],
+) -> Transaction {
+    let envelope = encode_value(&(2u8, get_address(account), 0u64, valid_from, valid_from + 1, after_offset));
+    Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap()
+}
+
 pub fn build_order(order_id: u64, side: Side, price: u64, quantity: u64) -> Operation {
     Operation::Place { market: 0, order_id, side, price, quantity, time_in_force: TimeInForce::Gtc }
 }
@@ -162,9 +173,9 @@ impl Chain {
         self.commit_block(&self.build_timed_block([(account, valid_from, operation)])).remove(0)
     }
 
-    /// Checks a child of the last block, from a pool that has committed that one.
+    /// Checks a child of the last block.
     pub fn check_draft(&self, draft: &Block) -> Vec<FeeVerdict> {
-        Exchange::find_unpaid(&self.state, &[], draft, self.state.get_height(), &[])
+        Exchange::find_unpaid(&self.state, &[], draft)
     }
 
     /// Marks each transaction that the check removes from `draft`.

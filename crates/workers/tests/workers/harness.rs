@@ -45,21 +45,12 @@ impl Application for TestApplication {
     }
 
     /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
-    /// A transaction whose payload is a height is deferred until `pool_height` has reached that.
-    fn find_unpaid(
-        _state: &State,
-        ancestors: &[(&Block, &BlockDebits)],
-        block: &Block,
-        pool_height: Height,
-        _arrival_indexes: &[u64],
-    ) -> Vec<FeeVerdict> {
+    fn find_unpaid(_state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
         let sum_debits =
             |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
         let get_verdict = |(index, item): (usize, &Transaction)| {
             if sum_debits(item.get_signer()) >= 10 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD {
                 FeeVerdict::Unpaid
-            } else if item.get_payload().try_into().is_ok_and(|it| u64::from_le_bytes(it) > pool_height.0) {
-                FeeVerdict::Deferred
             } else {
                 FeeVerdict::Paid
             }
