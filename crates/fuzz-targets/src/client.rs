@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jonquil_api::*;
 use jonquil_client::{TransactionLookup, VerifiedHeader, Verifier};
-use jonquil_exchange::{AccountQuery, MarketEvents, OpenOrdersQuery, OrderBookQuery, Query};
+use jonquil_exchange::{
+    AccountQuery, Charges, MarketEvents, OpenOrdersQuery, OrderBookQuery, Query, get_charges_topic,
+};
 use jonquil_types::{Height, Transaction, TransactionId};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -16,7 +18,7 @@ use crate::fixture::{ADDRESSES, GENESIS, RECORDING, RecordedHeight, TRANSACTIONS
 
 const BOOK_QUERY: OrderBookQuery = OrderBookQuery { market: 0, depth: 2 };
 /// JSON pointers to the base64 members of the answers.
-const BINARY_MEMBERS: [&str; 11] = [
+const BINARY_MEMBERS: [&str; 13] = [
     "/certifiedHeader",
     "/proof",
     "/contents",
@@ -28,6 +30,8 @@ const BINARY_MEMBERS: [&str; 11] = [
     "/markets/0/proof",
     "/confirmations/proof",
     "/transactions/0",
+    "/charges/0/events",
+    "/charges/0/proof",
 ];
 
 /// Returns `None` if the client rejects the answer.
@@ -151,6 +155,8 @@ fn check_account_batch(verifier: &Verifier, text: &[u8]) -> Option<()> {
     for entry in verifier.verify_account_batch(transactions[1].get_signer(), &parse_json(text)?).ok()? {
         let (block, receipts) = &check_header(&entry.confirmation.header).contents;
         let index = entry.confirmation.index as usize;
+        let page = receipts.events.get_events(get_charges_topic(index as u32));
+        assert_eq!(Ok(entry.charges), Charges::from_page(page, index as u32));
         assert_eq!(entry.transaction, block.get_transactions()[index]);
         assert_eq!(receipts.get_receipt(index), Some(entry.confirmation.receipt_bytes.as_slice()));
     }
@@ -171,7 +177,9 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
         proof: Encoded::from_value(&receipts.build_tree(block).build_proof(&[1]).unwrap()),
     });
     let transactions = [Base64::from_bytes(block.get_transactions()[1].as_bytes())];
-    let account_batch = json!({"confirmations": confirmation, "transactions": transactions});
+    let charges = [ProvenTopic::new(&receipts.events, &receipts.events.build_tree(), get_charges_topic(1))];
+    let account_batch =
+        json!({"confirmations": confirmation, "transactions": transactions, "charges": charges});
     let markets = [0, 1].map(|market: u16| ProvenEvents {
         market,
         events: Base64::from_bytes(receipts.events.get_events(market.into())),
