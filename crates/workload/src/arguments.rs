@@ -1,5 +1,6 @@
 //! Command-line arguments of `load` and `check`.
 
+use std::net::IpAddr;
 use std::num::{NonZeroU8, NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -12,10 +13,12 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use serde::{Deserialize, Serialize};
 
 use crate::generator::{GeneratorConfig, RateVariation, Sweeps};
-use crate::{Allocations, Surge};
+use crate::{Allocations, Surge, SurgeKind};
 
 /// A window starts 5 s before its transaction is sent.
 const MIN_VALIDITY_WINDOW: Duration = Duration::from_secs(10);
+/// The multiple of both rates during `--crash`.
+const CRASH_RATE_FACTOR: u32 = 5;
 
 /// The options of a load run, which `load` and `localnet` share.
 #[derive(Clone, Debug, Args)]
@@ -75,25 +78,37 @@ pub struct LoadOptions {
     #[arg(long, value_name = "FACTOR", default_value_t = 3.0, conflicts_with = "trace")]
     pub burst_factor: f64,
     /// Transactions per second during one surge, which the report describes separately
-    #[arg(long, value_name = "RATE", conflicts_with = "trace")]
+    #[arg(long, value_name = "RATE", group = "surge", conflicts_with = "trace")]
     pub surge_rate: Option<u32>,
+    /// A surge in which all makers cancel at once, two orders sweep 50,000 orders each, and both rates rise fivefold
+    #[arg(long, group = "surge", conflicts_with = "trace")]
+    pub crash: bool,
+    /// A surge in which 500 accounts of one further client send this many transfers per second
+    #[arg(long, value_name = "RATE", group = "surge", requires = "presign", conflicts_with = "trace")]
+    pub flood_rate: Option<u32>,
+    /// Address of this machine from which that client connects. A node tells clients apart by their address
+    #[arg(long, value_name = "IP", default_value = "127.0.0.2", requires = "flood_rate")]
+    pub flood_source: IpAddr,
     /// When the surge starts
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_whole_seconds)]
-    #[arg(requires = "surge_rate")]
+    #[arg(requires = "surge")]
     pub surge_start: u64,
-    /// How long the surge lasts
+    /// How long the surge lasts; the default with --crash is 5s
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_whole_seconds)]
-    #[arg(requires = "surge_rate")]
+    #[arg(requires = "surge", default_value_if("crash", "true", "5s"))]
     pub surge_duration: u64,
     /// Verified reads per second during the surge [default: --read-rate]
-    #[arg(long, value_name = "RATE", requires = "surge_rate")]
+    #[arg(long, value_name = "RATE", requires = "surge_rate", conflicts_with_all = ["crash", "flood_rate"])]
     pub surge_read_rate: Option<u32>,
     /// Let the surge fall linearly to the normal rates over its duration
-    #[arg(long, requires = "surge_rate")]
+    #[arg(long, requires = "surge_rate", conflicts_with_all = ["crash", "flood_rate"])]
     pub surge_decay: bool,
     /// Length of each validity window, 10s to 2m. Validators store each nonce until its window ends
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_validity_window)]
     pub validity_window: Duration,
+    /// Sign version 1 transactions, which have no order, instead of client sessions
+    #[arg(long)]
+    pub no_sessions: bool,
     /// Sign before the start, and submit without the client library's failover and back-off. Needs 64 bytes per transaction
     #[arg(long)]
     pub presign: bool,
@@ -238,14 +253,22 @@ impl LoadOptions {
         }
     }
 
+    fn get_read_rate(&self) -> u32 {
+        self.read_rate.unwrap_or(self.rate / 20)
+    }
+
     pub fn get_surge(&self) -> Option<Surge> {
-        self.surge_rate.map(|rate| Surge {
-            rate,
-            start_s: self.surge_start,
-            duration_s: self.surge_duration,
-            read_rate: self.surge_read_rate,
-            is_decaying: self.surge_decay,
-        })
+        let (kind, rate, read_rate) = match self.flood_rate {
+            Some(rate) => (SurgeKind::Flood, rate, None),
+            None if self.crash => {
+                let [rate, read_rate] =
+                    [self.rate, self.get_read_rate()].map(|rate| rate.saturating_mul(CRASH_RATE_FACTOR));
+                (SurgeKind::Crash, rate, Some(read_rate))
+            }
+            None => (SurgeKind::Uniform, self.surge_rate?, self.surge_read_rate),
+        };
+        let (start_s, duration_s) = (self.surge_start, self.surge_duration);
+        Some(Surge { kind, rate, start_s, duration_s, read_rate, is_decaying: self.surge_decay })
     }
 
     /// Leaves `hot_region` at 0, because only a genesis can resolve a region's name.
@@ -256,7 +279,7 @@ impl LoadOptions {
             seed: self.seed,
             account_count: self.accounts,
             rate: self.rate,
-            read_rate: self.read_rate.unwrap_or(self.rate / 20),
+            read_rate: self.get_read_rate(),
             hot_account_rate: self.hot_account_rate,
             hot_ingress_share: self.hot_ingress_share,
             hot_region: 0,

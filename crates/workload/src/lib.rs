@@ -24,5 +24,5 @@ pub use generator::{Generator, GeneratorConfig, RateVariation, Sweeps};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
 pub use read_load::{ReadLoadArguments, ReadLoadReport, run_read_load};
 pub use report::Report;
-pub use surge::Surge;
+pub use surge::{Surge, SurgeKind};
 pub use violation::{Violation, ViolationKind};

@@ -8,7 +8,20 @@ use serde::{Deserialize, Serialize};
 pub const FAIR_SHARE_RATE: u8 = 50;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SurgeKind {
+    /// The usual mix at the rates of the surge.
+    #[default]
+    Uniform,
+    /// As `Uniform`. In addition all makers cancel at once, and two orders sweep a deep book.
+    Crash,
+    /// One further client sends transfers at the rate of the surge. The usual mix keeps its own rate.
+    Flood,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Surge {
+    pub kind: SurgeKind,
     /// Transactions per second, evenly spaced.
     pub rate: u32,
     pub start_s: u64,

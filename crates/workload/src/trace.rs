@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use jonquil_exchange::{
     AssetId, BatchMode, MAX_BATCH_ITEMS, MAX_MEMO_BYTES, MarketId, Operation, Payload, Side, TimeInForce,
 };
-use jonquil_types::{Address, PublicKey, TRANSACTION_ENVELOPE_BYTES, strip_byte_order_mark};
+use jonquil_types::{
+    Address, PublicKey, SESSION_ENVELOPE_BYTES, TRANSACTION_ENVELOPE_BYTES, strip_byte_order_mark,
+};
 use serde::{Deserialize, Serialize};
 
 pub const TRACE_VERSION: u32 = 1;
@@ -123,8 +125,16 @@ impl TraceOperation {
 }
 
 impl TraceRecord {
-    /// Returns `None` for a read. The memo is zeroed, and as long as `size` requires.
+    /// Returns `None` for a read. The memo is zeroed, and as long as `size` requires in version 2.
     pub fn to_payload(&self, get_address: impl FnOnce(u32) -> Address) -> Option<Payload> {
+        self.build_payload(SESSION_ENVELOPE_BYTES, get_address)
+    }
+
+    pub(crate) fn build_payload(
+        &self,
+        envelope_bytes: usize,
+        get_address: impl FnOnce(u32) -> Address,
+    ) -> Option<Payload> {
         let mut payload = Payload::from(match (self.operation, self.batch) {
             (TraceOperation::Transfer { to, asset, amount }, _) => {
                 Operation::Transfer { to: get_address(to), asset, amount }
@@ -137,7 +147,7 @@ impl TraceRecord {
             },
             (operation, None) => operation.to_order_operation(0, 0)?,
         });
-        let unpadded_size = TRANSACTION_ENVELOPE_BYTES + borsh::object_length(&payload).ok()?;
+        let unpadded_size = envelope_bytes + borsh::object_length(&payload).ok()?;
         payload.memo = vec![0; usize::from(self.size.unwrap_or(0)).saturating_sub(unpadded_size)];
         Some(payload)
     }
@@ -177,7 +187,7 @@ impl TraceHeader {
         }
         if let Some(size) = record.size.filter(|size| usize::from(*size) > MAX_MEMO_BYTES)
             && record
-                .to_payload(|_| PublicKey([0; 32]))
+                .build_payload(TRANSACTION_ENVELOPE_BYTES, |_| PublicKey([0; 32]))
                 .is_some_and(|payload| payload.memo.len() > MAX_MEMO_BYTES)
         {
             bail!("size {size} needs a memo above the limit of {MAX_MEMO_BYTES} bytes");

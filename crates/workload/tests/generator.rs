@@ -1,5 +1,7 @@
 mod support;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use clap::{Args, Command, FromArgMatches};
 use jonquil_exchange::Receipt;
 use jonquil_workload::trace::{TraceOperation, TraceRecord};
@@ -207,6 +209,42 @@ fn each_sweep_fills_nearly_its_depth() {
         fill_counts.len() == 3 && fill_counts.iter().all(|count| (4900..=5050).contains(count)),
         "{fill_counts:?}"
     );
+}
+
+#[test]
+fn a_crash_cancels_every_quote_at_once_and_sweeps_50000_orders_twice() {
+    let (options, maker_count) = ("--crash --surge-start 5s", 50);
+    assert_eq!(count_per_second(options, true), [25, 25, 25, 25, 25, 125]);
+    let results = execute_options(options);
+    let count_transactions =
+        |second| results.iter().filter(|(record, _)| record.at_us / 1_000_000 == second).count();
+    assert_eq!([4, 7, 9, 10].map(count_transactions), [500, 2500, 2500, 500]);
+    let fill_counts = results.iter().map(|(record, receipt)| (record.at_us, receipt.get_fills().len()));
+    let sweeps: Vec<_> = fill_counts.filter(|(_, fill_count)| *fill_count > 20).collect();
+    assert_eq!(sweeps, [(5_000_000, 50_000), (6_000_000, 50_000)]);
+    let (mut open_quotes, mut open_counts) = (BTreeSet::new(), BTreeMap::new());
+    for (record, receipt) in results.iter().filter(|(record, _)| record.account < maker_count) {
+        match record.operation {
+            TraceOperation::Place { order_id, .. } => assert!(open_quotes.insert(order_id)),
+            TraceOperation::Cancel { order_id, .. } => _ = open_quotes.remove(&order_id),
+            _ => assert_eq!(receipt.get_failure_reason(), None),
+        }
+        open_counts.insert(record.at_us, open_quotes.len());
+    }
+    let count_quotes = |at_us| *open_counts.range(..=at_us).next_back().unwrap().1;
+    assert_eq!([4_999_999, 5_000_000, 6_000_000].map(|at_us| count_quotes(at_us).min(39)), [39, 0, 39]);
+}
+
+#[test]
+fn a_flood_comes_from_500_accounts_of_its_own_beside_the_usual_rate() {
+    let options = "--presign --flood-rate 3000 --surge-start 2s --surge-duration 3s";
+    assert_eq!(count_per_second(options, false), [500, 500, 3500, 3500, 3500, 500]);
+    let (config, mut counts) = (parse_config(options), BTreeMap::new());
+    let accounts = config.get_flood_accounts().unwrap();
+    for record in generate_records(config, 6).iter().filter(|record| accounts.contains(&record.account)) {
+        *counts.entry(record.account).or_insert(0) += 1;
+    }
+    assert_eq!(Vec::from_iter(counts.into_values()), [3 * 3000 / 500; 500]);
 }
 
 /// Published figures are comparable only while this digest holds.

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use jonquil_types::{BlockTimeline, Height, Round, Timestamp, ValidatorIndex};
 use jonquil_workload::report::*;
-use jonquil_workload::{Shard, Surge, Violation, ViolationKind};
+use jonquil_workload::{Shard, Surge, SurgeKind, Violation, ViolationKind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -245,6 +245,37 @@ fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
     );
     assert_eq!((figures.recovery_s, figures.goodput_per_s), (Some(2), 7.0));
     assert_eq!(build_figures(&[400, 900, 400, 600, 400, 400]).recovery_s, None);
+}
+
+#[test]
+fn a_flooder_counts_only_in_goodput_and_decisions_and_a_refused_cancel_is_infinite() {
+    let mut tallies = OutcomeTallies::new(vec!["asia".into()]);
+    for (is_flood, is_refused, latency_ms) in
+        [(false, false, 300), (false, true, 5), (true, false, 4000), (true, true, 700)]
+    {
+        let key = RequestKey { is_flood, is_cancel: !is_flood, ..RequestKey::default() };
+        tallies.record_send(key, 0, Some(250));
+        tallies.record_decision(key, if is_refused { latency_ms * 1000 } else { 1000 });
+        if is_refused {
+            tallies.record_refusal(key, latency_ms * 1000);
+        } else {
+            tallies.record_confirmation(key, latency_ms * 1000, false);
+        }
+    }
+    let surge = Some(Surge { kind: SurgeKind::Flood, duration_s: 5, ..Surge::default() });
+    let run = RunDescription { surge, transaction_count: 4, ..Default::default() };
+    let report = Report::new(
+        tallies.complete_measurements(Measurements { run, ..Default::default() }),
+        NodeFigures::default(),
+    );
+    let merged = report.clone().merge_report(report).unwrap();
+    let figures = merged.surge.unwrap();
+    for counts in [merged.total.counts, figures.during.counts, figures.flooder.unwrap().counts] {
+        assert_eq!((counts.offered, counts.confirmed, counts.refused), (4, 2, 2));
+    }
+    assert_eq!((figures.goodput_per_s, figures.decision_latency_ms.max), (4.0 / 5.0, Some(700.0)));
+    assert_eq!(figures.during.accepted_latency_ms.max, Some(300.0));
+    assert_eq!((figures.cancel_latency_ms.p50, figures.cancel_latency_ms.p99), (Some(300.0), None));
 }
 
 #[test]

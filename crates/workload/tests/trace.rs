@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use jonquil_exchange::{AccountQuery, Operation, ParametersQuery, Query};
 use jonquil_types::testing::derive_account_key;
-use jonquil_types::{PublicKey, TRANSACTION_ENVELOPE_BYTES};
+use jonquil_types::{PublicKey, SESSION_ENVELOPE_BYTES};
 use jonquil_workload::Allocations;
 use jonquil_workload::trace::{TraceReader, TraceRecord};
 
@@ -59,7 +59,7 @@ fn serialized_records_equal_the_documented_form() {
 fn size_is_the_size_of_the_signed_transaction() {
     let records = parse_trace(&build_lines().join("\n")).unwrap();
     let payload = records[0].to_payload(|_| PublicKey([9; 32])).unwrap();
-    assert_eq!(TRANSACTION_ENVELOPE_BYTES + payload.to_bytes().len(), 250);
+    assert_eq!(SESSION_ENVELOPE_BYTES + payload.to_bytes().len(), 250);
 }
 
 #[test]

@@ -33,7 +33,7 @@ use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Genesis, Timestamp};
 use tokio::sync::oneshot;
 
-use self::direct::DirectSenders;
+use self::direct::{DirectSenders, check_flood_source};
 use self::dispatch::Dispatch;
 use self::endpoints::Endpoints;
 pub(crate) use self::endpoints::fetch_status;
@@ -139,9 +139,20 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
             .with_submission_node(options.submit_to)?,
     );
     check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
+    if options.flood_rate.is_some() {
+        check_flood_source(options.flood_source, addresses).await?;
+    }
 
-    let mut signer =
-        Signer::new(network_seed, account_count, chain_id, Timestamp(0), options.validity_window);
+    let mut signer = Signer::new(
+        network_seed,
+        account_count,
+        chain_id,
+        Timestamp::read_system_clock(),
+        options.validity_window,
+    );
+    if options.presign && !options.no_sessions {
+        signer = signer.with_sessions(rand::random());
+    }
     let signatures =
         if options.presign { Some(presign_run(options, genesis, &mut signer).await?) } else { None };
     let clock = RunClock::new(options.start_at, signer.started_at)?;

@@ -173,7 +173,7 @@ impl Recorder {
             Outcome::Confirmed(confirmation) => self.record_confirmation(key, time_us, confirmation),
             Outcome::Refused(error) => {
                 self.tallies.record_refusal(key, time_us);
-                self.record_error("refused", &error);
+                self.record_error(if key.is_flood { "flooder refused" } else { "refused" }, &error);
                 self.write_event(HistoryEvent::Refused { id })
             }
             Outcome::Expired => {
@@ -181,7 +181,10 @@ impl Recorder {
                 self.write_event(HistoryEvent::Expired { id })
             }
             Outcome::Unknown(error) => {
-                self.record_error("unknown outcome", &error);
+                self.record_error(
+                    if key.is_flood { "flooder's unknown outcome" } else { "unknown outcome" },
+                    &error,
+                );
                 Ok(())
             }
         }

@@ -1,5 +1,6 @@
 //! Reads or generates the records, selects this process's part, and has them signed ahead of time.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -45,6 +46,7 @@ pub struct Schedule {
     warm_up_s: Option<u64>,
     region_count: u32,
     shares: FairShareTracker,
+    flood_accounts: Range<u32>,
 }
 
 pub(super) enum Batch {
@@ -113,6 +115,7 @@ impl Schedule {
             "--duration must be above 0 and at most {}",
             humantime::format_duration(MAX_RUN_DURATION)
         );
+        let mut flood_accounts = Range::default();
         let (header, workload, records): (_, _, Box<dyn Iterator<Item = _> + Send>) = match &options.trace {
             Some(path) => {
                 let reader = TraceReader::open_file(path)?;
@@ -130,6 +133,7 @@ impl Schedule {
                 let mut config = options.to_generator_config(genesis.block_interval);
                 config.hot_region = hot_region.unwrap_or(0) as u32;
                 let generator = Generator::new(config)?;
+                flood_accounts = config.get_flood_accounts().unwrap_or_default();
                 (generator.get_header(), format!("{config:?}"), Box::new(generator.map(Ok)))
             }
         };
@@ -154,6 +158,7 @@ impl Schedule {
             warm_up_s,
             region_count,
             shares,
+            flood_accounts,
         })
     }
 
@@ -220,7 +225,8 @@ impl Schedule {
             }
             ensure!(offset < MAX_RUN_DURATION, "at_us {} exceeds {MAX_RUN_DURATION:?}", record.at_us);
             self.run.duration_us = record.at_us + 1;
-            self.run.transaction_count += u64::from(!record.operation.is_read());
+            self.run.transaction_count +=
+                u64::from(!record.operation.is_read() && !self.flood_accounts.contains(&record.account));
             record.region %= self.region_count;
             if contains_record(self.part, self.region_count, record.region, record.account) {
                 return Ok(Some(record));
@@ -252,6 +258,7 @@ impl Schedule {
             sequence: self.next_sequence,
             region,
             account,
+            is_flood: self.flood_accounts.contains(&account),
             is_cancel,
             is_fair_cancel: is_fair && is_cancel,
         };

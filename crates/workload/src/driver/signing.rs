@@ -12,8 +12,8 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_client::build_default_window;
 use jonquil_exchange::MarketId;
 use jonquil_types::{
-    Address, ChainId, PublicKey, SessionPosition, Signature, SignatureDomain, Timestamp, Transaction,
-    TransactionError, ValidityWindow, build_signed_bytes,
+    Address, ChainId, PublicKey, SESSION_ENVELOPE_BYTES, SessionPosition, Signature, SignatureDomain,
+    TRANSACTION_ENVELOPE_BYTES, Timestamp, Transaction, TransactionError, ValidityWindow, build_signed_bytes,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -207,9 +207,14 @@ impl Signer {
         mut sign_message: impl FnMut(u32, &[u8]) -> Signature,
     ) -> Vec<Request> {
         let (mut random, mut nonce) = (ChaCha8Rng::seed_from_u64(seed), seed);
+        let envelope_bytes =
+            if self.first_session_id.is_some() { SESSION_ENVELOPE_BYTES } else { TRANSACTION_ENVELOPE_BYTES };
         let build_request = |scheduled: &ScheduledRecord| {
             let TraceRecord { endpoint, account, operation, .. } = scheduled.record;
-            let content = match (scheduled.record.to_payload(|to| self.get_address(to)), operation) {
+            let content = match (
+                scheduled.record.build_payload(envelope_bytes, |to| self.get_address(to)),
+                operation,
+            ) {
                 (Some(mut payload), _) => {
                     random.fill(payload.memo.as_mut_slice());
                     let sign_message = |message: &[u8]| sign_message(account, message);

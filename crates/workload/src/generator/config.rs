@@ -1,16 +1,18 @@
 //! The parameters of the built-in workload, and the load of each of its seconds.
 
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::flood::FLOOD_ACCOUNT_COUNT;
 use super::sweeps::Sweeps;
-use crate::Surge;
 use crate::population::MIN_ACCOUNT_COUNT;
 use crate::trace::MAX_ACCOUNT_COUNT;
+use crate::{Surge, SurgeKind};
 
 pub const MAX_RATE: u32 = 2_000_000;
 
@@ -76,9 +78,28 @@ impl GeneratorConfig {
         };
         check_rate("--rate", rate, 1)?;
         check_rate("--read-rate", read_rate, 0)?;
-        if let Some(surge) = self.surge {
-            check_rate("--surge-rate", surge.rate, rate)?;
-            check_rate("--surge-read-rate", surge.read_rate.unwrap_or(read_rate), read_rate)?;
+        match self.surge {
+            Some(surge @ Surge { kind: SurgeKind::Uniform, .. }) => {
+                check_rate("--surge-rate", surge.rate, rate)?;
+                check_rate("--surge-read-rate", surge.read_rate.unwrap_or(read_rate), read_rate)?;
+            }
+            Some(surge @ Surge { kind: SurgeKind::Crash, .. }) => {
+                check_rate("during --crash, the rate", surge.rate, rate)?;
+                check_rate("during --crash, the read rate", surge.read_rate.unwrap_or(read_rate), read_rate)?;
+                ensure!(
+                    surge.start_s > 0,
+                    "--surge-start 0s leaves --crash no time to place the swept orders"
+                );
+            }
+            Some(surge @ Surge { kind: SurgeKind::Flood, .. }) => {
+                check_rate("--flood-rate", surge.rate, 1)?;
+                let min_count = 2 * FLOOD_ACCOUNT_COUNT;
+                ensure!(
+                    account_count >= min_count,
+                    "--flood-rate needs {min_count} accounts, not {account_count}"
+                );
+            }
+            None => {}
         }
         match self.variation {
             Some(RateVariation::Peaks { rate: peak_rate, .. }) => check_rate("--peak-rate", peak_rate, rate)?,
@@ -95,8 +116,21 @@ impl GeneratorConfig {
         self.sweeps.map_or(Ok(()), |sweeps| sweeps.check_rate(rate - hot_account_rate))
     }
 
+    pub(super) fn find_surge(&self, kind: SurgeKind) -> Option<Surge> {
+        self.surge.filter(|surge| surge.kind == kind)
+    }
+
+    /// Returns the accounts that send nothing but the flood. They precede the hot account.
+    pub fn get_flood_accounts(&self) -> Option<Range<u32>> {
+        let end = self.account_count - 1;
+        self.find_surge(SurgeKind::Flood).map(|_| end - FLOOD_ACCOUNT_COUNT..end)
+    }
+
+    /// The records of a flood, and the cancels and orders that a crash adds, do not count.
     pub(super) fn compute_load(&self, second: u64) -> SecondLoad {
-        if let Some(surge) = self.surge.filter(|surge| surge.get_seconds().contains(&second)) {
+        if let Some(surge) =
+            self.surge.filter(|surge| surge.kind != SurgeKind::Flood && surge.get_seconds().contains(&second))
+        {
             return SecondLoad {
                 rate: surge.compute_rate(self.rate, surge.rate, second),
                 read_rate: surge.compute_rate(

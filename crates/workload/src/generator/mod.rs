@@ -1,13 +1,17 @@
 //! The built-in workload: an endless, seeded stream of trace records.
 //!
 //! The stream depends only on [`GeneratorConfig`], never on outcomes, so several machines can each
-//! generate it and send their own part. Every whole second holds exactly the transactions of its rate.
+//! generate it and send their own part. Every whole second holds exactly the transactions of its rate, beside those
+//! that a crash or a flood adds.
 
 mod config;
+mod crash;
+mod flood;
 mod quotes;
 mod sweeps;
 
 use std::collections::VecDeque;
+use std::iter::Peekable;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,8 +24,11 @@ use rand_distr::Zipf;
 use self::config::SecondLoad;
 pub(crate) use self::config::check_account_count;
 pub use self::config::{GeneratorConfig, RateVariation};
+use self::crash::generate_crash;
+use self::flood::generate_flood;
 use self::quotes::Quotes;
 pub use self::sweeps::Sweeps;
+use crate::SurgeKind;
 use crate::population::{Population, build_zipf_weights, compute_quantile, select_weighted_index};
 use crate::trace::{BatchShape, TraceHeader, TraceOperation, TraceRecord};
 
@@ -41,6 +48,10 @@ const BURST_LENGTH: f64 = 0.1;
 const MID_PRICE: u64 = 10_000;
 const MAX_PRICE_OFFSET: u64 = 40;
 const LIMIT_ORDER_LIFETIME: Duration = Duration::from_secs(10);
+const MEAN_SIZE: u16 = 250;
+
+/// Transactions with their `at_us`, in ascending order.
+type TimedTransactions = Box<dyn Iterator<Item = (u64, Content)> + Send>;
 
 /// A record without its time, ingress and size.
 #[derive(Clone, Copy)]
@@ -72,6 +83,10 @@ pub struct Generator {
     /// Account and order ID of the traders' resting orders, oldest first.
     limit_orders: VecDeque<(u32, u64)>,
     max_limit_order_count: usize,
+    /// What a crash or a flood adds to the usual mix.
+    added_transactions: Option<Peekable<TimedTransactions>>,
+    /// The `at_us` of the next record of the usual mix, once it is drawn.
+    next_time_us: Option<u64>,
 }
 
 impl Content {
@@ -100,9 +115,13 @@ impl Generator {
         let hot_ingress_rate = config.hot_ingress_share * f64::from(config.rate);
         let single_rate = mixed_rate * (1.0 - config.batch_share);
         let limit_order_count = single_rate * LIMIT_ORDER_SHARE / 2.0 * LIMIT_ORDER_LIFETIME.as_secs_f64();
-        Ok(Self {
+        let mut population = Population::new(config.account_count);
+        if let Some(accounts) = config.get_flood_accounts() {
+            population.payers.end = accounts.start;
+        }
+        let mut generator = Self {
             config,
-            population: Population::new(config.account_count),
+            population,
             random: ChaCha8Rng::seed_from_u64(config.seed),
             endpoint_weights: build_zipf_weights(ENDPOINTS_PER_REGION),
             hot_ingress_threshold: (hot_ingress_rate - f64::from(config.hot_account_rate))
@@ -118,7 +137,29 @@ impl Generator {
             ladders: Quotes::new(&config, mixed_rate * config.batch_share, true),
             limit_orders: VecDeque::new(),
             max_limit_order_count: (limit_order_count as usize).max(1),
-        })
+            added_transactions: None,
+            next_time_us: None,
+        };
+        generator.added_transactions = generator.generate_added_transactions().map(Iterator::peekable);
+        Ok(generator)
+    }
+
+    fn generate_added_transactions(&self) -> Option<TimedTransactions> {
+        let (surge, population) = (self.config.surge?, &self.population);
+        match surge.kind {
+            SurgeKind::Uniform => None,
+            SurgeKind::Crash => {
+                let ladder_cancels =
+                    self.ladders.iter_cancels(population).filter(|_| self.config.batch_share > 0.0);
+                let cancels = self.quotes.iter_cancels(population).chain(ladder_cancels);
+                Some(Box::new(generate_crash(surge.start_s, cancels, population).into_iter()))
+            }
+            SurgeKind::Flood => Some(Box::new(generate_flood(
+                surge,
+                self.config.get_flood_accounts()?,
+                population.merchants.clone(),
+            ))),
+        }
     }
 
     pub fn get_header(&self) -> TraceHeader {
@@ -259,25 +300,49 @@ impl Generator {
             )
         }
     }
+
+    fn start_next_second(&mut self) {
+        self.second += 1;
+        self.load = self.config.compute_load(self.second);
+        (self.record_count, self.transaction_count, self.mixed_transaction_count) = (0, 0, 0);
+        if self.config.find_surge(SurgeKind::Crash).is_some_and(|crash| crash.start_s == self.second) {
+            self.quotes.restart_rotation();
+            self.ladders.restart_rotation();
+        }
+    }
+
+    fn build_record(
+        &self,
+        at_us: u64,
+        Content { account, operation, batch }: Content,
+        size: Option<u16>,
+    ) -> TraceRecord {
+        let (region, endpoint) = self.select_ingress(account);
+        TraceRecord { at_us, region, endpoint, account, size, batch, operation }
+    }
 }
 
 impl Iterator for Generator {
     type Item = TraceRecord;
 
     fn next(&mut self) -> Option<TraceRecord> {
-        let at_us = self.draw_send_time();
+        let at_us = self.next_time_us.take().unwrap_or_else(|| self.draw_send_time());
+        let added = self
+            .added_transactions
+            .as_mut()
+            .and_then(|added| added.next_if(|(time_us, _)| *time_us <= at_us));
+        if let Some((time_us, content)) = added {
+            self.next_time_us = Some(at_us);
+            return Some(self.build_record(time_us, content, Some(MEAN_SIZE)));
+        }
         let SecondLoad { rate, read_rate, .. } = self.load;
         let is_read = is_selected(self.record_count, read_rate, rate + read_rate);
-        let Content { account, operation, batch } =
-            if is_read { self.generate_read() } else { self.generate_transaction() };
+        let content = if is_read { self.generate_read() } else { self.generate_transaction() };
         self.record_count += 1;
         if self.record_count == u64::from(rate + read_rate) {
-            self.second += 1;
-            self.load = self.config.compute_load(self.second);
-            (self.record_count, self.transaction_count, self.mixed_transaction_count) = (0, 0, 0);
+            self.start_next_second();
         }
         let size = (!is_read).then(|| self.draw_size());
-        let (region, endpoint) = self.select_ingress(account);
-        Some(TraceRecord { at_us, region, endpoint, account, size, batch, operation })
+        Some(self.build_record(at_us, content, size))
     }
 }

@@ -30,6 +30,12 @@ pub(super) struct Quotes {
     pending_place: Option<Content>,
 }
 
+/// Returns the maker and the side of `quote`.
+fn assign_quote(quote: u64, population: &Population) -> (u32, Side) {
+    let side = if quote.is_multiple_of(2) { Side::Buy } else { Side::Sell };
+    ((quote / 2 % u64::from(population.makers.end)) as u32, side)
+}
+
 impl Quotes {
     /// `rate` is the transactions per second that update these quotes.
     pub fn new(config: &GeneratorConfig, rate: f64, has_ladders: bool) -> Self {
@@ -51,15 +57,31 @@ impl Quotes {
         })
     }
 
+    /// Returns one cancel for each quote.
+    pub fn iter_cancels(&self, population: &Population) -> impl Iterator<Item = Content> {
+        (0..self.quote_count).map(|quote| {
+            let (account, side) = assign_quote(quote, population);
+            let operation = TraceOperation::Cancel {
+                market: population.get_market(account),
+                order_id: self.compute_order_id(quote),
+            };
+            Content { account, operation, batch: self.get_batch_shape(quote, side) }
+        })
+    }
+
+    /// Makes the next update of each quote place it.
+    pub fn restart_rotation(&mut self) {
+        (self.update_count, self.pending_place) = (0, None);
+    }
+
     pub fn generate_update(&mut self, population: &Population, random: &mut ChaCha8Rng) -> Content {
         if let Some(place) = self.pending_place.take() {
             return place;
         }
         let (step, quote) = (self.update_count / self.quote_count, self.update_count % self.quote_count);
         self.update_count += 1;
-        let account = (quote / 2 % u64::from(population.makers.end)) as u32;
+        let (account, side) = assign_quote(quote, population);
         let market = population.get_market(account);
-        let side = if quote % 2 == 0 { Side::Buy } else { Side::Sell };
         let price = compute_resting_price(side, random.random_range(2..=MAX_PRICE_OFFSET / 2));
         let quantity = random.random_range(2_000..=10_000);
         let phase = (step + quote % (QUOTE_CYCLE_LENGTH - 1)) % QUOTE_CYCLE_LENGTH;

@@ -41,25 +41,43 @@ impl Sweeps {
         (count_before(second + 1) - count_before(second)) as u32
     }
 
-    /// `index` counts the transactions of all sweeps. The market is the quietest, whose own takers fill the fewest.
+    /// `index` counts the transactions of all sweeps.
     pub(super) fn build_transaction(&self, index: u64, population: &Population) -> Content {
-        let (seller, order_id) =
-            (population.select_quiet_trader(index), FIRST_ORDER_ID + index * MAX_BATCH_ITEMS as u64);
-        let build_order = |side, quantity, time_in_force| {
-            let market = population.get_market(seller);
-            TraceOperation::Place { market, order_id, side, price: MID_PRICE, quantity, time_in_force }
-        };
         let depth = u64::from(self.depth.get());
         match depth.saturating_sub(index % self.get_cycle_length() * MAX_BATCH_ITEMS as u64) {
             // Twice the depth also takes the sells that the previous sweep overtook.
-            0 => Content::new(population.payers.start, build_order(Side::Buy, 2 * depth, TimeInForce::Ioc)),
-            remaining_count => Content {
-                batch: Some(BatchShape {
-                    item_count: remaining_count.min(MAX_BATCH_ITEMS as u64) as u8,
-                    price_step: 0,
-                }),
-                ..Content::new(seller, build_order(Side::Sell, 1, TimeInForce::PostOnly))
-            },
+            0 => build_sweep(index, 2 * depth, population),
+            remaining_count => {
+                build_sells(index, remaining_count.min(MAX_BATCH_ITEMS as u64) as u8, population)
+            }
         }
     }
+}
+
+/// `index` selects the order ID. The market is the quietest, whose own takers fill the fewest.
+fn build_order(
+    index: u64,
+    side: Side,
+    quantity: u64,
+    time_in_force: TimeInForce,
+    population: &Population,
+) -> TraceOperation {
+    let market = population.get_market(population.select_quiet_trader(index));
+    let order_id = FIRST_ORDER_ID + index * MAX_BATCH_ITEMS as u64;
+    TraceOperation::Place { market, order_id, side, price: MID_PRICE, quantity, time_in_force }
+}
+
+pub(super) fn build_sells(index: u64, item_count: u8, population: &Population) -> Content {
+    Content {
+        account: population.select_quiet_trader(index),
+        operation: build_order(index, Side::Sell, 1, TimeInForce::PostOnly, population),
+        batch: Some(BatchShape { item_count, price_step: 0 }),
+    }
+}
+
+pub(super) fn build_sweep(index: u64, quantity: u64, population: &Population) -> Content {
+    Content::new(
+        population.payers.start,
+        build_order(index, Side::Buy, quantity, TimeInForce::Ioc, population),
+    )
 }

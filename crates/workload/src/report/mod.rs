@@ -72,7 +72,7 @@ pub struct RunDescription {
     pub validator_count: usize,
     /// The generator's parameters, or the trace's header.
     pub workload: String,
-    /// Transactions in the whole workload.
+    /// Transactions in the whole workload, without those of a flood.
     pub transaction_count: u64,
     pub duration_us: u64,
     pub warm_up_s: u64,
@@ -97,6 +97,8 @@ pub struct Measurements {
     pub regions: BTreeMap<String, Tally>,
     /// The confirm latency of each region, by the second of the scheduled send time.
     pub region_seconds: BTreeMap<String, Vec<Histogram>>,
+    /// The transactions of the flooding client, which `seconds`, `regions` and `region_seconds` leave out.
+    pub flooder: Tally,
     /// Confirmations verified between the end of the warm-up and the end of sending.
     pub measured_confirmation_count: u64,
     /// The confirmations that were verified in each second.
@@ -210,6 +212,18 @@ impl Tally {
         self.send_lag.add_histogram(&other.send_lag);
     }
 
+    /// Adds an infinite sample for each request that has no latency.
+    fn with_infinite_latencies(mut self) -> Self {
+        self.confirm_latency.record_infinite(self.counts.offered - self.counts.confirmed);
+        let accepted_cancel_count = self.counts.offered_cancels - self.counts.refused_cancels;
+        self.cancel_latency.record_infinite(accepted_cancel_count - self.cancel_latency.count_finite());
+        let fair_cancel_count = self.counts.offered_fair_cancels;
+        self.fair_cancel_latency.record_infinite(fair_cancel_count - self.fair_cancel_latency.count_finite());
+        self.decision_latency.record_infinite(self.counts.offered - self.decision_latency.count_finite());
+        self.read_latency.record_infinite(self.counts.offered_reads - self.counts.verified_reads);
+        self
+    }
+
     fn to_figures(&self) -> ClientFigures {
         let mut accepted_latency = self.confirm_latency.clone();
         accepted_latency.remove_infinite(self.refusal_latency.count_finite());
@@ -230,16 +244,8 @@ impl Tally {
 
 impl Measurements {
     /// Adds the requests that `region` scheduled in `second`. Those with no latency count as infinite.
-    pub fn add_second(&mut self, region: &str, second: usize, mut tally: Tally) {
-        tally.confirm_latency.record_infinite(tally.counts.offered - tally.counts.confirmed);
-        let accepted_cancel_count = tally.counts.offered_cancels - tally.counts.refused_cancels;
-        tally.cancel_latency.record_infinite(accepted_cancel_count - tally.cancel_latency.count_finite());
-        let fair_cancel_count = tally.counts.offered_fair_cancels;
-        tally
-            .fair_cancel_latency
-            .record_infinite(fair_cancel_count - tally.fair_cancel_latency.count_finite());
-        tally.decision_latency.record_infinite(tally.counts.offered - tally.decision_latency.count_finite());
-        tally.read_latency.record_infinite(tally.counts.offered_reads - tally.counts.verified_reads);
+    pub fn add_second(&mut self, region: &str, second: usize, tally: Tally) {
+        let tally = tally.with_infinite_latencies();
         get_second_mut(&mut self.seconds, second).add_tally(&tally);
         self.add_region_second(region, second, &tally.confirm_latency);
         let region_tally = self.regions.entry(region.to_owned()).or_default();
@@ -281,6 +287,7 @@ impl Measurements {
         for (second, count) in other.goodput_per_second.iter().enumerate() {
             *get_second_mut(&mut self.goodput_per_second, second) += count;
         }
+        self.flooder.add_tally(&other.flooder);
         self.measured_confirmation_count += other.measured_confirmation_count;
         self.parts.extend(other.parts);
         self.stage_samples.extend(other.stage_samples);

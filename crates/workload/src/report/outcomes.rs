@@ -18,6 +18,8 @@ pub struct RequestKey {
     pub sequence: u64,
     pub region: u32,
     pub account: u32,
+    /// Set for a transaction of the flooding client.
+    pub is_flood: bool,
     pub is_cancel: bool,
     /// Set for a cancel of an account that is within its fair share.
     pub is_fair_cancel: bool,
@@ -29,6 +31,7 @@ pub struct OutcomeTallies {
     region_names: Vec<String>,
     /// The tallies by scheduled second, then by region.
     tallies: Vec<Vec<Tally>>,
+    flooder: Tally,
     /// The number of confirmations that were verified in each millisecond.
     confirmation_counts: Vec<u64>,
     total: Counts,
@@ -60,10 +63,14 @@ impl OutcomeTallies {
 
     /// Returns the tally of the request, for its latency.
     fn add_counts(&mut self, key: RequestKey, counts: Counts) -> &mut Tally {
-        let tallies = get_second_mut(&mut self.tallies, (key.at_us / 1_000_000) as usize);
-        tallies.resize_with(self.region_names.len(), Tally::default);
         self.total.add_counts(&counts);
-        let tally = &mut tallies[key.region as usize];
+        let tally = if key.is_flood {
+            &mut self.flooder
+        } else {
+            let tallies = get_second_mut(&mut self.tallies, (key.at_us / 1_000_000) as usize);
+            tallies.resize_with(self.region_names.len(), Tally::default);
+            &mut tallies[key.region as usize]
+        };
         tally.counts.add_counts(&counts);
         tally
     }
@@ -146,6 +153,7 @@ impl OutcomeTallies {
                 .chunks(1000)
                 .map(|counts| counts.iter().sum())
                 .collect(),
+            flooder: self.flooder.with_infinite_latencies(),
             causes: self.causes,
             ..measurements
         }

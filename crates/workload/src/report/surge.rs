@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::summary::{write_heading, write_row};
 use super::{ClientFigures, Measurements, NodeFigures, Percentiles, Tally, compute_ratio};
-use crate::Surge;
+use crate::{Surge, SurgeKind};
 
 /// A second is normal if its confirm p99 is at most this multiple of the p99 before the surge.
 const RECOVERY_TOLERANCE: f64 = 1.25;
@@ -22,6 +22,12 @@ pub struct SurgeFigures {
     pub before: ClientFigures,
     pub during: ClientFigures,
     pub after: ClientFigures,
+    /// The flooding client of a flood. The three periods then cover only the other clients.
+    pub flooder: Option<ClientFigures>,
+    /// All cancels during the surge. A refused one is infinite.
+    pub cancel_latency_ms: Percentiles,
+    /// Latency until the first acceptance or the final refusal, of all clients during the surge.
+    pub decision_latency_ms: Percentiles,
     /// Confirmations that were verified during the surge, per second. A backlog that drains later does not count.
     #[serde(default)]
     pub goodput_per_s: f64,
@@ -37,10 +43,10 @@ impl SurgeFigures {
             let mut sum = Tally::default();
             let tallies = (0..).zip(&measurements.seconds).filter(|(second, _)| seconds.contains(second));
             tallies.for_each(|(_, tally)| sum.add_tally(tally));
-            sum.to_figures()
+            sum
         };
         let (before, end_s) =
-            (sum_seconds(measurements.run.warm_up_s..surge.start_s), surge.get_seconds().end);
+            (sum_seconds(measurements.run.warm_up_s..surge.start_s).to_figures(), surge.get_seconds().end);
         let is_normal = |tally: &Tally| {
             let latencies =
                 tally.confirm_latency.compute_percentiles().p99.zip(before.confirm_latency_ms.p99);
@@ -49,11 +55,18 @@ impl SurgeFigures {
         let later_seconds = measurements.seconds.get(end_s as usize..).unwrap_or_default();
         let goodput =
             measurements.goodput_per_second.iter().take(end_s as usize).skip(surge.start_s as usize);
+        let during = sum_seconds(surge.get_seconds());
+        let mut all_clients = during.clone();
+        all_clients.add_tally(&measurements.flooder);
+        all_clients.cancel_latency.record_infinite(all_clients.counts.refused_cancels);
         Some(Self {
             surge,
             before,
-            during: sum_seconds(surge.get_seconds()),
-            after: sum_seconds(end_s..u64::MAX),
+            during: during.to_figures(),
+            after: sum_seconds(end_s..u64::MAX).to_figures(),
+            flooder: (surge.kind == SurgeKind::Flood).then(|| measurements.flooder.to_figures()),
+            cancel_latency_ms: all_clients.cancel_latency.compute_percentiles(),
+            decision_latency_ms: all_clients.decision_latency.compute_percentiles(),
             goodput_per_s: compute_ratio(goodput.sum::<u64>() as f64, surge.duration_s as f64),
             commit_gap_ms: nodes.surge_commit_gap_ms,
             recovery_s: later_seconds
@@ -68,9 +81,11 @@ impl fmt::Display for SurgeFigures {
         let Self { surge, before, during, after, .. } = self;
         write_heading(formatter, "Surge (ms)")?;
         write_row(formatter, "confirm, before", before.confirm_latency_ms)?;
+        write_row(formatter, "confirm", during.confirm_latency_ms)?;
         write_row(formatter, "confirm, if not refused", during.accepted_latency_ms)?;
+        write_row(formatter, "cancel", self.cancel_latency_ms)?;
         write_row(formatter, "cancel within fair share", during.fair_cancel_latency_ms)?;
-        write_row(formatter, "accepted or refused", during.decision_latency_ms)?;
+        write_row(formatter, "accepted or refused", self.decision_latency_ms)?;
         write_row(formatter, "read", during.read_latency_ms)?;
         write_row(formatter, "send lag", during.send_lag_ms)?;
         write_row(formatter, "commit gap", self.commit_gap_ms)?;
@@ -86,6 +101,14 @@ impl fmt::Display for SurgeFigures {
             self.goodput_per_s,
             during.counts.refused,
             during.unresolved
-        )
+        )?;
+        self.flooder.iter().try_for_each(|ClientFigures { counts, unresolved, .. }| {
+            writeln!(
+                formatter,
+                "  Flooder, counted only in rates and in \"accepted or refused\": {} offered, {} confirmed, {} \
+                 refused, {unresolved} unresolved",
+                counts.offered, counts.confirmed, counts.refused
+            )
+        })
     }
 }

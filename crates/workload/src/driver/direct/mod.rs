@@ -7,10 +7,12 @@ mod connection;
 mod gaps;
 mod socket;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result};
+use futures_util::future::select_ok;
 use jonquil_api::coalescing::FLUSH_INTERVAL;
 use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
 use jonquil_types::Transaction;
@@ -49,11 +51,22 @@ struct CallBuffer {
 
 /// The dispatch thread's end of all connections.
 pub(super) struct DirectSenders {
-    /// `connection_count` buffers for each endpoint.
+    /// For each endpoint, `connection_count` buffers of the other clients and then as many of the flooding one.
     buffers: Vec<CallBuffer>,
     connection_count: usize,
     /// The index of the [`FLUSH_INTERVAL`] in which the buffered submissions were due.
     interval_index: u64,
+}
+
+/// Fails unless `source` can connect to one of `addresses`.
+pub(super) async fn check_flood_source(source: IpAddr, addresses: &[String]) -> Result<()> {
+    let attempts = addresses
+        .iter()
+        .map(|address| Box::pin(async move { Target::new(0, address, Some(source))?.open_socket().await }));
+    select_ok(attempts)
+        .await
+        .map(drop)
+        .with_context(|| format!("--flood-source {source} can connect to no endpoint"))
 }
 
 impl CallBuffer {
@@ -82,7 +95,10 @@ impl DirectSenders {
         let (dispatcher, connection_count) = (Arc::new(dispatcher), usize::from(options.connections.get()));
         let (mut buffers, mut connections) = (Vec::new(), Vec::new());
         for (node_index, address) in addresses.iter().enumerate() {
-            for target in std::iter::repeat_n(Target::new(node_index, address, None)?, connection_count) {
+            let sources = [None, Some(options.flood_source)];
+            for source in sources.into_iter().flat_map(|source| std::iter::repeat_n(source, connection_count))
+            {
+                let target = Target::new(node_index, address, source)?;
                 let (commands, queue) = mpsc::channel(MAX_QUEUED_CALLS);
                 connections
                     .push(Connection::new(target, dispatcher.clone(), signer.clone()).serve_commands(queue));
@@ -122,8 +138,8 @@ impl DirectSenders {
         endpoint: u32,
         transaction: Transaction,
     ) -> Result<()> {
-        let buffer = &mut self.buffers
-            [node_index * self.connection_count + select_connection(key.account, self.connection_count)];
+        let first_index = (2 * node_index + usize::from(key.is_flood)) * self.connection_count;
+        let buffer = &mut self.buffers[first_index + select_connection(key.account, self.connection_count)];
         buffer.byte_count += transaction.get_size();
         buffer.submissions.push(Submission { key, endpoint, transaction });
         // The other half of each limit is for skips.
