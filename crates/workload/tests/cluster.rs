@@ -100,6 +100,7 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     for (report, unchecked_count) in [(online_report, 2), (offline_report, 1)] {
         assert_eq!((report.violations.len(), report.unchecked.len()), (0, unchecked_count), "{report}");
         assert!(report.to_string().contains("with the client's receipt: 1600 transactions"), "{report}");
+        assert!(report.to_string().contains("of their client session: 1600 transactions"), "{report}");
     }
 }
 
@@ -131,6 +132,7 @@ fn a_presigned_run_at_one_validator_is_confirmed_and_passes_the_check() {
     let report = runtime.block_on(run_check(&arguments)).unwrap();
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.to_string().contains("with the client's receipt: 800 transactions"), "{report}");
+    assert!(report.to_string().contains("of their client session: 800 transactions"), "{report}");
 }
 
 #[test]

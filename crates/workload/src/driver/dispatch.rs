@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use jonquil_client::{Outcome, TransactionLookup, record_signing};
+use jonquil_client::{Outcome, TransactionLookup, adopt_transaction};
 use jonquil_types::{Height, Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
@@ -22,7 +22,7 @@ use super::direct::DirectSenders;
 use super::endpoints::Endpoints;
 use super::recorder::{Event, RequestEvent, Resolution, Step};
 use super::schedule::Batch;
-use super::signing::{Query, Request, RequestContent};
+use super::signing::{Query, Request, RequestContent, Signer};
 use crate::report::{RequestKey, RunDescription};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
@@ -43,6 +43,7 @@ const AUDIT_INTERVAL: u64 = 1000;
 #[derive(Clone)]
 pub(super) struct Dispatch {
     pub clock: RunClock,
+    pub signer: Arc<Signer>,
     /// Its sender is dropped at the end of the run.
     pub stop_signal: watch::Receiver<()>,
     events: Sender<Event>,
@@ -64,10 +65,14 @@ struct ClientThread {
 
 impl Dispatch {
     /// The threads of the run end when the returned sender is dropped.
-    pub fn new(account_count: u32, clock: RunClock) -> (Self, Receiver<Event>, watch::Sender<()>) {
+    pub fn new(
+        account_count: u32,
+        clock: RunClock,
+        signer: Arc<Signer>,
+    ) -> (Self, Receiver<Event>, watch::Sender<()>) {
         let ((events, receiver), (stop_sender, stop_signal)) = (unbounded(), watch::channel(()));
         let shown_heights = (0..account_count).map(|_| AtomicU64::new(0)).collect();
-        (Self { clock, stop_signal, events, shown_heights }, receiver, stop_sender)
+        (Self { clock, signer, stop_signal, events, shown_heights }, receiver, stop_sender)
     }
 
     pub fn create_dispatcher(&self, endpoints: Endpoints) -> Dispatcher {
@@ -83,11 +88,11 @@ impl Dispatch {
         batches: Receiver<Batch>,
     ) -> Result<()> {
         let threads = dispatchers.into_iter().map(Dispatcher::start_thread).collect::<Result<_>>()?;
-        let (events, clock) = (self.events.clone(), self.clock);
+        let Self { clock, signer, events, .. } = self.clone();
         thread::Builder::new().name("load-dispatch".into()).spawn(move || {
             // The recorder waits for the last event, so a panic must produce one too.
             let dispatch = std::panic::AssertUnwindSafe(|| {
-                dispatch_batches(&batches, &endpoints, threads, direct_senders, clock)
+                dispatch_batches(&batches, &endpoints, threads, direct_senders, &signer, clock)
             });
             let summary =
                 std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
@@ -102,6 +107,7 @@ fn dispatch_batches(
     endpoints: &Endpoints,
     threads: Vec<ClientThread>,
     mut direct_senders: Option<DirectSenders>,
+    signer: &Arc<Signer>,
     clock: RunClock,
 ) -> Result<RunDescription> {
     let mut assignment = ThreadAssignment::new(threads.len(), endpoints.nodes.len());
@@ -127,6 +133,7 @@ fn dispatch_batches(
                     senders.queue_transaction(node_index, key, endpoint, transaction)?;
                 }
                 (_, request) => {
+                    adopt_request(&request, signer);
                     let index = assignment.select_thread(at_us, node_index, account);
                     threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
                 }
@@ -140,6 +147,16 @@ fn dispatch_batches(
     }
     wait_until(clock, summary.duration_us);
     Ok(summary)
+}
+
+/// Lets the library sign skips in the session of `request`. Only the dispatch thread sees a session in its order,
+/// because an account can move to another client thread.
+fn adopt_request(request: &Request, signer: &Arc<Signer>) {
+    let RequestContent::Transaction(transaction) = &request.content else { return };
+    let (signer, account) = (signer.clone(), request.key.account);
+    adopt_transaction(transaction, move |position, window, payload: &[u8]| {
+        signer.sign_in_session(account, position, window, payload)
+    });
 }
 
 fn wait_until(clock: RunClock, at_us: u64) {
@@ -230,8 +247,6 @@ impl Dispatcher {
     ) -> impl Future<Output = ()> + use<> {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
         let submitted_at_us = self.shared.clock.read_elapsed_us();
-        record_signing(&transaction);
-        // The client queues the transaction in this call, which keeps each account's order.
         let outcome = self
             .endpoints
             .select_submission_client(key.region, endpoint)

@@ -150,7 +150,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
         Timestamp::read_system_clock(),
         options.validity_window,
     );
-    if options.presign && !options.no_sessions {
+    if !options.no_sessions {
         signer = signer.with_sessions(rand::random());
     }
     let signatures =
@@ -163,10 +163,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
     let monitor = Monitor::start_polling(&endpoints, clock, is_first_part);
     let batches = schedule.start_signing(&signer, signatures, clock)?;
-    let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock);
+    let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock, signer);
     let create_dispatcher = || Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses)?));
-    let start_senders =
-        || DirectSenders::start_senders(create_dispatcher()?, signer.clone(), addresses, options);
+    let start_senders = || DirectSenders::start_senders(create_dispatcher()?, addresses, options);
     let direct_senders = options.presign.then(start_senders).transpose()?;
     let dispatchers = (0..(2 * count_cores()).min(MAX_CLIENT_THREADS)).map(|_| create_dispatcher());
     dispatch.start_threads(

@@ -4,6 +4,7 @@
 //! scalars, so each takes a point addition instead of a multiplication. Two such signatures reveal the key:
 //! this is only for test accounts, whose keys anyone can derive from the network seed.
 
+use std::cell::RefCell;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -63,13 +64,18 @@ struct Commitment {
 }
 
 /// An endless supply of commitments.
-pub(super) struct Commitments {
+struct Commitments {
     next_nonce: Scalar,
     batch: Vec<Commitment>,
 }
 
+thread_local! {
+    /// An overload needs many skips, but only one at a time.
+    static SKIP_COMMITMENTS: RefCell<Commitments> = RefCell::new(Commitments::new(rand::random()));
+}
+
 impl Commitments {
-    pub fn new(seed: [u8; 32]) -> Self {
+    fn new(seed: [u8; 32]) -> Self {
         Self { next_nonce: Scalar::from_bytes_mod_order(seed), batch: Vec::new() }
     }
 
@@ -138,9 +144,10 @@ impl Signer {
         position: SessionPosition,
         window: ValidityWindow,
         payload: &[u8],
-        commitments: &mut Commitments,
     ) -> Result<Transaction, TransactionError> {
-        let sign_message = |message: &[u8]| self.sign_message(account, message, commitments);
+        let sign_message = |message: &[u8]| {
+            SKIP_COMMITMENTS.with_borrow_mut(|commitments| self.sign_message(account, message, commitments))
+        };
         Transaction::sign_externally_in_session(
             self.get_address(account),
             position,

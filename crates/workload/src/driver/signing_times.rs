@@ -8,6 +8,9 @@ use jonquil_exchange::CLOCK_SKEW_ALLOWANCE;
 
 use crate::trace::TraceRecord;
 
+/// A transaction that is sent this late still names no expired predecessor, as the client library requires.
+const SEND_LAG_ALLOWANCE: Duration = Duration::from_secs(1);
+
 /// Gives the transactions of each account strictly increasing signing times, also where their send times are equal,
 /// because a cancel voids only orders with a smaller `valid_from`.
 #[derive(Default)]
@@ -29,7 +32,7 @@ impl SigningClock {
 
 /// The signing time of the last transaction of each client session.
 pub(super) struct SessionTails {
-    /// The time from the signing of a transaction to the end of its window.
+    /// The time from the signing of a transaction until it can no longer be a predecessor.
     lifetime_us: u64,
     /// The key is the account, the region and the endpoint.
     last_times_us: HashMap<[u32; 3], u64>,
@@ -38,7 +41,8 @@ pub(super) struct SessionTails {
 
 impl SessionTails {
     pub fn new(window_length: Duration) -> Self {
-        let lifetime_us = window_length.saturating_sub(CLOCK_SKEW_ALLOWANCE).as_micros() as u64;
+        let lifetime_us =
+            window_length.saturating_sub(CLOCK_SKEW_ALLOWANCE + SEND_LAG_ALLOWANCE).as_micros() as u64;
         Self { lifetime_us, last_times_us: HashMap::new(), next_pruning_us: 0 }
     }
 
@@ -70,7 +74,7 @@ mod tests {
     fn the_predecessor_is_the_last_unexpired_transaction_of_the_account_at_that_endpoint() {
         let (mut tails, operation) =
             (SessionTails::new(Duration::from_secs(30)), TraceOperation::Cancel { market: 0, order_id: 0 });
-        let records = [(0, 0, 1), (1, 0, 2), (0, 1, 3), (0, 0, 4), (0, 1, 25_000_002), (0, 0, 25_000_004)];
+        let records = [(0, 0, 1), (1, 0, 2), (0, 1, 3), (0, 0, 4), (0, 1, 24_000_002), (0, 0, 24_000_004)];
         let predecessors = records.map(|(account, endpoint, at_us)| {
             tails.append_record(&TraceRecord {
                 at_us,

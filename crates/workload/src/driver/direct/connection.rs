@@ -21,7 +21,6 @@ use super::socket::{IncomingMessage, Socket, Target, encode_call};
 use super::{Command, Submission};
 use crate::driver::dispatch::Dispatcher;
 use crate::driver::recorder::{Resolution, Step};
-use crate::driver::signing::{Commitments, Signer};
 use crate::report::RequestKey;
 
 /// Further transactions are refused with `QueueFull`. This also bounds the calls that wait for the socket.
@@ -53,8 +52,6 @@ struct SocketState {
 pub(super) struct Connection {
     target: Target,
     dispatcher: Arc<Dispatcher>,
-    signer: Arc<Signer>,
-    commitments: Commitments,
     gaps: SessionGaps,
     state: SocketState,
     /// The arrival of the message that is being handled.
@@ -62,10 +59,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(target: Target, dispatcher: Arc<Dispatcher>, signer: Arc<Signer>) -> Self {
-        let (commitments, gaps, state) =
-            (Commitments::new(rand::random()), Default::default(), Default::default());
-        Self { target, dispatcher, signer, commitments, gaps, state, received_at_us: 0 }
+    pub fn new(target: Target, dispatcher: Arc<Dispatcher>) -> Self {
+        Self {
+            target,
+            dispatcher,
+            gaps: SessionGaps::default(),
+            state: SocketState::default(),
+            received_at_us: 0,
+        }
     }
 
     /// Opens a socket for the first call, and again for the first call after each failure.
@@ -103,12 +104,12 @@ impl Connection {
         loop {
             tokio::select! {
                 biased;
+                Err(error) = &mut writer => return Err(self.build_transport_error(error)),
                 Some(command) = commands.recv() => {
                     if let Some(submissions) = self.accept_command(command) {
                         self.send_call(submissions, &calls);
                     }
                 }
-                Err(error) = &mut writer => return Err(self.build_transport_error(error)),
                 message = messages.next() => match message {
                     Some(Ok(Message::Text(text))) => self.handle_message(&text).await?,
                     Some(Ok(_)) => {}
@@ -174,8 +175,7 @@ impl Connection {
         let mut transactions = Vec::with_capacity(submissions.len());
         for Submission { key, transaction, .. } in submissions {
             if let Some((position, window)) = self.gaps.close_gap(&transaction) {
-                let skip =
-                    self.signer.sign_in_session(key.account, position, window, &[], &mut self.commitments);
+                let skip = self.dispatcher.shared.signer.sign_in_session(key.account, position, window, &[]);
                 transactions.push(skip.expect("after precedes valid_from by less than MAX_VALIDITY_WINDOW"));
             }
             transactions.push(transaction);

@@ -21,8 +21,8 @@ use tokio::sync::{mpsc, oneshot};
 use self::connection::Connection;
 use self::socket::Target;
 use super::assignment::select_connection;
+use super::count_cores;
 use super::dispatch::Dispatcher;
-use super::{Signer, count_cores};
 use crate::LoadOptions;
 use crate::report::RequestKey;
 
@@ -88,7 +88,6 @@ impl DirectSenders {
     /// Each connection opens when it gets its first call.
     pub fn start_senders(
         dispatcher: Dispatcher,
-        signer: Arc<Signer>,
         addresses: &[String],
         options: &LoadOptions,
     ) -> Result<Self> {
@@ -100,8 +99,7 @@ impl DirectSenders {
             {
                 let target = Target::new(node_index, address, source)?;
                 let (commands, queue) = mpsc::channel(MAX_QUEUED_CALLS);
-                connections
-                    .push(Connection::new(target, dispatcher.clone(), signer.clone()).serve_commands(queue));
+                connections.push(Connection::new(target, dispatcher.clone()).serve_commands(queue));
                 buffers.push(CallBuffer { submissions: Vec::new(), byte_count: 0, commands });
             }
         }
