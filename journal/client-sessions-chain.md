@@ -81,6 +81,16 @@ A selection still passes over blocked current entries, so that another session o
 skips, 757 gap timeouts and 245 restarts. Each of five mutations fails it: validity or selection without the undecided ancestors, a record that ends at `expires_at`, a skip selected whatever its
 `after`, and no timer after an eviction.
 
+Four scenarios ran once per version, concurrently, on four validators with `--fee 1 --rate 1000 --ignore-speed`, before the fee check stopped executing blocked successors. None had a violation.
+The cells have the confirmed transactions of 30,000, and the p50 / p99 in ms.
+
+| Scenario | Version 1 | Version 2 |
+|---|---|---|
+| `gossip-lag` | 30,000; 342 / 514 | 30,000; 360 / 545 |
+| `failed-rounds` | 30,000; 352 / 934 | 30,000; 373 / 954 |
+| `disk-rollback` | 30,000; 369 / 1,204 | 30,000; 406 / 1,212 |
+| `restart-all` | 29,784; 303 / 733 | 29,711; 311 / 1,221 |
+
 ## Open
 
 - Current successors of a matured backlog [hold their node's credit](bug-matured-backlog-holds-admission-credit.md).
