@@ -67,6 +67,8 @@ pub struct Progress {
     pub valid_round: Option<Round>,
     /// Whether the sender sends no vote at `height`, because of its halt height, a rollback of its vote log or a hung disk.
     pub is_halted: bool,
+    /// How long the recent votes of the sender have waited for its disk, or 0 if that is below a tick.
+    pub write_duration_ms: u16,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

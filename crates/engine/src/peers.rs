@@ -191,6 +191,12 @@ impl Peers {
         peers.filter(|(is_reachable, peer)| **is_reachable && peer.progress.is_halted).count()
     }
 
+    /// Returns what the reachable validators claim as `Progress::write_duration_ms`.
+    pub(crate) fn iter_write_durations_ms(&self) -> impl Iterator<Item = u16> {
+        let peers = self.get_reachable().iter().zip(&self.peers);
+        peers.filter(|(is_reachable, _)| **is_reachable).map(|(_, peer)| peer.progress.write_duration_ms)
+    }
+
     /// `count` is at least the number of validators.
     pub(crate) fn set_sync_peer_count(&mut self, count: usize) {
         self.sync_peer_count = count;

@@ -118,6 +118,7 @@ impl LyingEngine {
             round,
             valid_round: Some(round),
             is_halted: false,
+            write_duration_ms: u16::MAX,
         };
         let vote = Vote { height, round, ballot: Ballot::Precommit(None) };
         let signed = vote.sign_as(self.choose_boundary_validator(), &self.key, self.committee.epoch_id);

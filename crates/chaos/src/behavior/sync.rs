@@ -104,6 +104,7 @@ impl LyingEngine {
             round: Round(u32::MAX),
             valid_round: Some(Round(u32::MAX)),
             is_halted: false,
+            write_duration_ms: u16::MAX,
         })
     }
 

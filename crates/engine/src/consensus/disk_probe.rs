@@ -1,45 +1,88 @@
-//! Detects a hung disk between two blocks, when no vote would reveal it.
+//! Tells a slow disk from a hung one, also between two blocks, when no vote would reveal either. The timeouts
+//! allow for slow disks, and a validator with a hung one counts toward no quorum.
 
 use std::time::Duration;
 
 use jonquil_types::MonotonicTime;
 
 use crate::context::Context;
+use crate::engine::TICK_INTERVAL;
 use crate::signer::Signer;
 
-/// Up to this block interval, the stall timeout of at most 3 s reveals hung disks.
+/// Up to this block interval, the writes of the next block reveal hung disks soon enough.
 const MAX_UNPROBED_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// With `WRITE_TIMEOUT` and the heartbeat interval, it adds up to less than 3 s.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A proposal may wait for a write in progress, for the commit of its parent, and for its own write.
+const PROPOSAL_WRITE_COUNT: u32 = 3;
+/// The prevote, the body and the precommit follow, and each vote may wait for a probe.
+const COMMIT_WRITE_COUNT: u32 = PROPOSAL_WRITE_COUNT + 5;
 
 #[derive(Default)]
 pub(super) struct DiskProbe {
     next_probe_at: MonotonicTime,
-    /// Set while a write is pending: the last synced sequence number, and the first tick that saw it.
-    pending_write: Option<(u64, MonotonicTime)>,
+    /// The sequence number of the vote log that was synced at the last tick.
+    synced_sequence: u64,
+    /// The first and the last tick that saw a pending write after `synced_sequence`.
+    pending_ticks: Option<(MonotonicTime, MonotonicTime)>,
+    /// Of the last writes, oldest first. It is zero for a write that was not pending at two ticks.
+    write_durations: [Duration; 3],
+    /// Of a write of this validator or of the fastest quorum, whichever is longer.
+    expected_duration: Duration,
     is_write_overdue: bool,
 }
 
 impl DiskProbe {
     pub(super) fn handle_tick(&mut self, signer: &mut Signer, context: &mut Context) {
-        if context.block_interval <= MAX_UNPROBED_BLOCK_INTERVAL {
-            *self = Self::default();
-            return;
-        }
         let (now, sequence) = (context.now.monotonic, signer.get_synced_sequence());
-        if self.next_probe_at <= now
+        if std::mem::replace(&mut self.synced_sequence, sequence) != sequence {
+            let ticks = self.pending_ticks.take().filter(|(first, last)| first < last);
+            self.write_durations[0] =
+                ticks.map_or(Duration::ZERO, |(first, last)| last - first + TICK_INTERVAL);
+            self.write_durations.rotate_left(1);
+        }
+        if context.block_interval > MAX_UNPROBED_BLOCK_INTERVAL
+            && self.next_probe_at <= now
             && let Some(write) = signer.repeat_last_write()
         {
             self.next_probe_at = now + PROBE_INTERVAL;
             context.push_action(write);
         }
-        let unchanged_write = self.pending_write.filter(|(old_sequence, _)| *old_sequence == sequence);
-        self.pending_write = signer.has_pending_write().then(|| unchanged_write.unwrap_or((sequence, now)));
-        self.is_write_overdue = self.pending_write.is_some_and(|(_, seen_at)| now - seen_at >= WRITE_TIMEOUT);
+        let first_tick = self.pending_ticks.map_or(now, |(first, _)| first);
+        self.pending_ticks = signer.has_pending_write().then_some((first_tick, now));
+        self.is_write_overdue = now - first_tick >= WRITE_TIMEOUT;
+        self.update_expected_duration(context);
     }
 
     pub(super) fn is_write_overdue(&self) -> bool {
         self.is_write_overdue
+    }
+
+    /// The median ignores a single slow write.
+    pub(super) fn get_own_duration_ms(&self) -> u16 {
+        let mut durations = self.write_durations;
+        durations.sort_unstable();
+        durations[durations.len() / 2].min(WRITE_TIMEOUT).as_millis() as u16
+    }
+
+    /// Every quorum includes one of the `f + 1` slowest validators, and one of those is honest.
+    fn update_expected_duration(&mut self, context: &Context) {
+        let (own_ms, validators) = (self.get_own_duration_ms(), &context.get_committee().validators);
+        let mut claims_ms =
+            Vec::from_iter(context.peers.iter_write_durations_ms().filter(|claim| *claim > own_ms));
+        claims_ms.sort_unstable();
+        let quorum_ms = claims_ms.into_iter().nth_back(validators.get_count() - validators.get_quorum());
+        self.expected_duration = Duration::from_millis(quorum_ms.unwrap_or(own_ms).into()).min(WRITE_TIMEOUT);
+    }
+
+    /// Returns how long a proposal may wait for its disk.
+    pub(super) fn estimate_proposal_delay(&self) -> Duration {
+        self.expected_duration * PROPOSAL_WRITE_COUNT
+    }
+
+    /// Returns how long the steps of a height may wait for disks.
+    pub(super) fn estimate_commit_delay(&self) -> Duration {
+        self.expected_duration * COMMIT_WRITE_COUNT
     }
 }

@@ -87,6 +87,7 @@ impl Consensus {
             || state.is_rolled_back
             || height <= state.vote_bound
             || self.disk_probe.is_write_overdue();
+        let write_duration_ms = self.disk_probe.get_own_duration_ms();
         if height == self.current.height {
             Progress {
                 epoch,
@@ -94,10 +95,15 @@ impl Consensus {
                 round: machine.get_round(),
                 valid_round: machine.get_valid_round(),
                 is_halted,
+                write_duration_ms,
             }
         } else {
-            Progress { epoch, height, is_halted, ..Progress::default() }
+            Progress { epoch, height, is_halted, write_duration_ms, ..Progress::default() }
         }
+    }
+
+    pub(crate) fn estimate_commit_disk_delay(&self) -> Duration {
+        self.disk_probe.estimate_commit_delay()
     }
 
     fn route_vote(

@@ -69,7 +69,7 @@ impl Consensus {
         self.current.inputs.extend(expired.map(|(step, _)| Input::Timeout(step, round)));
     }
 
-    /// Ends the wait for a proposer that is down, and extends it while a reconstruction progresses.
+    /// Ends the wait for a proposer that is down, and extends it while a reconstruction progresses or disks are slow.
     fn adjust_propose_deadline(&mut self, Parts { context, pipeline, .. }: &Parts) {
         if self.current.machine.get_step() != Step::Propose
             || !self.current.deadlines.contains_key(&Step::Propose)
@@ -81,7 +81,7 @@ impl Consensus {
         let is_proposer_down =
             round_offset < FIRST_PLAIN_ROUND && !context.peers.get_reachable()[proposer.to_usize()];
         let progress_at = self.iter_round_proposals().next().map(|key| pipeline.get_last_progress(key, now));
-        let earliest = self.current.propose_deadline;
+        let earliest = self.current.propose_deadline + self.disk_probe.estimate_proposal_delay();
         let latest = earliest + context.config.consensus.propose_extension;
         let deadline = match progress_at {
             // What it sent just before it failed may still arrive through other validators.

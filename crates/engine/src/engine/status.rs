@@ -24,7 +24,7 @@ pub fn compute_max_active_lag(block_interval: Duration) -> u64 {
 }
 
 /// Returns the time without a commit after which the chain is stalled. No block is then overdue by more than
-/// `MIN_STALL_TIMEOUT`.
+/// `MIN_STALL_TIMEOUT`. A validator adds the time that slow disks account for.
 pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
     (block_interval * STALL_INTERVAL_COUNT).clamp(MIN_STALL_TIMEOUT, block_interval + MIN_STALL_TIMEOUT)
 }
@@ -40,8 +40,10 @@ const BLOCK_FILL_FRACTION: f64 = 0.95;
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {
         let Self { context, pipeline, consensus, sync, .. } = self;
-        let (height, stall_timeout) =
-            (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
+        let (height, stall_timeout) = (
+            pipeline.get_executed_height(),
+            compute_stall_timeout(context.block_interval) + consensus.estimate_commit_disk_delay(),
+        );
         let commit_gap = pipeline.get_commit_gap(context.now.monotonic);
         let count_halted =
             || context.peers.count_halted() + usize::from(consensus.get_progress(context).is_halted);

@@ -126,6 +126,62 @@ fn validator_reports_a_disk_that_hangs_between_two_blocks_within_three_seconds()
     }
 }
 
+/// Returns the time from a commit until the nil prevote of a validator that gets no proposal.
+fn measure_proposal_wait(is_disk_slow: bool) -> Duration {
+    const WRITE_DURATION: Duration = Duration::from_millis(550);
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    while node.sent_votes.is_empty() {
+        deliver_heartbeats(&mut node, &[], Duration::from_millis(250));
+    }
+    node.sync_chain(2);
+    let mut wait_duration = Duration::ZERO;
+    while node.sent_votes.iter().all(|vote| vote.height < Height(3)) {
+        node.is_vote_log_paused = is_disk_slow;
+        node.advance_time(WRITE_DURATION);
+        node.is_vote_log_paused = false;
+        for peer in PEERS {
+            node.deliver_message(
+                peer,
+                Message::Status(Progress { height: Height(3), ..Progress::default() }),
+            );
+        }
+        wait_duration += WRITE_DURATION;
+    }
+    wait_duration
+}
+
+#[test]
+fn validator_with_a_slow_disk_waits_longer_for_a_proposal() {
+    let [fast_ms, slow_ms] =
+        [false, true].map(|is_disk_slow| measure_proposal_wait(is_disk_slow).as_millis());
+    assert!((10_300..10_850).contains(&fast_ms), "{fast_ms} ms");
+    assert!((11_800..13_000).contains(&slow_ms), "{slow_ms} ms");
+}
+
+#[test]
+fn only_more_than_f_slow_disks_extend_the_stall_timeout_and_hung_ones_end_it() {
+    for (slow_count, is_halted, expected) in
+        [(1, false, NodePhase::Stalled), (2, false, NodePhase::Active), (2, true, NodePhase::Stalled)]
+    {
+        let mut node = start_at_longest_interval(Disk::for_new_key());
+        let mut read_phase_after = |seconds: u32| {
+            for _ in 0..4 * seconds {
+                node.advance_time(Duration::from_millis(250));
+                for (index, peer) in PEERS.into_iter().enumerate() {
+                    let mut progress = Progress { height: Height(2), ..Progress::default() };
+                    if index < slow_count {
+                        (progress.write_duration_ms, progress.is_halted) = (300, is_halted);
+                    }
+                    node.deliver_message(peer, Message::Status(progress));
+                }
+            }
+            node.engine.get_phase()
+        };
+        assert_eq!(read_phase_after(13), expected, "{slow_count} slow disks");
+        assert_eq!(read_phase_after(2), NodePhase::Stalled);
+    }
+}
+
 /// Until the next block is due, these are also the messages of a healthy chain.
 #[test]
 #[ignore = "known issue: only a round shows that validators withhold their votes"]
