@@ -19,6 +19,11 @@ groups:
         annotations:
           summary: The validator follows the chain, but signs nothing.
           runbook: docs/operations.md#no-votes
+      - alert: LogLinesDropped
+        expr: increase(jonquil_dropped_log_lines_total[5m]) > 0
+        annotations:
+          summary: Standard error of the node is blocked, closed or on a full disk.
+          runbook: docs/operations.md#logs-and-exit-codes
       - alert: StateNearlyFull
         expr: jonquil_state_entries > 0.8 * jonquil_state_entry_limit
         for: 1m

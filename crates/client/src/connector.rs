@@ -20,6 +20,8 @@ use crate::connection::{ConnectError, Connection, GatewayError, Purpose};
 
 /// The pause before a handshake is repeated.
 const HANDSHAKE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(800));
+/// The first handshake runs alone for this long. The delay then doubles, so that a slow node gets few more.
+const SLOW_HANDSHAKE_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) type Confirmations = Subscription<ConfirmationBatch>;
 
@@ -162,8 +164,7 @@ impl Connector {
             context.has_single_endpoint() && started_at.elapsed().saturating_add(delay) < connect_timeout
         };
         let mut attempts = FuturesUnordered::from_iter([self.dial_node(purpose, context)]);
-        let slow_attempt_delay = connect_timeout / 2;
-        let mut delay = slow_attempt_delay;
+        let mut delay = SLOW_HANDSHAKE_DELAY;
         loop {
             tokio::select! {
                 biased;
@@ -176,7 +177,7 @@ impl Connector {
                 }
                 () = sleep(delay), if attempts.is_empty() || can_retry_after(delay) => {
                     attempts.push(self.dial_node(purpose, context));
-                    delay = slow_attempt_delay;
+                    delay = SLOW_HANDSHAKE_DELAY.max(started_at.elapsed());
                 }
             }
         }

@@ -1,0 +1,44 @@
+# A client behind a load balancer
+
+**Found by** a model reviewer, from reports against other clients.
+
+**Problem.** A balancer's health check redirects only new connections, and the client closed a socket only after a timeout or a false confirmation. Behind HAProxy, with a follower that had lost its
+upstream, 20 of 20 payments were refused, a read returned an old balance, and a stream stayed at height 6. A restart of a backend failed the reads in progress.
+
+## Leaving a backend
+
+| Option | Verdict |
+|---|---|
+| Document HAProxy's `on-marked-down shutdown-sessions` | It fails the calls in progress, and covers one balancer |
+| The node closes its WebSockets while it is unhealthy | Not built. In a stall every node would drop every client, although it must serve reads then |
+| The client reconnects after `ChainStalled` | Not built. In a stall it would resend everything again and again, and a balancer with no healthy backend gives it no new connection |
+| Open a trial connection, and move only if its node is better | Chosen |
+
+The client compares `getStatus` of both connections. `startedAt` tells whether they reach the same process, so a directly addressed node whose phase changes between the two calls is never replaced.
+The claims are unverified, because a newer backend may be in an epoch whose proof the present one lacks. A lying backend can therefore keep a client, whose answers are then still marked as outdated.
+
+A client with one endpoint waits for the search, and repeats the call. One with several fails over at once, and searches in the background with a single trial. In a stall of the whole chain,
+the cost falls to three handshakes in 16 to 24 s for a client that keeps calling, and none for an idle one. The 20 payments now all confirm.
+
+## Rolling restarts
+
+The node closes its port, stops reading requests, and closes a WebSocket once every response is written. That needs no new bookkeeping, since a response already holds its request's share of the input
+window. The engine stops only afterwards. The client repeats a read whose connection ends. It repeated timed-out reads too at first, which tripled the wait for a silent node; an existing test caught that.
+
+`checks/reproductions/rolling-restart-behind-load-balancer` restarts three followers twice each, under 2,000 tx/s, CLI commands and a Python client. One run each, on a shared machine:
+
+| Build | Balancer | Failed calls |
+|---|---|---|
+| `da41a81` | HAProxy with `option redispatch 1` | 22 of about 206,000, among them four CLI reads from a node that was still recovering |
+| A second handshake after 1 s | HAProxy without it, and no `shutdown_delay` | 4,685 in a run of 30 s |
+| Further handshakes after 0.25, 0.5 and 1 s | The same | 0 of about 202,000 |
+| The same | HAProxy with `option redispatch 1`; HAProxy with a `shutdown_delay` of 2 s; nginx | 0 each |
+
+The mock balancer of the tests answered 502 at once, and so missed the second row: HAProxy holds a handshake for 3 s while it retries the closed port. The third row is partly luck, since all four attempts
+can reach the stopped backend, so the manual asks for one of the settings of the last row. A fixed delay of 250 ms would lower that chance, but send eight connections per client to a node that is slow
+because all clients reconnect.
+
+**Limits.** An answer counts as outdated only beyond `max_block_age`. A read from a frozen backend fails with a timeout, and the next one reconnects. A `sendTransactionAndWait` that needs more than
+5 s after the stop gets no answer.
+
+**Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.
