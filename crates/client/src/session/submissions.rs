@@ -63,10 +63,11 @@ impl Session {
     pub(crate) fn record_confirmation(&self, transaction: &Transaction) {
         let (valid_from, mut state) = (transaction.get_window().valid_from, self.0.state.lock());
         state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
-        state.retained.extract_if(..=valid_from, |_, _| true).for_each(drop);
-        if state.retained.is_empty() {
-            // Frees the last node of the map.
+        if valid_from >= state.last_valid_from {
             state.retained.clear();
+        }
+        while let Some(first) = state.retained.first_entry().filter(|first| *first.key() <= valid_from) {
+            first.remove();
         }
         state.orders.remove_orders(valid_from);
     }

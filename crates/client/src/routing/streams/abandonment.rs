@@ -1,6 +1,5 @@
 //! When a session stops waiting for one of its transactions, and how that transaction gets its resolution.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -43,7 +42,7 @@ impl<C> Streams<C> {
         let early_window_end =
             Some(entry.get_window_end()).filter(|time| *time < self.get_expiry_time(entry));
         for time in [entry.get_removal_deadline(), early_window_end].into_iter().flatten() {
-            self.set_timer(entry.transaction.get_id(), time);
+            self.timers.set_timer(entry.transaction.get_id(), time);
         }
     }
 
@@ -70,7 +69,7 @@ impl<C> Streams<C> {
     pub(super) fn abandon_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
         self.leave_session(id, now);
         self.set_state(id, State::Abandoned);
-        self.set_timer(id, now);
+        self.timers.set_timer(id, now);
         if self.entries[&id].history.is_unaccepted() {
             self.refuse_entry(id, routes, now);
         }
@@ -95,12 +94,11 @@ impl<C> Streams<C> {
     /// Applies every timeout to the entries with a due timer, so a superfluous timer is harmless.
     pub(super) fn handle_timers(&mut self, routes: &mut Routes, now: MonotonicTime) {
         let mut overdue_removals = BTreeMap::<StreamKey, Position>::new();
-        while let Some(&Reverse((_, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.timers.pop();
+        for id in self.timers.take_due_ids(now) {
             let Some(entry) = self.entries.get(&id) else { continue };
             if entry.state == State::Abandoned {
                 if self.get_session(entry).is_some() && !self.try_supersede_entry(id, routes, now) {
-                    self.set_timer(id, now + FLOOR_CHECK_INTERVAL);
+                    self.timers.set_timer(id, now + FLOOR_CHECK_INTERVAL);
                 }
             } else if entry.state == State::Held && self.is_stale(entry, routes, now) {
                 self.refuse_entry(id, routes, now);

@@ -8,9 +8,9 @@ mod entry;
 mod refusals;
 mod replies;
 mod sending;
+mod timers;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -20,6 +20,7 @@ use jonquil_types::{
 
 use self::entry::{Entry, Position, State};
 pub(super) use self::sending::{Attempt, CallItem};
+use self::timers::Timers;
 use super::outbox::{FlushTimes, Outbox};
 use super::routes::Routes;
 use super::{Action, EndpointIndex, Fault, Resolution, RouteId};
@@ -64,9 +65,10 @@ pub(super) struct Streams<C> {
     submission_budgets: HashMap<Address, TokenBucket<MonotonicTime>>,
     outboxes: Vec<Outbox>,
     flush_times: FlushTimes,
-    expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
-    /// When a timeout of an entry may have passed. See [`Self::handle_timers`].
-    timers: BinaryHeap<Reverse<(MonotonicTime, TransactionId)>>,
+    /// For `handle_timers`.
+    timers: Timers,
+    /// One for each entry. It is first set to `request_timeout`, so that a resolved entry does not occupy it for long.
+    expiry_timers: Timers,
     resume_times: BTreeSet<(MonotonicTime, StreamKey)>,
     /// The streams for [`Self::advance_streams`].
     changed_keys: VecDeque<StreamKey>,
@@ -145,8 +147,8 @@ impl<C> Streams<C> {
             submission_budgets: HashMap::default(),
             outboxes: endpoint_names.iter().map(|name| Outbox::new(name)).collect(),
             flush_times: FlushTimes::default(),
-            expiry_times: BTreeMap::new(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
+            expiry_timers: Timers::default(),
             resume_times: BTreeSet::new(),
             changed_keys: VecDeque::new(),
             waiting_keys: BTreeSet::new(),
@@ -203,7 +205,7 @@ impl<C> Streams<C> {
         let is_displaced =
             routes.is_overloaded(route, now) && !is_urgent && self.yield_to_resends(key, routes, now);
         entry.has_priority &= self.charge_submission(entry.transaction.get_signer(), now);
-        self.expiry_times.insert((self.get_expiry_time(&entry), entry.sequence), id);
+        self.expiry_timers.set_timer(id, now + self.config.request_timeout);
         routes.start_wait(route, now);
         if let Some(session) = &session {
             self.enter_session(&entry, session);
@@ -229,7 +231,7 @@ impl<C> Streams<C> {
             self.return_stream(key, routes, now);
         } else if must_hold {
             self.set_state(id, State::Held);
-            self.set_timer(id, now + self.get_send_timeout());
+            self.timers.set_timer(id, now + self.get_send_timeout());
         } else {
             self.queue_entry(id, now);
             if has_priority {
@@ -326,7 +328,6 @@ impl<C> Streams<C> {
         } else if stream.is_paused() {
             self.changed_keys.push_back(key);
         }
-        self.expiry_times.remove(&(self.get_expiry_time(&entry), entry.sequence));
         routes.end_wait(entry.route, now);
         self.resolutions.push_back(Action::Resolve {
             id,
@@ -336,9 +337,15 @@ impl<C> Streams<C> {
     }
 
     pub fn handle_tick(&mut self, routes: &mut Routes, now: MonotonicTime) {
-        while let Some((_, &id)) = self.expiry_times.first_key_value().filter(|(key, _)| key.0 <= now) {
-            self.leave_session(id, now);
-            self.resolve_entry(id, Resolution::WindowEnded, routes, now);
+        for id in self.expiry_timers.take_due_ids(now) {
+            match self.entries.get(&id).map(|entry| self.get_expiry_time(entry)) {
+                Some(time) if time > now => self.expiry_timers.set_timer(id, time),
+                Some(_) => {
+                    self.leave_session(id, now);
+                    self.resolve_entry(id, Resolution::WindowEnded, routes, now);
+                }
+                None => {}
+            }
         }
         for (endpoint, outbox) in self.outboxes.iter().enumerate() {
             routes.record_load(endpoint, outbox.get_answer_delay(now), outbox.is_saturated(now));
@@ -427,10 +434,6 @@ impl<C> Streams<C> {
         if stream.is_paused() {
             self.changed_keys.push_back(key);
         }
-    }
-
-    fn set_timer(&mut self, id: TransactionId, time: MonotonicTime) {
-        self.timers.push(Reverse((time, id)));
     }
 
     fn get_entry(&mut self, id: TransactionId) -> &mut Entry {

@@ -202,7 +202,7 @@ impl<C> Streams<C> {
             };
             self.set_state(id, state);
             if self.entries[&id].get_removal_deadline().is_some_and(|deadline| deadline <= now) {
-                self.set_timer(id, now);
+                self.timers.set_timer(id, now);
             }
         }
         let entry = self.get_entry(id);
