@@ -29,6 +29,7 @@ mod recency;
 pub mod routing;
 pub mod session;
 mod signing;
+mod small_map;
 mod stream;
 mod submission;
 mod topics;

@@ -11,7 +11,6 @@ mod order_log;
 pub(crate) mod registry;
 mod submissions;
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -26,6 +25,7 @@ use jonquil_types::{
 pub use self::order_log::{OrderLog, SignedOrder};
 pub(crate) use self::submissions::MAX_PREFIX_LENGTH;
 use crate::signing::{DEFAULT_WINDOW_LENGTH, SigningError, encode_payload};
+use crate::small_map::SmallMap;
 
 /// A default session ends when one of its transactions is unsubmitted for this long. If another process submits them,
 /// which cannot sign skips, a lost one would otherwise block all later ones.
@@ -60,7 +60,7 @@ struct SharedSession {
 #[derive(Default)]
 struct State {
     /// The key is `valid_from`.
-    retained: BTreeMap<Timestamp, Slot>,
+    retained: SmallMap<Timestamp, Slot>,
     last_valid_from: Timestamp,
     last_expires_at: Timestamp,
     /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
@@ -115,7 +115,7 @@ impl State {
     }
 
     fn append_slot(&mut self, window: ValidityWindow) {
-        while let Some((&oldest, _)) = self.retained.first_key_value()
+        while let Some(&oldest) = self.retained.first_key()
             && window.valid_from - oldest > 2 * MAX_VALIDITY_WINDOW
         {
             self.abandon_slot(oldest);

@@ -18,11 +18,15 @@ impl State {
     /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
     fn retain_transaction(&mut self, transaction: &Transaction) -> Option<&mut Slot> {
         let ValidityWindow { valid_from, expires_at } = transaction.get_window();
-        (self.get_floor() < valid_from && valid_from <= self.last_valid_from).then(|| {
-            let slot = self.retained.entry(valid_from).or_insert_with(|| Slot::new(expires_at));
-            slot.transaction.get_or_insert_with(|| transaction.clone());
-            slot
-        })
+        if valid_from <= self.get_floor() || self.last_valid_from < valid_from {
+            return None;
+        }
+        if valid_from <= self.last_abandoned && self.retained.get(&valid_from).is_none() {
+            self.retained.insert(valid_from, Slot::new(expires_at));
+        }
+        let slot = self.retained.get_mut(&valid_from)?;
+        slot.transaction.get_or_insert_with(|| transaction.clone());
+        Some(slot)
     }
 
     /// Abandons the slots in `times` that `is_selected`, and returns their times in ascending order.
@@ -31,9 +35,9 @@ impl State {
         times: Range<Timestamp>,
         is_selected: impl Fn(&Slot) -> bool,
     ) -> Vec<Timestamp> {
-        let slots = self.retained.extract_if(times, |_, slot| is_selected(slot));
-        let times = Vec::from_iter(slots.map(|(time, _)| time));
-        self.last_abandoned = self.last_abandoned.max(times.last().copied().unwrap_or_default());
+        let slots = self.retained.range(times).filter(|(_, slot)| is_selected(slot));
+        let times = Vec::from_iter(slots.map(|(time, _)| *time));
+        times.iter().for_each(|time| self.abandon_slot(*time));
         times
     }
 }
@@ -63,11 +67,8 @@ impl Session {
     pub(crate) fn record_confirmation(&self, transaction: &Transaction) {
         let (valid_from, mut state) = (transaction.get_window().valid_from, self.0.state.lock());
         state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
-        if valid_from >= state.last_valid_from {
-            state.retained.clear();
-        }
-        while let Some(first) = state.retained.first_entry().filter(|first| *first.key() <= valid_from) {
-            first.remove();
+        while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
+            state.retained.remove(&first);
         }
         state.orders.remove_orders(valid_from);
     }
@@ -137,7 +138,7 @@ impl Session {
             let state = self.0.state.lock();
             let is_abandoned = state.get_floor() < valid_from
                 && valid_from <= state.last_abandoned
-                && !state.retained.contains_key(&valid_from);
+                && state.retained.get(&valid_from).is_none();
             is_abandoned.then(|| state.find_predecessor(valid_from))?
         };
         let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);

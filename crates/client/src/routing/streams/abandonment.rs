@@ -54,8 +54,10 @@ impl<C> Streams<C> {
             return;
         };
         session.abandon_transaction(entry.get_valid_from());
-        let mut later_ids = stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| *id);
-        if let Some(successor_id) = later_ids.find(|id| self.entries[id].state != State::Abandoned)
+        let later_positions = (Excluded(entry.get_position()), Unbounded);
+        let successor =
+            stream.ids.range(later_positions).find(|(_, id)| self.entries[*id].state != State::Abandoned);
+        if let Some((_, &successor_id)) = successor
             && let successor = &self.entries[&successor_id]
             && successor.state == State::Pending
             && successor.get_window_end() > now
@@ -125,11 +127,11 @@ impl<C> Streams<C> {
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
-        let Some(Stream { session: Some(session), ids, held_positions, .. }) = self.streams.get(&key) else {
+        let Some(Stream { session: Some(session), ids, held_ids, .. }) = self.streams.get(&key) else {
             return;
         };
         let abandoned_times = session.abandon_unaccepted(position.0);
-        if abandoned_times.is_empty() && !held_positions.contains(&position) {
+        if abandoned_times.is_empty() && !held_ids.contains_key(&position) {
             return;
         }
         for id in Vec::from_iter(ids.range(..=position).map(|(_, id)| *id)) {

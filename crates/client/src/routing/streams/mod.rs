@@ -26,6 +26,7 @@ use super::routes::Routes;
 use super::{Action, EndpointIndex, Fault, Resolution, RouteId};
 use crate::ClientConfig;
 use crate::session::Session;
+use crate::small_map::SmallMap;
 
 /// A stream that is not on the active endpoint of its route returns there after this time.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -41,8 +42,8 @@ type StreamKey = (RouteId, NonceKey);
 struct Stream {
     /// `None` for version 1, and for the bytes of another process, which get no skips.
     session: Option<Session>,
-    ids: BTreeMap<Position, TransactionId>,
-    held_positions: BTreeSet<Position>,
+    ids: SmallMap<Position, TransactionId>,
+    held_ids: BTreeMap<Position, TransactionId>,
     queued_count: usize,
     sent_count: usize,
     refused_count: usize,
@@ -85,8 +86,8 @@ impl Stream {
     fn new(endpoint: EndpointIndex, now: MonotonicTime) -> Self {
         Self {
             session: None,
-            ids: BTreeMap::new(),
-            held_positions: BTreeSet::new(),
+            ids: SmallMap::default(),
+            held_ids: BTreeMap::new(),
             queued_count: 0,
             sent_count: 0,
             refused_count: 0,
@@ -106,7 +107,7 @@ impl Stream {
     }
 
     fn is_paused(&self) -> bool {
-        self.refused_count > 0 || !self.held_positions.is_empty()
+        self.refused_count > 0 || !self.held_ids.is_empty()
     }
 
     fn get_count(&mut self, state: State) -> Option<&mut usize> {
@@ -128,9 +129,9 @@ impl Stream {
             *count += 1;
         }
         if state == State::Held {
-            self.held_positions.insert(entry.get_position());
+            self.held_ids.insert(entry.get_position(), entry.transaction.get_id());
         } else if previous == State::Held {
-            self.held_positions.remove(&entry.get_position());
+            self.held_ids.remove(&entry.get_position());
         }
         if self.refused_count == 0 {
             self.resume_at = None;
@@ -218,7 +219,7 @@ impl<C> Streams<C> {
             None => !stream.is_paused() && stream.must_return(route, routes, now),
         };
         let must_hold = stream.is_paused() || stream.get_hold_end(&entry) > now;
-        if entry.has_priority || stream.held_positions.first() > Some(&entry.get_position()) {
+        if entry.has_priority || stream.held_ids.keys().next() > Some(&entry.get_position()) {
             self.waiting_keys.remove(&key);
         }
         let outbox = &self.outboxes[stream.endpoint];
@@ -380,7 +381,7 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) {
         let affected = self.streams.iter().filter(|(_, stream)| stream.endpoint == endpoint);
-        let get_sequence = |stream: &Stream| stream.ids.keys().next().map(|(_, sequence)| *sequence);
+        let get_sequence = |stream: &Stream| stream.ids.first_key().map(|(_, sequence)| *sequence);
         let mut keys = Vec::from_iter(affected.map(|(key, stream)| (get_sequence(stream), *key)));
         keys.sort_unstable();
         for (_, key) in keys {

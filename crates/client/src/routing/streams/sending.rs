@@ -82,8 +82,7 @@ impl<C> Streams<C> {
             return;
         }
         let stream = &self.streams[&key];
-        let mut held_entries =
-            stream.held_positions.iter().map(|position| &self.entries[&stream.ids[position]]);
+        let mut held_entries = stream.held_ids.values().map(|id| &self.entries[id]);
         let Some(first_time) = held_entries.clone().next().map(|entry| entry.submitted_at.monotonic) else {
             return;
         };
@@ -91,7 +90,7 @@ impl<C> Streams<C> {
         let pacing_end = first_time + TICK_INTERVAL * PACING_FACTOR;
         let first_number = self.last_number;
         while let stream = &self.streams[&key]
-            && let Some(id) = stream.held_positions.first().map(|position| stream.ids[position])
+            && let Some(&id) = stream.held_ids.values().next()
         {
             let entry = &self.entries[&id];
             if stream.get_hold_end(entry) > now || is_paced && entry.submitted_at.monotonic >= pacing_end {
@@ -109,9 +108,9 @@ impl<C> Streams<C> {
     pub(super) fn prioritize_stream(&mut self, key: StreamKey, now: MonotonicTime) {
         const ORDINARY: State = State::Queued { is_prioritized: false };
         let Some(stream) = self.streams.get(&key) else { return };
-        let mut entries = stream.ids.values().rev().map(|id| &self.entries[id]);
+        let needs_priority = |entry: &Entry| entry.state == ORDINARY && entry.has_priority;
         let has_priority = self.outboxes[stream.endpoint].can_prioritize(now)
-            && entries.any(|entry| entry.state == ORDINARY && entry.has_priority);
+            && stream.ids.values().rev().any(|id| needs_priority(&self.entries[id]));
         if !has_priority {
             return;
         }
