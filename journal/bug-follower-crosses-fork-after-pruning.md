@@ -26,3 +26,5 @@ Whether the parent ID in block 60 leads to its tip depends only on the 49 header
 
 **Cost:** About 135 bytes per pruned block, up to 2^24 blocks (2.3 GB), and one read of each commit before its deletion. A silent source delays a restore by 1.5 s, or by 5 s
 if no other has the header. The validator messages and the feed have a new request.
+
+**Later:** A tip of rules version 5 is checked against the [block accumulator](block-accumulator.md), which no node prunes. The open case remains for earlier tips.

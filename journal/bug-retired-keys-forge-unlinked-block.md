@@ -1,6 +1,7 @@
 # Retired keys can forge some blocks for a client with the change proof
 
-**Found** in the safety review ([safety-review.md](safety-review.md)). **It is fixed in part.**
+**Found** in the safety review ([safety-review.md](safety-review.md)). **The [block accumulator](block-accumulator.md) fixes it from rules version 5 on,** and
+`retired_quorum_can_forge_no_state_root_at_any_distance` tests that. The rest of this entry concerns earlier blocks.
 
 **Symptom.** A client with the proof accepted whatever the retired quorum signed for its own epoch: a false `Confirmed`, a false `Expired`, a false result of a
 true block, or another last block.

@@ -441,11 +441,22 @@ async fn forged_last_block_of_a_retired_quorum_conflicts_with_its_successor() {
     }
 }
 
-/// Links do not reach height 1, and no block includes the result of height 99. The last case has no block proof at all.
 #[tokio::test]
 async fn retired_quorum_can_forge_no_state_root_at_any_distance() {
+    offer_forged_state_roots(RulesVersion::LATEST).await;
+}
+
+#[tokio::test]
+#[ignore = "known issue: before the accumulator, a block that no links cover rests on its certificate"]
+#[should_panic(expected = "the forged block is accepted")]
+async fn forged_state_root_from_before_the_accumulator_is_rejected() {
+    offer_forged_state_roots(RulesVersion::V4).await;
+}
+
+/// Links do not reach height 1, and no block includes the result of height 99. The last case has no block proof at all.
+async fn offer_forged_state_roots(rules_version: RulesVersion) {
     for (height, has_proofs) in [(1, true), (99, true), (1, false)] {
-        let retired = RetiredChain::new(RulesVersion::LATEST, 100).await;
+        let retired = RetiredChain::new(rules_version, 100).await;
         let stored = retired.chain.get_block(Height(height));
         let result = ExecutionResult { state_root: Hash([7; 32]), ..stored.output.result };
         let decision = Decision { block_id: stored.block.get_id(), result_hash: result.compute_hash() };
@@ -464,7 +475,10 @@ async fn retired_quorum_can_forge_no_state_root_at_any_distance() {
                 .chain
                 .build_client(&[start_proxy(retired.node.get_endpoint(), |_| (), replace_block).await]);
         client.get_verifier().add_change_proof(&retired.proof).unwrap();
-        let error = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap_err();
+        let error = client
+            .get_block(Some(Height(height)), BlockDetail::Header)
+            .await
+            .expect_err("the forged block is accepted");
         assert_eq!(error.to_string().contains("a block proof refutes"), has_proofs, "{error}");
     }
 }
