@@ -7,6 +7,7 @@ from pathlib import Path
 
 from nacl.signing import SigningKey
 
+import block_proofs
 import charges
 import formats
 import links
@@ -104,10 +105,21 @@ def verify_page(committee: Committee, case: Json) -> Json:
     return {"positions": positions[::-1], "fees": fees, "nextCursor": page["nextCursor"]}
 
 
+def verify_decisions(committee: Committee, case: Json) -> Json:
+    first_height, leaves = block_proofs.verify_block_proof(committee, case["proof"])
+    for item in case["decisions"]:
+        leaf = block_proofs.compute_leaf(bytes.fromhex(item["blockId"]), bytes.fromhex(item["resultHash"]))
+        formats.require_valid(leaves.get(item["height"]) == leaf, f"height {item['height']} has another leaf")
+    return {"firstHeight": first_height}
+
+
 def check_vectors() -> None:
     committee = formats.build_committee(read_vectors("genesis.json"))
     check_signing(committee, read_vectors("signing.json"))
     check_proofs(committee, read_vectors("proofs.json"))
+    check_cases(
+        read_vectors("block_proofs.json")["blockProofs"], lambda case: verify_decisions(committee, case)
+    )
     check_cases(read_vectors("history.json")["history"], lambda case: verify_page(committee, case))
 
 
