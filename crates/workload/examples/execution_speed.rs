@@ -14,7 +14,7 @@ use clap::Parser;
 use jonquil_engine::{Event, ExecutionJob};
 use jonquil_exchange::{
     Allocation, BatchMode, Exchange, MAX_BATCH_ITEMS, Operation, Parameters, Payload, QUOTE_ASSET, Side,
-    TimeInForce, build_genesis_state,
+    StateLimits, TimeInForce, build_limited_genesis_state,
 };
 use jonquil_state::{Application, OverlayBuilder, State};
 use jonquil_storage::{AccumulatorStore, FileSystemDisk};
@@ -55,6 +55,8 @@ struct Arguments {
     depth: usize,
     #[arg(long, default_value_t = 0)]
     fee: u64,
+    #[arg(long, default_value_t = 0)]
+    deposit: u64,
     /// Keeps a snapshot live during the measured blocks.
     #[arg(long)]
     snapshot: bool,
@@ -109,7 +111,7 @@ fn build_state(account_count: u32, fee: u64) -> Result<(State, u16)> {
         balances.map(|(account, asset)| Allocation { address: derive_address(account), asset, amount });
     let parameters =
         Parameters { asset_count: market + 2, market_count: market + 1, fee, fee_account: derive_address(0) };
-    Ok((build_genesis_state(parameters, allocations.collect())?, market))
+    Ok((build_limited_genesis_state(parameters, StateLimits::DEFAULT, arguments.deposit, allocations.collect())?, market))
 }
 
 fn build_transaction(account: u32, payload: &Payload) -> Result<Transaction> {
