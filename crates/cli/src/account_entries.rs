@@ -57,12 +57,14 @@ fn format_entry(
 pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
     let build_value =
         |AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry| {
-            let charges = json!(charges);
-            json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
+            let mut value = json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
             "time": confirmation.header.header.time, "timeText": confirmation.header.header.time.to_rfc3339(),
             "signer": transaction.get_signer(), "payload": payload,
-            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt,
-            "fee": charges["fee"], "deposit": charges["deposit"], "refund": charges["refund"]})
+            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt});
+            if let (Value::Object(members), Value::Object(charges)) = (&mut value, json!(charges)) {
+                members.extend(charges);
+            }
+            value
         };
     (
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),

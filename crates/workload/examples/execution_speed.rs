@@ -100,7 +100,7 @@ fn derive_address(account: u32) -> Address {
 }
 
 /// Has one market more than the generator uses, for the sweeps. Returns that market too.
-fn build_state(account_count: u32, fee: u64) -> Result<(State, u16)> {
+fn build_state(account_count: u32, fee: u64, deposit: u64) -> Result<(State, u16)> {
     let Allocations { header, holdings, .. } = Allocations::for_generator(account_count)?;
     let TraceHeader { market_count: market, .. } = header;
     let maker_holdings = (0..account_count / 20).map(|account| (account, market + 1));
@@ -111,7 +111,10 @@ fn build_state(account_count: u32, fee: u64) -> Result<(State, u16)> {
         balances.map(|(account, asset)| Allocation { address: derive_address(account), asset, amount });
     let parameters =
         Parameters { asset_count: market + 2, market_count: market + 1, fee, fee_account: derive_address(0) };
-    Ok((build_limited_genesis_state(parameters, StateLimits::DEFAULT, arguments.deposit, allocations.collect())?, market))
+    Ok((
+        build_limited_genesis_state(parameters, StateLimits::DEFAULT, deposit, allocations.collect())?,
+        market,
+    ))
 }
 
 fn build_transaction(account: u32, payload: &Payload) -> Result<Transaction> {
@@ -222,6 +225,7 @@ fn main() -> Result<()> {
         blocks_per_second,
         depth,
         fee,
+        deposit,
         snapshot,
         sweep_count,
         helper_count,
@@ -238,7 +242,7 @@ fn main() -> Result<()> {
         burst_factor: 1.0,
         ..LoadOptions::default().to_generator_config(Duration::from_secs(1) / blocks_per_second)
     })?;
-    let (state, market) = build_state(account_count, fee)?;
+    let (state, market) = build_state(account_count, fee, deposit)?;
     let accumulator = AccumulatorStore::new(Arc::new(FileSystemDisk::new(std::env::temp_dir())));
     let worker =
         ExecutionWorker::new(CommittedState { state, certified: None }, accumulator, NonZeroU64::MAX);

@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 
 #[test]
 fn validators_and_followers_admit_only_what_a_payer_can_pay_for() {
-    let mut cluster = Cluster::with_options(4, 1, "--fee 10");
+    let mut cluster = Cluster::with_options(4, 1, "--fee 10 --deposit 0");
     cluster.localnet.start_all().unwrap();
     (0..5).for_each(|index| cluster.wait_for_phase(index, "active"));
     for index in [3, 4] {
