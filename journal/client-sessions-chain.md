@@ -95,4 +95,4 @@ The cells have the confirmed transactions of 30,000, and the p50 / p99 in ms.
 
 - Current successors of a matured backlog [hold their node's credit](bug-matured-backlog-holds-admission-credit.md).
 - Blocked successors hold credit for 2 s and pay nothing, and a signer can replace a pending transaction repeatedly with a lower `after`. Both are forms of [the free flood](bug-free-post-dated-flood.md).
-- By a reading of the code: the replay set compares 96 bits of a key, and undecided blocks 128. A signer that finds a collision, in about 2^48 hashes, gets a verdict that depends on whether an ancestor has committed. Version 1 had this before.
+- Fixed after a reading of the code: the replay set compared 96 bits of a key, and undecided blocks 128. A signer that found a collision, in about 2^48 hashes, got a verdict that depended on whether an ancestor had committed. `NonceKey` itself now has 96 bits, so the two cannot differ.

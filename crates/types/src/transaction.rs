@@ -25,7 +25,7 @@ const INDEPENDENT_VERSION: u8 = 1;
 const SESSION_VERSION: u8 = 2;
 const SIGNATURE_BYTES: usize = 64;
 const NONCE_KEY_OFFSET: usize = 32;
-const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + 16;
+const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + size_of::<NonceKey>();
 const SIGNER_OFFSET: usize = ENCODING_OFFSET + 1;
 const NONCE_OFFSET: usize = SIGNER_OFFSET + 32;
 const VALID_FROM_OFFSET: usize = NONCE_OFFSET + 8;
@@ -49,10 +49,10 @@ pub struct Transaction(Arc<[u8]>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedTransaction(Transaction);
 
-/// The unit of replay protection: a 128-bit digest of `(signer, nonce)` in version 1, and of
+/// The unit of replay protection: a 96-bit digest of `(signer, nonce)` in version 1, and of
 /// `(2, signer, session_id)` in version 2, where all transactions of a client session share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct NonceKey(pub [u8; 16]);
+pub struct NonceKey(pub [u8; 12]);
 
 /// A block may include a transaction when `valid_from <= block time < expires_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -188,7 +188,7 @@ fn replayed_transactions_and_nonces_are_reported() {
             let mut transaction = records.bodies[&Height(1)].transactions[0];
             transaction.id.0[0] ^= id_mask;
             if let Some(expires_at) = expires_at {
-                (transaction.window.expires_at, transaction.nonce_key.0) = (expires_at, [0; 16]);
+                (transaction.window.expires_at, transaction.nonce_key.0) = (expires_at, [0; 12]);
             }
             records.bodies.get_mut(&TIP).unwrap().transactions.push(transaction);
         });

@@ -77,7 +77,7 @@ pub(super) fn find_branch_expiry(blocks: &[&CheckedBlock], hash: u64, key: Nonce
 
 impl Mempool {
     pub(super) fn hash_nonce(&self, key: NonceKey) -> u64 {
-        FixedState::with_seed(self.seed).hash_one(u128::from_le_bytes(key.0))
+        FixedState::with_seed(self.seed).hash_one(key)
     }
 
     /// Checks a child of the last committed block.

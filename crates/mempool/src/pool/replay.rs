@@ -16,7 +16,7 @@ use super::containers::{SHARD_COUNT, get_shard_index};
 /// Room for the next insertion, whatever the number of records.
 const SPARE_CELL_COUNT: usize = 8;
 
-/// Identifies a nonce by the first 96 bits of its `NonceKey`. The truncation is part of block validity.
+/// All 96 bits of a `NonceKey`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct ShortKey {
     head: [u8; 8],
