@@ -21,6 +21,7 @@ from formats import HEADER_BYTES
 from history import History
 from link_mutations import generate_link_mutations
 from record import Call, Expectation, Record, Stall
+from session_mutations import generate_session_mutations
 
 SIGNATURES_OFFSET = HEADER_BYTES + 96 + 78
 
@@ -124,6 +125,7 @@ def run_mutations(history: History) -> dict[str, bool]:
         *generate_mutations(history),
         *generate_change_mutations(history),
         *generate_link_mutations(history),
+        *generate_session_mutations(history),
     ]
     if history.record.traders:
         mutations += generate_exchange_mutations(history)

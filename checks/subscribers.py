@@ -14,6 +14,7 @@ from websockets.sync.client import connect
 from clients import FUNDING_KEY, Clients, Connection, get_address, parse_response
 from formats import Json
 from record import Call, Network, build_transfer_operation, get_notification_height
+from session_clients import SessionClient
 
 Topic = tuple[str, Json]
 """A subscription method and its parameters."""
@@ -52,7 +53,12 @@ class Subscribers(Clients):
         super().start_threads()
         for index in range(len(self.topics)):
             self.start_thread(partial(self.run_subscriber, index))
-        for target in (self.run_bursts, self.run_history_reader, self.run_replayer):
+        for target in (
+            self.run_bursts,
+            self.run_history_reader,
+            self.run_replayer,
+            SessionClient(self).send_pipelines,
+        ):
             self.start_thread(target)
 
     def list_fundings(self) -> list[Json]:

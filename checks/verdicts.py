@@ -10,6 +10,7 @@ from exchange_verdicts import EXCHANGE_CHECKS, check_validator_sets, compare_rec
 from formats import Commit
 from history import History, describe_call
 from link_verdicts import LINK_CHECKS
+from session_verdicts import SESSION_CHECKS
 
 REFUSAL_DELAY = 3.0
 """Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
@@ -238,6 +239,7 @@ CHECKS: list[Check] = [
     check_expectations,
     check_coverage,
     *LINK_CHECKS,
+    *SESSION_CHECKS,
 ]
 
 
