@@ -1,5 +1,6 @@
 """The verifying client of the Jonquil chain. It trusts the genesis file and no node."""
 
+from ._native import Session as Session
 from ._native import Signer as Signer
 from ._native import SigningKey as SigningKey
 from ._native import Transaction as Transaction

@@ -22,6 +22,7 @@ from .results import (
     OpenOrders,
     OrderBook,
     Parameters,
+    SignedOrder,
     Trade,
     TradeKeys,
     UnverifiedStatus,
@@ -33,6 +34,7 @@ __all__ = [
     "CompletionQueue",
     "NativeClient",
     "NativeStream",
+    "Session",
     "Signer",
     "SigningKey",
     "Transaction",
@@ -82,6 +84,21 @@ class Signer:
         nonce: int | None = None,
         valid_from_us: int | None = None,
     ) -> Transaction: ...
+    def open_session(self) -> Session: ...
+    def list_post_dated_orders(self) -> tuple[SignedOrder, ...]: ...
+
+@final
+class Session:
+    @property
+    def session_id(self) -> int: ...
+    def sign_operation(
+        self,
+        operation: Operation,
+        *,
+        memo: bytes | str | None = None,
+        lifetime: float | None = None,
+        valid_from_us: int | None = None,
+    ) -> Transaction: ...
 
 @final
 class Transaction:
@@ -94,6 +111,10 @@ class Transaction:
     def signer(self) -> str: ...
     @property
     def nonce(self) -> int: ...
+    @property
+    def session_id(self) -> int | None: ...
+    @property
+    def after_us(self) -> int | None: ...
     @property
     def valid_from_us(self) -> int: ...
     @property
@@ -140,6 +161,7 @@ class NativeClient:
     def get_chain_id(self) -> str: ...
     def get_highest_height(self) -> int: ...
     def raise_highest_height(self, height: int) -> None: ...
+    def is_outdated(self, time_us: int) -> bool: ...
     def close(self) -> None: ...
     def submit_transaction(self, transaction: Transaction) -> Call[Confirmation]: ...
     def resubmit_transaction(self, transaction: Transaction) -> Call[Confirmation]: ...

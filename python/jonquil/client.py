@@ -7,6 +7,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from ._event_loop import await_call
 from ._native import Call, NativeClient, NativeStream
+from .results import Verified
 from .streams import AsyncStream, Stream, StreamCoroutine
 
 P = ParamSpec("P")
@@ -53,6 +54,10 @@ class BaseClient:
     def raise_highest_height(self, height: int) -> None:
         """Restore the `highest_height` that an earlier process stored."""
         self._native.raise_highest_height(height)
+
+    def is_outdated(self, result: Verified) -> bool:
+        """Return whether the block of `result` is older than `max_block_age` by the local clock."""
+        return self._native.is_outdated(result.time_us)
 
     def close(self) -> None:
         """Close the connections. Calls in progress and later calls raise `ClientClosedError`."""

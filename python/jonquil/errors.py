@@ -1,5 +1,7 @@
 """The exceptions of the client. A bad argument raises `ValueError` or `TypeError` instead."""
 
+import inspect
+import warnings
 from typing import Literal
 
 RetryHint = Literal["never", "otherNode", "later"]
@@ -57,7 +59,7 @@ class ConflictingCertificatesError(VerificationError):
 
 
 class RpcError(JonquilError):
-    """A node answered with an error."""
+    """A node answered with an error. One that a later release has added has the `name` "Unknown"."""
 
     code: int
 
@@ -83,7 +85,7 @@ class HistoryPrunedError(RpcError):
 
 
 class InvalidTransactionError(RpcError):
-    """The signature, the payload or the validity window is invalid, the nonce is used, or the fee is unpaid.
+    """The signature, payload or window is invalid, the nonce or position is used, or the fee is unpaid.
 
     This does not show that the transaction has never executed.
     """
@@ -94,7 +96,7 @@ class SlowSubscriberError(RpcError):
 
 
 class PredecessorMissingError(RpcError):
-    """The node has not accepted an earlier transaction of the signer, which this one must not overtake."""
+    """The node has not accepted an earlier transaction of the session, which this one must not overtake."""
 
 
 class InvalidParamsError(RpcError):
@@ -130,6 +132,19 @@ class TransactionRefusedError(SubmissionError):
 
 class OutcomeUnknownError(SubmissionError):
     """It may or may not have executed: submit the same transaction again, or resolve it."""
+
+
+class OutdatedStateWarning(UserWarning):
+    """A read of the latest state returned a block that is older than `max_block_age` by the local clock."""
+
+
+def _warn_outdated_state() -> None:
+    """Called from Rust. The text is constant, so that Python shows it once for each line of the caller."""
+    frame, stack_level = inspect.currentframe(), 1
+    while frame and frame.f_globals.get("__package__") == __package__:
+        frame, stack_level = frame.f_back, stack_level + 1
+    message = "the state is outdated: the chain has stalled, no endpoint is current, or the clock is ahead"
+    warnings.warn(message, OutdatedStateWarning, stack_level)
 
 
 _RPC_ERROR_CLASSES = {error_class.name: error_class for error_class in RpcError.__subclasses__()}

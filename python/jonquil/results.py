@@ -105,6 +105,15 @@ class Confirmation(Verified):
     """Why the transaction as a whole failed, or `None`. A failure keeps its fee, and still voids orders."""
 
 
+@dataclass(frozen=True, slots=True)
+class SignedOrder:
+    """An order that an unconfirmed transaction places, also by a replacement."""
+
+    valid_from_us: int
+    market: int
+    order_id: int
+
+
 UnverifiedStatus = Literal["pending", "expired", "unknown"]
 
 

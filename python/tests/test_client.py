@@ -2,18 +2,27 @@
 
 import inspect
 import json
+import os
 import pickle
 import re
 import socket
+import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from websockets import ConnectionClosed
+from websockets.sync.server import ServerConnection, serve
 
 import jonquil
 from jonquil import Batch, Cancel, CancelAll, Client, Place, PriceLevel, Replace, Signer, Transfer
+from lib.faults import compile_clock_offset
 from localnet import REPOSITORY, Localnet, wait_until
+from test_concurrency import run_script
 
 
 def test_transfer_is_confirmed_and_read_back(client: Client, signer: Signer, recipient: str) -> None:
@@ -189,7 +198,7 @@ def test_invalid_arguments_name_the_cause(localnet: Localnet, client: Client) ->
 
 def test_every_rpc_error_has_a_class() -> None:
     source = (REPOSITORY / "crates/api/src/error.rs").read_text()
-    names = set(re.findall(r"^    (\w+) = -?\d+,$", source, re.MULTILINE))
+    names = set(re.findall(r"Self::(\w+) => -?\d+,$", source, re.MULTILINE))
     assert {error_class.name for error_class in jonquil.RpcError.__subclasses__()} == names
 
 
@@ -241,3 +250,42 @@ def test_key_file_is_refused_as_any_other_file(localnet: Localnet, tmp_path: Pat
             with pytest.raises((ValueError, OSError), match="holds a secret key"):
                 call()
     assert jonquil.SigningKey.read_file(key_path).address == key.address
+
+
+def test_outdated_read_succeeds_with_a_warning(localnet: Localnet, client: Client, tmp_path: Path) -> None:
+    assert not client.is_outdated(replace(client.get_block(), time_us=time.time_ns() // 1000))
+    script = """
+import asyncio, warnings
+address = SigningKey.derive_test_account(0).address
+async def read_account():
+    async with AsyncClient(*sys.argv[1:]) as client:
+        await client.get_account(address)
+with warnings.catch_warnings(record=True, action="always") as records:
+    print(client.is_outdated(client.get_block(1)), len(records))
+    client.get_block(), client.get_account_history(address), asyncio.run(read_account())
+    print(*(f"{record.category.__name__}@{record.filename}" for record in records))
+"""
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(compile_clock_offset(tmp_path, offset_seconds=60))):
+        lines = run_script(localnet, script)
+    assert lines == ["True 0", " ".join(["OutdatedStateWarning@<string>"] * 3)]
+
+
+def test_error_of_a_later_release_keeps_its_code_and_retry_hint(localnet: Localnet) -> None:
+    error = {"code": 1099, "message": "text", "data": {"name": "FutureKind", "retry": "never"}}
+
+    def refuse_requests(connection: ServerConnection) -> None:
+        with suppress(ConnectionClosed):
+            for text in connection:
+                request = json.loads(text)
+                answer = {"error": error} if request["method"] == "getStatus" else {"result": 1}
+                connection.send(json.dumps({"jsonrpc": "2.0", "id": request["id"], **answer}))
+
+    with serve(refuse_requests, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        endpoint = f"127.0.0.1:{server.socket.getsockname()[1]}"
+        with (
+            Client(localnet.genesis, endpoint) as client,
+            pytest.raises(jonquil.RpcError, match="FutureKind") as raised,
+        ):
+            client.get_status()
+    assert (raised.value.name, raised.value.code, raised.value.retry) == ("Unknown", 1099, "never")

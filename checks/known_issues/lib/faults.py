@@ -36,13 +36,16 @@ def compile_library(library_path: Path, source: str) -> Path:
     return library_path
 
 
-def prepare_clock_offset(directory: Path, offset_seconds: int) -> tuple[str, ...]:
-    """Returns the command of a node that reads a wall clock with `offset_seconds` added. No other process
-    is affected."""
-    library_path = compile_library(
+def compile_clock_offset(directory: Path, offset_seconds: int) -> Path:
+    """Returns a library for LD_PRELOAD that adds `offset_seconds` to the wall clock of one process."""
+    return compile_library(
         directory / "clock_offset.so", CLOCK_SOURCE.replace("OFFSET_SECONDS", str(offset_seconds))
     )
-    return "env", f"LD_PRELOAD={library_path}", JONQUIL, "node"
+
+
+def prepare_clock_offset(directory: Path, offset_seconds: int) -> tuple[str, ...]:
+    """Returns the command of a node whose wall clock has `offset_seconds` added."""
+    return "env", f"LD_PRELOAD={compile_clock_offset(directory, offset_seconds)}", JONQUIL, "node"
 
 
 def forward_with_delay(source: socket.socket, destination: socket.socket, delay_seconds: float) -> None:

@@ -33,7 +33,7 @@ pub struct SessionOptions {
     #[arg(long, alias = "endpoint", value_name = "URL", env = "JONQUIL_ENDPOINTS")]
     #[arg(value_delimiter = ',', default_value = DEFAULT_ENDPOINT)]
     pub endpoints: Vec<String>,
-    /// Directory of each chain's verified height, validator changes and last valid_from [default: ~/.local/state/jonquil]
+    /// Directory of each chain's verified height, validator changes and recent orders [default: ~/.local/state/jonquil]
     #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
     state_dir: Option<PathBuf>,
     /// Print JSON
@@ -112,11 +112,16 @@ impl Session {
         }
     }
 
+    /// Returns the path of the chain's file with `extension` in the state directory.
+    pub fn get_state_path(&self, extension: &str) -> PathBuf {
+        self.height_path.with_extension(extension)
+    }
+
     /// Returns a window that starts after that of every earlier command with this state directory.
     pub fn reserve_window(&self) -> Result<ValidityWindow> {
         let now = Timestamp::read_system_clock();
         let mut window = build_next_window(Timestamp(0), now);
-        update_number(&self.height_path.with_extension("valid_from"), |last_valid_from| {
+        update_number(&self.get_state_path("valid_from"), |last_valid_from| {
             window = build_next_window(Timestamp(last_valid_from), now);
             window.valid_from.0
         })?;

@@ -1,6 +1,7 @@
 //! The `tx` commands. The exit code is 0 only for a verified confirmation with a successful receipt.
 
 mod receipt;
+mod trailing_cancels;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use jonquil_types::{Address, Timestamp, Transaction, strip_byte_order_mark};
 use serde_json::{Map, Value, json};
 
 use self::receipt::format_receipt;
+use self::trailing_cancels::{sign_trailing_cancels, submit_trailing_cancels};
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const TRANSFER_EXAMPLE: &str =
@@ -362,12 +364,25 @@ async fn run_operation(
         signer = signer.with_delegation(delegation);
     }
     let (operation, memo) = (build_operation(&session).await?, options.memo.unwrap_or_default());
-    let transaction = signer.sign_in_window(operation, memo.as_bytes(), session.reserve_window()?)?;
+    let window = session.reserve_window()?;
+    // Each command has its own client session, so that it invalidates no stored output of --sign-only.
+    let transaction = signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?;
+    let trailing_cancels = sign_trailing_cancels(&session, &signer, window.valid_from, &operation)?;
     if options.sign_only {
-        let encoded = BASE64_STANDARD.encode(transaction.as_bytes());
+        let encoded = encode_transaction(&transaction);
         return session.print_result(&json!({"id": transaction.get_id(), "transaction": encoded}), &encoded);
     }
-    submit_transaction(&session, transaction, Client::submit_transaction).await
+    // The caller's transaction is queued first, because the payer may be able to cover only one.
+    let (result, trailing_result) = futures_util::future::join(
+        submit_transaction(&session, transaction, Client::submit_transaction),
+        submit_trailing_cancels(&session, trailing_cancels),
+    )
+    .await;
+    trailing_result.and(result)
+}
+
+fn encode_transaction(transaction: &Transaction) -> String {
+    BASE64_STANDARD.encode(transaction.as_bytes())
 }
 
 async fn submit_transaction<F: Future<Output = Outcome>>(
@@ -375,7 +390,7 @@ async fn submit_transaction<F: Future<Output = Outcome>>(
     transaction: Transaction,
     submit: impl FnOnce(&Client, Transaction) -> F,
 ) -> Result<()> {
-    let (id, encoded) = (transaction.get_id(), BASE64_STANDARD.encode(transaction.as_bytes()));
+    let (id, encoded) = (transaction.get_id(), encode_transaction(&transaction));
     // Printed first, because after an interruption only these bytes give a safe retry or a verified expiry.
     eprintln!("Submitting {id}; if interrupted, continue with: jonquil tx submit {encoded}");
     let (status, cause) = match submit(&session.client, transaction).await {

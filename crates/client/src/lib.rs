@@ -47,7 +47,8 @@ pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint
 pub use session::SignedOrder;
 pub use session::registry::adopt_transaction;
 pub use signing::{
-    SessionSigner, SigningError, TransactionSigner, build_default_window, build_next_window, reserve_window,
+    DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, build_default_window,
+    build_next_window, reserve_lifetime, reserve_window,
 };
 pub use stream::Stream;
 pub use submission::{Delivery, Outcome, SubmissionTrace};

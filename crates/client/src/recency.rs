@@ -45,7 +45,12 @@ impl Client {
     /// Whether `header` is older than `max_block_age` by the local clock. For the result of a read, that means
     /// that the chain has stalled, that every reachable endpoint is behind, or that the clock is ahead.
     pub fn is_outdated(&self, header: &VerifiedHeader) -> bool {
-        Timestamp::read_system_clock() - header.header.time > self.context.get_max_block_age()
+        self.is_outdated_time(header.header.time)
+    }
+
+    /// [`Self::is_outdated`] for the time of a block.
+    pub fn is_outdated_time(&self, block_time: Timestamp) -> bool {
+        Timestamp::read_system_clock() - block_time > self.context.get_max_block_age()
     }
 
     /// Runs `read`, which reads at the latest height. Repeats it if its answer is outdated, and another endpoint or

@@ -10,7 +10,7 @@ use crate::record_signing;
 use crate::session::{Session, SignedOrder, registry};
 
 pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
-const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
+pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
 
 /// Shared by all signers of the process, so that two signers of one key agree on the order.
 static LAST_VALID_FROM: AtomicU64 = AtomicU64::new(0);
@@ -80,7 +80,8 @@ pub fn reserve_window() -> ValidityWindow {
     window
 }
 
-fn reserve_lifetime(lifetime: Duration) -> ValidityWindow {
+/// [`reserve_window`] for a transaction that expires `lifetime` from now.
+pub fn reserve_lifetime(lifetime: Duration) -> ValidityWindow {
     let valid_from = reserve_window().valid_from;
     ValidityWindow { valid_from, expires_at: valid_from + CLOCK_SKEW_ALLOWANCE + lifetime }
 }

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use jonquil_client::changes::describe_change;
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome};
-use jonquil_types::{Committee, Genesis, Height, read_json_file, write_json_file};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, Verified};
+use jonquil_types::{Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -13,7 +14,7 @@ use pyo3::types::PyDict;
 use crate::call::Call;
 use crate::changes::build_change;
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
-use crate::errors::{Returned, Submitted, convert_error};
+use crate::errors::{ReadResult, Returned, Submitted, convert_error};
 use crate::executor::Executor;
 use crate::process_local::ProcessLocal;
 use crate::signing::Transaction;
@@ -66,6 +67,21 @@ impl NativeClient {
         self.executor.start_call(py, || build_future(self.client.clone()))
     }
 
+    /// [`Self::start_call`] for a read of the latest state, which warns if that is outdated.
+    fn start_read<T: Send + 'static, F: Future<Output = Result<Verified<T>, ClientError>> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        read_state: impl FnOnce(Client) -> F,
+    ) -> PyResult<Call>
+    where
+        Verified<T>: ToPython,
+    {
+        self.start_call(py, |client| {
+            read_state(client.clone())
+                .map_ok(move |value| ReadResult { is_outdated: client.is_outdated(&value.header), value })
+        })
+    }
+
     fn start_stream<S: UpdateSource, F: Future<Output = Result<S, ClientError>> + Send + 'static>(
         &self,
         py: Python<'_>,
@@ -111,6 +127,10 @@ impl NativeClient {
 
     fn raise_highest_height(&self, height: u64) {
         self.client.raise_highest_height(Height(height));
+    }
+
+    fn is_outdated(&self, time_us: u64) -> bool {
+        self.client.is_outdated_time(Timestamp(time_us))
     }
 
     fn close(&self) {
@@ -159,13 +179,13 @@ impl NativeClient {
     /// Return the verified balances. An account that does not exist has none.
     fn get_account(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
-        self.start_call(py, async move |client| client.get_account(address).await)
+        self.start_read(py, async move |client| client.get_account(address).await)
     }
 
     /// Return the best `depth` price levels of each side, at most 1,000, verified.
     #[pyo3(signature = (market, *, depth=20))]
     fn get_order_book(&self, py: Python<'_>, market: u16, depth: u32) -> PyResult<Call> {
-        self.start_call(py, async move |client| client.get_order_book(market, depth).await)
+        self.start_read(py, async move |client| client.get_order_book(market, depth).await)
     }
 
     /// Return the verified open orders of one height: all, or up to `limit` with IDs above `after_order_id`.
@@ -179,24 +199,24 @@ impl NativeClient {
     ) -> PyResult<Call> {
         let limit = limit.unwrap_or(u32::MAX);
         let address = convert_argument("address", address)?;
-        self.start_call(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
+        self.start_read(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
     }
 
     /// Return the verified trade keys of the account.
     fn get_trade_keys(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
-        self.start_call(py, async move |client| client.get_trade_keys(address).await)
+        self.start_read(py, async move |client| client.get_trade_keys(address).await)
     }
 
     /// Return the verified deadline of the account's last `ScheduleCancel`.
     fn get_cancel_deadline(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
-        self.start_call(py, async move |client| client.get_cancel_deadline(address).await)
+        self.start_read(py, async move |client| client.get_cancel_deadline(address).await)
     }
 
     /// Return the verified assets with their supplies, the markets, the fee, the limits and the block interval.
     fn get_parameters(&self, py: Python<'_>) -> PyResult<Call> {
-        self.start_call(py, async move |client| client.get_parameters().await)
+        self.start_read(py, async move |client| client.get_parameters().await)
     }
 
     /// Validate `settings` against the current parameters, write the change to `output`, and describe it.
@@ -235,7 +255,13 @@ impl NativeClient {
             return Err(build_value_error("height must be at least 1, found 0"));
         }
         let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
-        self.start_call(py, async move |client| client.get_block(height.map(Height), detail).await)
+        self.start_call(py, async move |client| {
+            let block = client.get_block(height.map(Height), detail).await;
+            block.map(|value| ReadResult {
+                is_outdated: height.is_none() && client.is_outdated(&value.header),
+                value,
+            })
+        })
     }
 
     /// Return the latest verified validator set as JSON, to be saved for the option `trusted_checkpoint`.
@@ -267,7 +293,13 @@ impl NativeClient {
             return Err(build_value_error("limit must be at least 1, found 0"));
         }
         let cursor = cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()?;
-        self.start_call(py, async move |client| client.get_account_history(address, cursor, limit).await)
+        self.start_call(py, async move |client| {
+            let page = client.get_account_history(address, cursor, limit).await;
+            page.map(|value| ReadResult {
+                is_outdated: cursor.is_none() && client.is_outdated(&value.header),
+                value,
+            })
+        })
     }
 
     /// Stream every block from `from_height` on, or else after the latest block.

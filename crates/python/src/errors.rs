@@ -1,6 +1,6 @@
 //! Builds the exceptions that `python/jonquil/errors.py` defines.
 
-use jonquil_client::{ClientError, Outcome, VerificationError};
+use jonquil_client::{ClientError, ErrorKind, Outcome, VerificationError};
 use jonquil_types::TransactionId;
 use pyo3::prelude::*;
 
@@ -13,6 +13,12 @@ pub struct Submitted(pub TransactionId, pub Outcome);
 
 /// Converts to a `Confirmation` or to a `SubmissionError`, without raising it.
 pub struct Returned(pub Submitted);
+
+/// Converts to its value, after an `OutdatedStateWarning` if `is_outdated`.
+pub struct ReadResult<T> {
+    pub value: T,
+    pub is_outdated: bool,
+}
 
 fn build_exception<'py>(py: Python<'py>, class_name: &str, message: &str) -> PythonResult<'py> {
     py.import(MODULE_NAME)?.getattr(class_name)?.call1((message,))
@@ -54,7 +60,11 @@ impl ToPython for ClientError {
             }
             Self::Verification { endpoint, .. } => ("VerificationError", endpoint),
             Self::Rpc { endpoint, error } | Self::ConnectionRefused { endpoint, error } => {
-                let (name, retry) = (format!("{:?}", error.kind), error.kind.get_retry_hint().to_python(py)?);
+                let name = match error.kind {
+                    ErrorKind::Unknown { .. } => "Unknown".to_owned(),
+                    kind => format!("{kind:?}"),
+                };
+                let retry = error.kind.get_retry_hint().to_python(py)?;
                 let retry_after = error.retry_after.map(|delay| delay.as_secs_f64());
                 let arguments = (message, endpoint, name, error.kind.get_code(), retry, retry_after);
                 return py.import(MODULE_NAME)?.call_method1("_build_rpc_error", arguments);
@@ -69,6 +79,15 @@ impl ToPython for ClientError {
 impl<T: ToPython> ToPython for Result<T, ClientError> {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         self.as_ref().map_err(|error| convert_error(py, error))?.to_python(py)
+    }
+}
+
+impl<T: ToPython> ToPython for ReadResult<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        if self.is_outdated {
+            py.import(MODULE_NAME)?.call_method0("_warn_outdated_state")?;
+        }
+        self.value.to_python(py)
     }
 }
 

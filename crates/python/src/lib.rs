@@ -25,7 +25,7 @@ mod native {
     #[pymodule_export]
     use crate::client::NativeClient;
     #[pymodule_export]
-    use crate::signing::{Signer, SigningKey, Transaction};
+    use crate::signing::{Session, Signer, SigningKey, Transaction};
     #[pymodule_export]
     use crate::stream::NativeStream;
 }

@@ -1,8 +1,8 @@
 //! Conversions to and from the dataclasses of `operations.py` and `results.py`, by class and field name.
 
 use jonquil_client::{
-    AccountEntry, AccountFill, BookUpdate, Confirmation, HistoryPage, NodeStatus, TransactionLookup,
-    Verified, VerifiedBlock,
+    AccountEntry, AccountFill, BookUpdate, Confirmation, HistoryPage, NodeStatus, SignedOrder,
+    TransactionLookup, Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
     Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill, LevelChange,
@@ -246,6 +246,11 @@ convert_records! {
             BookUpdate::Snapshot(_) => None,
             BookUpdate::Changes(changes) => Some(changes.clone()),
         },
+    }
+    SignedOrder: SignedOrder { valid_from, market, order_id } => SignedOrder {
+        valid_from as valid_from_us,
+        market,
+        order_id,
     }
     NodeStatus: status => NodeStatus {
         chain_id: status.chain_id,

@@ -4,9 +4,12 @@
 //! each process that Python forks.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use jonquil_client::changes::{approve_change, describe_change, read_json_file};
-use jonquil_client::{TransactionSigner, build_default_window, record_signing, reserve_window};
+use jonquil_client::{
+    DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing, reserve_lifetime,
+};
 use jonquil_exchange::{Delegation, Operation, Payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
@@ -31,6 +34,19 @@ pub struct Signer {
     delegation: Option<Delegation>,
 }
 
+/// A client session. Its transactions execute in the order of signing, and wait for none of another session.
+#[pyclass(frozen, module = "jonquil._native")]
+pub struct Session(SessionSigner);
+
+/// The arguments that both `sign_operation` methods have.
+struct SigningArguments<'a> {
+    operation: Operation,
+    memo: &'a [u8],
+    lifetime: Duration,
+    /// Set if the caller has chosen `valid_from_us`.
+    window: Option<ValidityWindow>,
+}
+
 /// A signed transaction. Submitting it any number of times executes it at most once.
 #[pyclass(frozen, eq, from_py_object, module = "jonquil._native")]
 #[derive(Clone, PartialEq)]
@@ -40,6 +56,25 @@ fn read_random_bytes<const LENGTH: usize>() -> PyResult<[u8; LENGTH]> {
     let mut bytes = [0; LENGTH];
     getrandom::fill(&mut bytes).map_err(std::io::Error::other)?;
     Ok(bytes)
+}
+
+impl<'a> SigningArguments<'a> {
+    fn new(
+        operation: &Bound<'_, PyAny>,
+        memo: Option<&'a Bound<'_, PyAny>>,
+        lifetime: Option<f64>,
+        valid_from_us: Option<u64>,
+    ) -> PyResult<Self> {
+        let lifetime =
+            lifetime.map_or(Ok(DEFAULT_LIFETIME), |seconds| convert_seconds("lifetime", seconds))?;
+        let build_window = |valid_from| ValidityWindow { valid_from, expires_at: valid_from + lifetime };
+        Ok(Self {
+            operation: Operation::from_python(operation)?,
+            memo: memo.map(convert_memo).transpose()?.unwrap_or_default(),
+            lifetime,
+            window: valid_from_us.map(Timestamp).map(build_window),
+        })
+    }
 }
 
 #[pymethods]
@@ -101,9 +136,11 @@ impl Signer {
         chain_id: &Bound<'_, PyAny>,
         delegation: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Self> {
+        let signer = TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?);
+        let delegation = delegation.map(Delegation::from_python).transpose()?;
         Ok(Self {
-            signer: TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?),
-            delegation: delegation.map(Delegation::from_python).transpose()?,
+            signer: delegation.into_iter().fold(signer, TransactionSigner::with_delegation),
+            delegation,
         })
     }
 
@@ -114,8 +151,11 @@ impl Signer {
 
     /// Return a new transaction. Two calls make two transactions, and both execute.
     ///
-    /// The nonce is random by default. The validity window starts at `valid_from_us`, or else 5 s ago and after
-    /// that of every earlier call. It ends `lifetime` seconds after now, or after `valid_from_us`.
+    /// The validity window starts at `valid_from_us`, or else 5 s ago and after that of every earlier call. It ends
+    /// `lifetime` seconds after now, or after `valid_from_us`.
+    ///
+    /// The transaction joins the default session of the key. With `nonce` or `valid_from_us`, or in a process that has
+    /// created no client, it is independent of all others instead.
     #[pyo3(signature = (operation, *, memo=None, lifetime=None, nonce=None, valid_from_us=None))]
     fn sign_operation(
         &self,
@@ -125,31 +165,75 @@ impl Signer {
         nonce: Option<u64>,
         valid_from_us: Option<u64>,
     ) -> PyResult<Transaction> {
-        let payload = Payload {
-            delegation: self.delegation,
-            operation: Operation::from_python(operation)?,
-            memo: memo.map(convert_memo).transpose()?.unwrap_or_default().to_vec(),
+        let SigningArguments { operation, memo, lifetime, window } =
+            SigningArguments::new(operation, memo, lifetime, valid_from_us)?;
+        let signed = match (nonce, window) {
+            (None, None) => self.signer.sign_with_lifetime(operation, memo, lifetime),
+            (None, Some(window)) => self.signer.sign_in_window(operation, memo, window),
+            (Some(nonce), _) => {
+                let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+                self.sign_with_nonce(&payload, nonce, lifetime, window)
+            }
         };
-        let start = valid_from_us.map_or_else(Timestamp::read_system_clock, Timestamp);
-        let default_window =
-            if valid_from_us.is_some() { build_default_window(start) } else { reserve_window() };
-        // After a step back of the clock, the lifetime moves with the window.
-        let start = start + (default_window.valid_from - build_default_window(start).valid_from);
-        let window = ValidityWindow {
-            valid_from: valid_from_us.map_or(default_window.valid_from, Timestamp),
-            expires_at: match lifetime {
-                Some(seconds) => start + convert_seconds("lifetime", seconds)?,
-                None => default_window.expires_at,
-            },
-        };
-        let chosen_nonce = nonce.map_or_else(|| read_random_bytes().map(u64::from_le_bytes), Ok)?;
-        let transaction =
-            self.signer.sign_payload(&payload, chosen_nonce, window).map_err(build_value_error)?;
-        // The caller's nonce and `valid_from_us` may reproduce bytes that were sent before.
-        if nonce.is_none() || valid_from_us.is_none() {
-            record_signing(&transaction);
+        signed.map(Transaction).map_err(build_value_error)
+    }
+
+    /// Open a session beside the default one, for example for a post-dated schedule. It does not survive `fork`.
+    fn open_session(&self) -> Session {
+        Session(self.signer.open_session())
+    }
+
+    /// Return the orders of the default session that were signed before a step back of the clock, and are not valid yet.
+    fn list_post_dated_orders<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.signer.list_post_dated_orders().to_python(py)
+    }
+}
+
+impl Signer {
+    fn sign_with_nonce(
+        &self,
+        payload: &Payload,
+        nonce: u64,
+        lifetime: Duration,
+        window: Option<ValidityWindow>,
+    ) -> Result<jonquil_types::Transaction, SigningError> {
+        match window {
+            // These bytes are not recorded as new, because the caller may have signed and sent them before.
+            Some(window) => self.signer.sign_payload(payload, nonce, window),
+            None => {
+                self.signer.sign_payload(payload, nonce, reserve_lifetime(lifetime)).inspect(record_signing)
+            }
         }
-        Ok(Transaction(transaction))
+    }
+}
+
+#[pymethods]
+impl Session {
+    #[getter]
+    fn get_session_id(&self) -> u64 {
+        self.0.get_session_id()
+    }
+
+    /// `Signer.sign_operation` in this session. The window must start after that of the previous transaction.
+    #[pyo3(signature = (operation, *, memo=None, lifetime=None, valid_from_us=None))]
+    fn sign_operation(
+        &self,
+        operation: &Bound<'_, PyAny>,
+        memo: Option<&Bound<'_, PyAny>>,
+        lifetime: Option<f64>,
+        valid_from_us: Option<u64>,
+    ) -> PyResult<Transaction> {
+        let SigningArguments { operation, memo, lifetime, window } =
+            SigningArguments::new(operation, memo, lifetime, valid_from_us)?;
+        let signed = match window {
+            Some(window) => self.0.sign_in_window(operation, memo, window),
+            None => self.0.sign_with_lifetime(operation, memo, lifetime),
+        };
+        signed.map(Transaction).map_err(build_value_error)
+    }
+
+    fn __repr__(&self) -> String {
+        format!("Session({})", self.0.get_session_id())
     }
 }
 
@@ -181,9 +265,22 @@ impl Transaction {
         self.0.get_signer().to_string()
     }
 
+    /// In a session it is the `session_id`, which is not unique and excludes no other transaction.
     #[getter]
     fn get_nonce(&self) -> u64 {
         self.0.get_nonce()
+    }
+
+    /// `None` for an independent transaction.
+    #[getter]
+    fn get_session_id(&self) -> Option<u64> {
+        self.0.get_session_position().map(|position| position.session_id)
+    }
+
+    /// The `valid_from_us` of the predecessor in the session, if the transaction waits for one.
+    #[getter]
+    fn get_after_us(&self) -> Option<u64> {
+        self.0.get_session_position()?.after.map(|after| after.0)
     }
 
     #[getter]

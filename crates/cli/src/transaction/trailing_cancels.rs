@@ -1,0 +1,85 @@
+//! Cancels for the orders that earlier commands signed before a step back of the clock.
+//!
+//! A cancel voids only orders with a lower `valid_from`. A *trailing cancel* names the others, and becomes valid directly
+//! after them.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use jonquil_client::session::OrderLog;
+use jonquil_client::{DEFAULT_LIFETIME, Outcome, TransactionSigner};
+use jonquil_exchange::Operation;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{Timestamp, Transaction, ValidityWindow, write_json_file};
+
+use super::encode_transaction;
+use crate::number_store::lock_file;
+use crate::session::Session;
+
+/// Adds the orders of `operation` to the log in `path`, and returns the log without them.
+fn record_orders(path: &Path, valid_from: Timestamp, operation: &Operation) -> Result<OrderLog> {
+    let stored: OrderLog = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => OrderLog::default(),
+        result => serde_json::from_slice(&result?)?,
+    };
+    let mut log = stored.clone();
+    log.record_operation(valid_from, operation);
+    if log != stored {
+        let temporary_path = path.with_added_extension("tmp");
+        write_json_file(&temporary_path, &log)?;
+        File::open(&temporary_path)?.sync_all()?;
+        fs::rename(temporary_path, path)?;
+    }
+    Ok(stored)
+}
+
+/// Records the orders of `operation`, and returns and reports the trailing cancels that it needs.
+pub fn sign_trailing_cancels(
+    session: &Session,
+    signer: &TransactionSigner,
+    valid_from: Timestamp,
+    operation: &Operation,
+) -> Result<Vec<Transaction>> {
+    let _lock = lock_file(&session.get_state_path("valid_from"))?;
+    let path = session.get_state_path(&format!("{}.{}.orders", signer.get_address(), signer.get_account()));
+    let mut log = record_orders(&path, valid_from, operation)
+        .with_context(|| format!("state file {}", path.display()))?;
+    // No node accepts an order or a cancel that is further ahead.
+    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+    log.take_cancels(Timestamp::read_system_clock() + MAX_VALIDITY_WINDOW, &cancel_all);
+    let Some(last_order) = log.list_orders(valid_from).pop() else { return Ok(Vec::new()) };
+    let start = last_order.valid_from + Duration::from_micros(1);
+    let window = ValidityWindow { valid_from: start, expires_at: start + DEFAULT_LIFETIME };
+    let sign_cancel = |cancel| {
+        let transaction = signer.open_session().sign_in_window(cancel, &[], window)?;
+        eprintln!(
+            "warning: orders were signed while the clock was ahead. They need a further cancel, which becomes valid \
+             in {} s; unless this command confirms it, continue with: jonquil tx submit {}",
+            (start - Timestamp::read_system_clock()).as_secs(),
+            encode_transaction(&transaction)
+        );
+        Ok(transaction)
+    };
+    log.take_cancels(valid_from, operation).into_iter().map(sign_cancel).collect()
+}
+
+/// Succeeds when each of `cancels` has removed or voided its orders.
+pub async fn submit_trailing_cancels(session: &Session, cancels: Vec<Transaction>) -> Result<()> {
+    let outcomes = join_all(cancels.into_iter().map(|cancel| session.client.submit_transaction(cancel)));
+    for outcome in outcomes.await {
+        let cause = match outcome {
+            Outcome::Confirmed(confirmation) => match confirmation.decode_receipt()?.get_failure_reason() {
+                Some(reason) => reason.to_string(),
+                None => continue,
+            },
+            Outcome::Expired => "it has expired".to_owned(),
+            Outcome::Refused(error) | Outcome::Unknown(error) => error.to_string(),
+        };
+        bail!("the further cancel failed, so its orders may be open: {cause}");
+    }
+    Ok(())
+}

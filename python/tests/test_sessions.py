@@ -1,0 +1,201 @@
+"""Version 2 transactions through the package and the command line, on a validator and on a follower."""
+
+import json
+import os
+import subprocess
+import time
+from base64 import b64decode
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import jonquil
+import vectors
+from jonquil import Cancel, Client, Confirmation, Place, Replace, Signer, Transaction, Transfer
+from lib.faults import compile_clock_offset
+from localnet import BINARY, ENDPOINT_INDEXES, Localnet
+from test_concurrency import run_script
+from transactions import decode_envelope
+
+BID = Place(market=5, order_id=1, side="buy", price=1, quantity=1)
+BID_ARGUMENTS = "--market 5 --order-id 1 --price 1 --quantity 1"
+
+
+def list_positions(results: Any) -> list[tuple[int, int]]:
+    assert all(isinstance(item, Confirmation) and item.failure_reason is None for item in results), results
+    return [(item.height, item.index) for item in results]
+
+
+class CommandLine:
+    """Runs `jonquil tx` with a new account and state directory."""
+
+    def __init__(self, localnet: Localnet, directory: Path, endpoint_index: int = 0) -> None:
+        self.key, self.key_path = localnet.allocate_key(), directory / "sender.key"
+        self.key.write_file(self.key_path)
+        self.environment = os.environ | {
+            "JONQUIL_GENESIS": localnet.genesis,
+            "JONQUIL_ENDPOINTS": localnet.endpoints[endpoint_index],
+            "JONQUIL_STATE_DIR": str(directory),
+        }
+
+    def run_transaction(self, arguments: str, **environment: str) -> Any:
+        command = [BINARY, "tx", *arguments.split(), f"--key={self.key_path}", "--json"]
+        return json.loads(subprocess.check_output(command, env=self.environment | environment))
+
+    def sign_transaction(self, arguments: str, **environment: str) -> Transaction:
+        encoded = self.run_transaction(f"{arguments} --sign-only", **environment)["transaction"]
+        return Transaction.from_bytes(b64decode(encoded))
+
+
+@pytest.mark.parametrize("endpoint_index", ENDPOINT_INDEXES)
+def test_default_session_executes_in_signing_order(
+    localnet: Localnet, signer: Signer, recipient: str, endpoint_index: int
+) -> None:
+    replacements = [Replace(market=5, order_id=1, price=1, quantity=quantity) for quantity in range(2, 30)]
+    operations: list[jonquil.Operation] = [BID, *replacements, Transfer(to=recipient, amount=7)]
+    with localnet.create_client(endpoint_index) as client:
+        transactions = [signer.sign_operation(operation) for operation in operations]
+        assert {item.session_id for item in transactions} == {transactions[0].session_id} != {None}
+        positions = list_positions(client.submit_transactions(transactions))
+        assert positions == sorted(positions)
+        assert [item.quantity for item in client.get_open_orders(signer.address).orders] == [29]
+        cancel = signer.sign_operation(Cancel(market=5, order_id=1))
+        assert client.submit_transaction(cancel).failure_reason is None
+        assert client.get_open_orders(signer.address).orders == ()
+        entries = client.get_account_history(signer.address).entries
+        assert [entry.transaction for entry in reversed(entries)] == [*transactions, cancel]
+
+
+@pytest.mark.parametrize("endpoint_index", ENDPOINT_INDEXES)
+def test_withheld_payment_is_skipped_and_never_executes(
+    localnet: Localnet, signer: Signer, recipient: str, endpoint_index: int
+) -> None:
+    with localnet.create_client(endpoint_index) as client:
+        first, withheld, last = (
+            signer.sign_operation(Transfer(to=recipient, amount=amount), lifetime=110)
+            for amount in (1, 10, 100)
+        )
+        assert last.after_us == withheld.valid_from_us
+        list_positions(client.submit_transactions([first, last]))
+        with pytest.raises(jonquil.TransactionExpiredError):
+            client.submit_transaction(withheld)
+        assert client.get_block().time_us < withheld.expires_at_us
+        # The floor has passed this one too, but it has executed.
+        assert client.resubmit_transaction(Transaction.from_bytes(first.to_bytes())).failure_reason is None
+        assert client.get_account(recipient).get_balance().free == 101
+        assert len(client.get_account_history(signer.address).entries) == 2
+
+
+def test_stored_payments_of_an_ended_process_execute_once(
+    localnet: Localnet, client: Client, recipient: str
+) -> None:
+    script = f"""
+signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
+payments = [signer.sign_operation(Transfer(to="{recipient}", amount=10**index)) for index in range(4)]
+client.submit_transactions(payments[:2])
+for payment in payments:
+    print(payment.to_bytes().hex())
+"""
+    payments = [Transaction.from_bytes(bytes.fromhex(line)) for line in run_script(localnet, script)]
+    positions = list_positions(client.submit_transactions(payments))
+    assert positions == sorted(positions)
+    assert client.get_account(recipient).get_balance().free == 1111
+
+
+def test_post_dated_session_keeps_its_order_and_delays_no_other(
+    client: Client, signer: Signer, recipient: str
+) -> None:
+    session, transfer = signer.open_session(), Transfer(to=recipient, amount=1)
+    start_us = time.time_ns() // 1000 + 2_000_000
+    schedule = [session.sign_operation(transfer, valid_from_us=start_us + index) for index in range(3)]
+    with pytest.raises(ValueError, match=f"valid_from {start_us + 2} must exceed"):
+        session.sign_operation(transfer, valid_from_us=start_us + 2)
+    current = signer.sign_operation(transfer)
+    assert current.after_us is None and current.session_id not in (None, session.session_id)
+    results = client.submit_transactions([*schedule, current])
+    positions = list_positions(results)[:3]
+    assert positions == sorted(positions)
+    assert client.get_block(positions[0][0]).time_us >= start_us
+
+
+def test_nonce_or_window_of_the_caller_makes_a_transaction_independent(
+    client: Client, signer: Signer
+) -> None:
+    transactions = [signer.sign_operation(BID, nonce=7), signer.sign_operation(BID, valid_from_us=100)]
+    assert [(item.to_bytes()[0], item.session_id, item.after_us) for item in transactions] == [
+        (1, None, None)
+    ] * 2
+
+
+def test_forked_process_continues_no_session_of_its_parent(
+    localnet: Localnet, client: Client, recipient: str
+) -> None:
+    script = f"""
+signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
+session, transfer = signer.open_session(), Transfer(to="{recipient}", amount=1)
+inherited = signer.sign_operation(transfer, lifetime=100)
+for _ in range(2):
+    if os.fork():
+        os.wait()
+        continue
+    try:
+        session.sign_operation(transfer)
+    except ValueError as error:
+        print("fork" in str(error), signer.sign_operation(transfer).session_id)
+    client = Client(*sys.argv[1:])
+    payment = signer.sign_operation(transfer)
+    client.submit_transaction(payment)
+    print(payment.session_id, flush=True)
+    os._exit(0)
+client.submit_transaction(inherited)
+print(inherited.session_id)
+"""
+    first_result, first_id, second_result, second_id, parent_id = run_script(localnet, script)
+    assert first_result == second_result == "True None"
+    assert len(set(map(int, [first_id, second_id, parent_id]))) == 3
+    client.submit_transaction(
+        Signer(localnet.allocate_key(), client.chain_id).sign_operation(jonquil.CancelAll())
+    )
+    assert client.get_account(recipient).get_balance().free == 3
+
+
+def test_package_decodes_the_session_vectors() -> None:
+    for case in vectors.read_vectors("signing.json")["sessionSigning"]:
+        transaction = Transaction.from_bytes(b64decode(case["transaction"]))
+        actual = transaction.id, transaction.session_id, transaction.after_us
+        assert actual == (case["id"], int(case["sessionId"]), case["after"])
+
+
+@pytest.mark.parametrize("endpoint_index", ENDPOINT_INDEXES)
+def test_each_command_has_its_own_session(
+    localnet: Localnet, client: Client, recipient: str, tmp_path: Path, endpoint_index: int
+) -> None:
+    command_line = CommandLine(localnet, tmp_path, endpoint_index)
+    stored = command_line.sign_transaction(f"transfer --to {recipient} --amount 1")
+    for arguments in (
+        f"transfer --to {recipient} --amount 10",
+        f"place {BID_ARGUMENTS} --side buy",
+        f"replace {BID_ARGUMENTS}",
+        "cancel --market 5 --order-id 1",
+    ):
+        assert command_line.run_transaction(arguments)["status"] == "confirmed"
+    assert client.submit_transaction(stored).failure_reason is None
+    assert client.get_account(recipient).get_balance().free == 11
+    entries = client.get_account_history(command_line.key.address).entries
+    envelopes = [decode_envelope(entry.transaction.to_bytes()) for entry in entries]
+    assert len({item.nonce for item in envelopes if item.after == 0}) == 5
+
+
+def test_command_cancels_an_order_that_was_signed_with_a_fast_clock(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    command_line = CommandLine(localnet, tmp_path)
+    library_path = compile_clock_offset(tmp_path, offset_seconds=15)
+    order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=str(library_path))
+    cancel_id = command_line.run_transaction("cancel-all")["id"]
+    assert client.submit_transaction(order).failure_reason is not None
+    entries = client.get_account_history(command_line.key.address).entries
+    (cancel,) = (entry.transaction for entry in entries if entry.transaction.id == cancel_id)
+    assert cancel.valid_from_us < order.valid_from_us
+    assert client.get_open_orders(command_line.key.address).orders == ()
