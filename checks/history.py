@@ -225,6 +225,8 @@ class History:
                     )
             case _, {"status": "confirmed"}:
                 self.verify_confirmation(call, call.result["confirmation"], [self.get_transaction_id(call)])
+                is_block_height = call.result["height"] == call.result["confirmation"]["height"]
+                require_valid(is_block_height, "height differs from that of the confirmation")
                 if call.method == "sendTransactionAndWait":
                     is_success = self.confirmations[-1].receipt[0] == 0
                     is_consistent = is_success == (call.result["outcome"]["result"] == "success")

@@ -52,6 +52,7 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
         yield name, verdicts.check_proofs, add_call(call, confirmation=altered)
     altered = batch | {"transactions": [batch["transactions"][0] | {"receipt": encode_base64(b"\1\7\0\0")}]}
     yield "an altered receipt", verdicts.check_proofs, add_call(call, confirmation=altered)
+    yield "a confirmation with another height", verdicts.check_proofs, add_call(call, height=height + 1)
     early_read, late_read = history.balances[0][0], history.balances[-1][0]
     old_proof = {"proof": early_read.result["proof"], "value": early_read.result["value"]}
     yield "an old state proof", verdicts.check_proofs, add_call(late_read, **old_proof)

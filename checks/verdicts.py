@@ -113,8 +113,9 @@ def check_statuses(history: History) -> Iterator[str]:
 
 
 def check_reads(history: History) -> Iterator[str]:
+    """A confirmation is final, and its `height` is that of its block, which `check_proofs` verifies."""
     for call in history.record.calls:
-        is_state_read = call.method in STATE_READS and call.result
+        is_state_read = call.method in STATE_READS and call.result and "confirmation" not in call.result
         if is_state_read and call.result["height"] < call.parameters.get("minHeight", 0):
             yield f"{describe_call(call)}: height {call.result['height']} is below {call.parameters}"
 

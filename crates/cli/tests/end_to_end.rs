@@ -98,22 +98,24 @@ fn trade_key_sends_batches_until_it_is_revoked() {
 }
 
 #[test]
-fn valid_from_increases_across_commands_after_the_clock_steps_back() {
+fn valid_from_increases_across_commands_unless_that_would_delay_them() {
     let Cluster { workspace, localnet } = &start_cluster();
     let directory = tempfile::tempdir().unwrap();
-    let last_valid_from = Timestamp::read_system_clock().0 + 100_000_000;
     let path = directory.path().join(format!("{}.valid_from", localnet.get_genesis().compute_chain_id()));
-    std::fs::write(path, last_valid_from.to_string()).unwrap();
-    for expected in [last_valid_from + 1, last_valid_from + 2] {
+    let sign_cancel = || {
         let arguments =
             format!("tx cancel-all --account 0 --sign-only --state-dir {}", directory.path().display());
         let bytes =
             BASE64_STANDARD.decode(workspace.run_json(&arguments)["transaction"].as_str().unwrap()).unwrap();
-        assert_eq!(
-            jonquil_types::Transaction::from_bytes(&bytes).unwrap().get_window().valid_from.0,
-            expected
-        );
-    }
+        jonquil_types::Transaction::from_bytes(&bytes).unwrap().get_window().valid_from.0
+    };
+    // The previous command had a clock that was 5 s ahead.
+    let last_valid_from = Timestamp::read_system_clock().0;
+    std::fs::write(&path, last_valid_from.to_string()).unwrap();
+    assert!([last_valid_from, sign_cancel(), sign_cancel()].is_sorted_by(|first, second| first < second));
+
+    std::fs::write(&path, (Timestamp::read_system_clock().0 + 100_000_000).to_string()).unwrap();
+    assert!(sign_cancel() < Timestamp::read_system_clock().0);
 }
 
 #[test]
