@@ -89,10 +89,14 @@ impl Session {
     }
 
     /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order.
-    pub(crate) fn abandon_unaccepted(&self, valid_from: Timestamp) -> Vec<Timestamp> {
-        self.0.state.lock().abandon_slots(Timestamp(0)..valid_from, |slot| {
-            slot.verdict != Verdict::Accepted && !slot.is_valid_removal
-        })
+    pub(crate) fn abandon_predecessors(
+        &self,
+        valid_from: Timestamp,
+        includes_accepted: bool,
+    ) -> Vec<Timestamp> {
+        let is_selected =
+            |slot: &Slot| (includes_accepted || slot.verdict != Verdict::Accepted) && !slot.is_valid_removal;
+        self.0.state.lock().abandon_slots(Timestamp(0)..valid_from, is_selected)
     }
 
     /// Abandons the transactions in `times` that have expired at `now`, and with `includes_unsubmitted` those too.

@@ -2,7 +2,7 @@
 //!
 //! 1. No transaction of a default session executes after a later one of its signer.
 //! 2. None executes after its resolution. None is passed unless it was invalid at some time, was submitted late, or was
-//!    unaccepted 375 ms after a later cancel was submitted.
+//!    unaccepted 375 ms after a later cancel was submitted, or unconfirmed after 2 s.
 //! 3. Once the faults have ended, each valid transaction is confirmed within `MAX_LATENCY`, whatever precedes it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,6 +31,7 @@ const RUN_DURATION: u64 = SUBMISSION_DURATION + 26_000;
 /// A round trip takes up to 100 ms, and an invalid transaction goes to three nodes.
 const MAX_LATENCY: u64 = 2500;
 const MIN_REMOVAL_WAIT: u64 = 375;
+const MIN_ACCEPTED_WAIT: u64 = 2000;
 const MIN_UNSUBMITTED_WAIT: u64 = 100;
 
 /// The position of a transaction in the order of signing.
@@ -381,11 +382,13 @@ impl Model {
         let is_overdue_cancel = |later: &Record| {
             is_cancel(&later.transaction)
                 && later.transaction.get_signer() == record.transaction.get_signer()
-                && later.submitted_at + MIN_REMOVAL_WAIT <= unaccepted_until
+                && (later.submitted_at + MIN_REMOVAL_WAIT <= unaccepted_until
+                    || later.submitted_at + MIN_ACCEPTED_WAIT <= resolved_at)
         };
         record.may_be_passed
             || record.transaction.get_window().expires_at <= build_now(resolved_at).wall
-            || !is_cancel(&record.transaction) && self.records[sequence..].iter().any(is_overdue_cancel)
+            || (!is_cancel(&record.transaction) || record.submitted_at + 3 * MIN_ACCEPTED_WAIT <= resolved_at)
+                && self.records[sequence..].iter().any(is_overdue_cancel)
     }
 
     fn check_resolutions(&self) {

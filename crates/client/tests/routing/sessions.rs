@@ -329,6 +329,41 @@ fn overdue_cancel_passes_a_predecessor_whose_copy_is_invalid() {
 }
 
 #[test]
+fn cancel_passes_a_predecessor_that_a_node_keeps_accepting() {
+    for (operation, expected_times) in [(PAYMENT, 2000..3500), (CANCEL, 6000..10_000)] {
+        for was_pending in [false, true] {
+            let mut fixture = Fixture::new(&[0]);
+            fixture.submit_operation(operation.clone());
+            let mut sends = fixture.submit_operation(CANCEL);
+            while sends != "skip(0) 1" {
+                assert!(fixture.time < expected_times.end, "{operation:?}, was_pending {was_pending}");
+                sends = match fixture.calls.first() {
+                    Some((_, items)) => {
+                        fixture.answer_call(&vec![Reply::Pending { was_pending }; items.len()])
+                    }
+                    None => fixture.advance_time(1),
+                };
+            }
+            assert!(expected_times.contains(&fixture.time));
+        }
+    }
+}
+
+#[test]
+fn cancel_passes_no_accepted_predecessor_in_a_stall() {
+    let mut fixture = Fixture::with_pending_payment();
+    fixture.submit_operation(CANCEL);
+    fixture.accept_call();
+    while fixture.time < 20_000 {
+        let sends = match fixture.calls.first() {
+            Some((_, items)) => fixture.refuse_call(&vec![ErrorKind::ChainStalled; items.len()]),
+            None => fixture.advance_time(1),
+        };
+        assert!(!sends.contains("skip") && fixture.resolutions.is_empty());
+    }
+}
+
+#[test]
 fn version_1_transaction_waits_for_no_other() {
     let mut fixture = Fixture::new(&[0]);
     for (index, nonce) in [7, 8, 7].into_iter().enumerate() {

@@ -14,6 +14,9 @@ use crate::session::Session;
 
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK_INTERVAL);
+/// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
+/// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
+const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often an abandoned transaction is compared with the floor of its session, which other clients raise too.
@@ -95,7 +98,7 @@ impl<C> Streams<C> {
 
     /// Applies every timeout to the entries with a due timer, so a superfluous timer is harmless.
     pub(super) fn handle_timers(&mut self, routes: &mut Routes, now: MonotonicTime) {
-        let mut overdue_removals = BTreeMap::<StreamKey, Position>::new();
+        let mut overdue_removals = BTreeMap::<(StreamKey, bool), Position>::new();
         for id in self.timers.take_due_ids(now) {
             let Some(entry) = self.entries.get(&id) else { continue };
             if entry.state == State::Abandoned {
@@ -109,28 +112,60 @@ impl<C> Streams<C> {
             } else if entry.state != State::Pending
                 && entry.get_removal_deadline().is_some_and(|it| it <= now)
             {
-                let position = overdue_removals.entry(entry.get_stream_key()).or_default();
+                let passes_accepted =
+                    entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
+                let position = overdue_removals.entry((entry.get_stream_key(), passes_accepted)).or_default();
                 *position = entry.get_position().max(*position);
             }
         }
-        for (key, position) in overdue_removals {
-            self.release_removal(key, position, routes, now);
+        for ((key, passes_accepted), position) in overdue_removals {
+            self.release_removal(key, position, passes_accepted, routes, now);
         }
     }
 
-    /// Abandons the unaccepted transactions before the overdue removal at `position`, and sends it without waiting for
-    /// any answer.
+    /// Returns for how many acceptance timeouts `entry` has been submitted and valid.
+    fn count_acceptance_timeouts(&self, entry: &Entry, now: MonotonicTime) -> u32 {
+        let age = now - entry.convert_time(entry.get_valid_from());
+        age.div_duration_f32(self.config.resend_timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)) as u32
+    }
+
+    /// Call it when a copy shows that the overdue transaction `id` is uncommitted, at a node that reports no stall.
+    pub(super) fn release_blocked_removals(
+        &mut self,
+        id: TransactionId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let entry = &self.entries[&id];
+        let (key, Some(session)) = (entry.get_stream_key(), self.get_session(entry)) else { return };
+        let is_blocked = |later: &&Entry| later.is_removal && self.count_acceptance_timeouts(later, now) > 0;
+        let removal = self.streams[&key]
+            .ids
+            .range(entry.get_position()..)
+            .map(|(_, id)| &self.entries[id])
+            .rfind(is_blocked);
+        let Some(position) = removal.map(Entry::get_position) else { return };
+        if self.count_acceptance_timeouts(entry, now) >= 3
+            && !session.has_pending_predecessor(entry.get_valid_from())
+        {
+            session.record_refusal(entry.get_valid_from(), true);
+        }
+        self.release_removal(key, position, true, routes, now);
+    }
+
+    /// Abandons the predecessors of the overdue removal at `position`, and sends it without waiting for any answer.
     fn release_removal(
         &mut self,
         key: StreamKey,
         position: Position,
+        passes_accepted: bool,
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
         let Some(Stream { session: Some(session), ids, held_ids, .. }) = self.streams.get(&key) else {
             return;
         };
-        let abandoned_times = session.abandon_unaccepted(position.0);
+        let abandoned_times = session.abandon_predecessors(position.0, passes_accepted);
         if abandoned_times.is_empty() && !held_ids.contains_key(&position) {
             return;
         }
@@ -139,7 +174,10 @@ impl<C> Streams<C> {
             let follows_gap = abandoned_times.first().is_some_and(|first| *first < valid_from);
             if abandoned_times.binary_search(&valid_from).is_ok() {
                 self.abandon_entry(id, routes, now);
-            } else if state == State::Held || state.is_refused() || state == State::Sent && follows_gap {
+            } else if state == State::Held
+                || state.is_refused()
+                || matches!(state, State::Sent | State::Pending) && follows_gap
+            {
                 self.queue_entry(id, now);
             }
         }

@@ -102,6 +102,10 @@ impl<C> Streams<C> {
             let expected_state = if is_copy { State::Pending } else { State::Sent };
             let (key, is_current) =
                 (entry.get_stream_key(), entry.attempt_number == number && entry.state == expected_state);
+            let is_uncommitted = match &reply {
+                Reply::Failed(error) => get_cause(error) == Cause::MissingPredecessor,
+                reply => matches!(reply, Reply::Pending { .. }),
+            };
             match reply {
                 Reply::Confirmed(_, confirmation) => self.confirm_entry(id, confirmation, routes, now),
                 Reply::Pending { was_pending } => {
@@ -120,6 +124,9 @@ impl<C> Streams<C> {
                     let is_decisive = is_current && (!is_copy || self.is_copy_refusal_decisive(id, &error));
                     self.handle_failure(attempt, is_decisive, error, routes, now);
                 }
+            }
+            if is_current && is_copy && is_uncommitted {
+                self.release_blocked_removals(id, routes, now);
             }
         }
     }
