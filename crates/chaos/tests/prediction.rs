@@ -115,6 +115,13 @@ fn failure_of_a_third_of_the_validators_causes_no_refusal_below_the_capacity() {
 }
 
 #[test]
+fn options_of_the_real_driver_are_rejected() {
+    for (option, name) in [("--presign", "--presign"), ("--submit-to 0", "--submit-to")] {
+        assert!(format!("{:#}", run_prediction(option).unwrap_err()).contains(name));
+    }
+}
+
+#[test]
 fn unknown_keys_are_named() {
     for option in ["--set engine.consensus.no_such_key=40ms", "--cost no_such_key=1"] {
         assert!(format!("{:#}", run_prediction(option).unwrap_err()).contains("no_such_key"));

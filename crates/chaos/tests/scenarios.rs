@@ -81,6 +81,7 @@ fn exceeded_memory_limit_fails_the_run() {
 fn invalid_options_are_named() {
     for (arguments, expected_text) in [
         ("scenario pause --validators 3", "--validators must be at least 4"),
+        ("scenario pause --presign", "--presign has no failover"),
         ("scenario unknown", "gossip-lag"),
         ("node --home missing --share 0.5", "--fault"),
         ("node --home missing --fault isolation --behavior mixed", "cannot be used with"),

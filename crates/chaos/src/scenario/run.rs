@@ -62,6 +62,7 @@ impl<'a> Run<'a> {
             options.validators.is_none_or(|count| count >= 4),
             "--validators must be at least 4, so that f is 1"
         );
+        ensure!(!options.load.presign, "--presign has no failover, which the load of a scenario needs");
         options.load.create_report_files()?;
         if let Some(directory) = &options.data_dir {
             ensure!(

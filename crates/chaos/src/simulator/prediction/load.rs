@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use jonquil_types::{Genesis, MonotonicTime, verify_transactions};
 use jonquil_workload::report::{Part, RunDescription};
 use jonquil_workload::{LoadOptions, Request, RequestContent, Schedule, Signer};
@@ -25,6 +25,10 @@ pub(super) struct Load {
 
 impl Load {
     pub fn new(options: &LoadOptions, genesis: &Genesis, network_seed: u64) -> Result<Self> {
+        ensure!(
+            !options.presign && options.submit_to.is_none(),
+            "predict simulates the client library with failover, so it takes neither --presign nor --submit-to"
+        );
         let (schedule, started_at) = (Schedule::new(options, genesis)?, read_clock(LOAD_START).wall);
         let (account_count, chain_id) = (schedule.header.account_count, genesis.compute_chain_id());
         let signer = Signer::new(network_seed, account_count, chain_id, started_at, options.validity_window);

@@ -103,7 +103,6 @@ impl Connection {
         self.send_call(first_submissions, &calls);
         loop {
             tokio::select! {
-                biased;
                 Err(error) = &mut writer => return Err(self.build_transport_error(error)),
                 Some(command) = commands.recv() => {
                     if let Some(submissions) = self.accept_command(command) {
