@@ -101,7 +101,7 @@ impl ReceiptList {
             let address = address?;
             let link = ledger.append_entry(AccountList::History, address, position, false).or_else(|| {
                 let may_create = if ledger.has_version_5() {
-                    ledger.can_have_history(address, has_fee)
+                    ledger.reserve_history(address, has_fee)
                 } else {
                     (!has_fee || failure.is_none()) && ledger.can_have_account(address)
                 };

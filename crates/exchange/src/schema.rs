@@ -25,11 +25,12 @@
 //! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
 //! | `21 ‖ key` | The deposit of the trade key or the deadline with that key as a `u64`, which its account has paid |
+//! | `22` | The accounts that signers have got in a row without room for one, as a `u64` |
 //! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.
-//! Only version 5 and later write deposits.
+//! Only version 5 and later write deposits and key `22`.
 
 use std::io::{self, Read};
 
@@ -64,6 +65,7 @@ pub const BLOCK_INTERVAL_KEY: &[u8] = &[18];
 const ALIAS_TAG: u8 = 19;
 pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
 pub const ENTRY_DEPOSIT_TAG: u8 = 21;
+pub const RESERVE_ACCOUNT_COUNT_KEY: &[u8] = &[22];
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::cancel_log::CancelLog;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, STATE_LIMITS_KEY, build_balance_key, build_balance_prefix,
-    build_order_count_key, decode_value,
+    CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, RESERVE_ACCOUNT_COUNT_KEY, STATE_LIMITS_KEY,
+    build_balance_key, build_balance_prefix, build_order_count_key, decode_value,
 };
 use crate::{AssetId, DecodeError, FailureReason, QUOTE_ASSET, Query, RangeRequest};
 
@@ -17,8 +17,8 @@ use crate::{AssetId, DecodeError, FailureReason, QUOTE_ASSET, Query, RangeReques
 pub const BALANCE_RESERVE_DIVISOR: u64 = 4;
 /// Accounts are permanent, so no new one takes the last part of the limit: that limit divided by this.
 pub const ORDER_RESERVE_DIVISOR: u64 = 8;
-/// Entries beyond the reserve for balances with which a chain without a fee or deposit gives new signers a history.
-pub const SIGNER_RESERVE_ENTRIES: u64 = 1 << 16;
+/// Accounts beyond that with which a chain without a fee or deposit still gives new signers a history.
+pub const SIGNER_RESERVE_ACCOUNTS: u64 = 1 << 16;
 
 /// Parameters of the chain. A state without their entry has the default values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -76,10 +76,22 @@ impl Ledger<'_, '_> {
     /// Whether rules version 5 give `address` a history. Only where nothing is charged does a signer get an account
     /// from its own transaction.
     pub(crate) fn can_have_history(&mut self, address: Address, has_fee: bool) -> bool {
-        let limit = self.limits.max_state_entries;
-        let excess_count = self.count_entries().saturating_sub(limit);
-        let has_room = excess_count < limit / BALANCE_RESERVE_DIVISOR + SIGNER_RESERVE_ENTRIES;
+        let has_room = !self.was_state_full || self.count_reserve_accounts() < SIGNER_RESERVE_ACCOUNTS;
         (!has_fee && self.deposit == 0 && has_room) || self.has_account(address)
+    }
+
+    /// As [`Self::can_have_history`], but it counts the account that the caller then creates.
+    pub(crate) fn reserve_history(&mut self, address: Address, has_fee: bool) -> bool {
+        let can_have_history = self.can_have_history(address, has_fee);
+        if can_have_history && !self.has_account(address) {
+            let count = self.was_state_full.then(|| self.count_reserve_accounts() + 1);
+            self.overlay.update_value(RESERVE_ACCOUNT_COUNT_KEY, |_| count.map(u64::to_le_bytes));
+        }
+        can_have_history
+    }
+
+    fn count_reserve_accounts(&self) -> u64 {
+        self.get_entry(RESERVE_ACCOUNT_COUNT_KEY).unwrap_or(0)
     }
 
     pub(crate) fn has_account(&mut self, address: Address) -> bool {

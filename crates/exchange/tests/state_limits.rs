@@ -42,7 +42,7 @@ fn full_state_creates_no_order_key_or_account() {
 #[test]
 fn new_signer_in_a_full_state_has_a_history_or_is_told_that_it_has_no_account() {
     let (mut chain, mut refused_count) = (build_full_chain(), 0);
-    let signers = Vec::from_iter(100..200 + SIGNER_RESERVE_ENTRIES);
+    let signers = Vec::from_iter(100..200 + SIGNER_RESERVE_ACCOUNTS);
     for signers in signers.chunks(10_000) {
         chain.commit_block(&chain.build_timed_block(signers.iter().map(|signer| (*signer, 10, CANCEL_ALL))));
         for LinkedReceipt { receipt, sender_link, .. } in chain.list_linked_receipts() {
@@ -50,12 +50,19 @@ fn new_signer_in_a_full_state_has_a_history_or_is_told_that_it_has_no_account() 
             refused_count += usize::from(sender_link.is_none());
         }
     }
-    assert!((1..100).contains(&refused_count), "{refused_count} signers got no account");
-    assert_eq!(count_state_entries(&chain.state), Ok(125 + SIGNER_RESERVE_ENTRIES));
+    assert_eq!(refused_count, 100);
+    assert!(count_state_entries(&chain.state).unwrap() < 110 + SIGNER_RESERVE_ACCOUNTS);
 
     let entries = chain.compute_unchanged_entries(&[]);
     assert_eq!(chain.commit_timed(98, 10, build_cancel(1)), NoAccount.into());
     assert!(chain.list_entries() == entries, "the refused cancel has left a record");
+
+    // The reserve starts again once a higher limit has admitted a signer.
+    for (signer, max_state_entries) in [(98, u64::MAX), (99, 100)] {
+        chain.settings = Some(vec![Setting::MaxStateEntries(max_state_entries)]);
+        chain.commit_block(&chain.build_raw_block(Vec::new()));
+        assert_eq!(chain.commit_timed(signer, 10, build_cancel(1)), OrderNotFound.into());
+    }
 }
 
 #[test]
