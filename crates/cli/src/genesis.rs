@@ -162,7 +162,14 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
         replace_json_file(&get_record_path(directory, index), record)?;
     }
     write_genesis(directory, &genesis)?;
-    print_summary(&genesis, &records, allocation_count, &compute_asset_totals(&state)?, arguments.json)
+    print_summary(
+        &genesis,
+        &records,
+        allocation_count,
+        &compute_asset_totals(&state)?,
+        deposit,
+        arguments.json,
+    )
 }
 
 fn print_summary(
@@ -170,6 +177,7 @@ fn print_summary(
     records: &[ValidatorRecord],
     allocation_count: usize,
     totals: &[u128],
+    deposit: u64,
     is_json: bool,
 ) -> Result<()> {
     let (chain_id, fault_tolerance) = (genesis.compute_chain_id(), genesis.validators.get_fault_tolerance());
@@ -178,12 +186,12 @@ fn print_summary(
     });
     let total_rows = totals.iter().enumerate().map(|(asset, total)| build_row![asset, total]);
     let text = format!(
-        "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations",
+        "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations; deposit per state entry: {deposit}",
         format_table(["validator", "public key", "peer address", "region", "name"], validator_rows),
         format_table(["asset", "total"], total_rows),
     );
     let result = json!({"chainId": chain_id, "faultTolerance": fault_tolerance, "allocationCount": allocation_count,
-        "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
+        "deposit": deposit.to_string(), "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
     print_output(is_json, &result, text)
 }
 

@@ -59,6 +59,24 @@ fn seed_derived_keys_are_marked_and_kept_out_of_records() {
 }
 
 #[test]
+fn deposit_of_a_new_network_defaults_to_100_fees() {
+    let Network { workspace, alice, .. } = &Network::create_homes();
+    let chain_ids = [("default", "", "100"), ("equal", "deposit = 100", "100"), ("zero", "deposit = 0", "0")]
+        .map(|(directory, line, expected)| {
+            let text = format!(
+                "chain_name = 'a'\nasset_count = 2\nmarket_count = 1\nfee = 1\nfee_account = '{alice}'"
+            );
+            fs::write(workspace.get_path("chain.toml"), format!("{text}\n{line}")).unwrap();
+            let summary =
+                workspace.run_json(&format_assemble_command("balances.csv", "v0 v1 v2 v3", directory));
+            assert_eq!(summary["deposit"], expected);
+            summary["chainId"].clone()
+        });
+    assert_eq!(chain_ids[0], chain_ids[1]);
+    assert_ne!(chain_ids[0], chain_ids[2]);
+}
+
+#[test]
 fn chain_id_depends_on_the_inputs_and_not_on_their_order() {
     let Network { workspace, chain_id, alice, operators } = &Network::create_homes();
     let write_file = |name, text: String| fs::write(workspace.get_path(name), text).unwrap();
