@@ -184,7 +184,8 @@ def test_each_command_has_its_own_session(
     assert client.get_account(recipient).get_balance().free == 11
     entries = client.get_account_history(command_line.key.address).entries
     envelopes = [decode_envelope(entry.transaction.to_bytes()) for entry in entries]
-    assert len({item.nonce for item in envelopes if item.after == 0}) == 5
+    assert [item.after for item in envelopes] == [None, 0, 0, 0, 0]
+    assert len({item.nonce for item in envelopes}) == 5
 
 
 def test_command_cancels_an_order_that_was_signed_with_a_fast_clock(
@@ -194,7 +195,7 @@ def test_command_cancels_an_order_that_was_signed_with_a_fast_clock(
     library_path = compile_clock_offset(tmp_path, offset_seconds=15)
     order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=str(library_path))
     cancel_id = command_line.run_transaction("cancel-all")["id"]
-    assert client.submit_transaction(order).failure_reason is not None
+    assert client.submit_transaction(order).failure_reason == "order_voided"
     entries = client.get_account_history(command_line.key.address).entries
     (cancel,) = (entry.transaction for entry in entries if entry.transaction.id == cancel_id)
     assert cancel.valid_from_us < order.valid_from_us

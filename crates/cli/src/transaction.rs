@@ -365,8 +365,11 @@ async fn run_operation(
     }
     let (operation, memo) = (build_operation(&session).await?, options.memo.unwrap_or_default());
     let window = session.reserve_window()?;
-    // Each command has its own client session, so that it invalidates no stored output of --sign-only.
-    let transaction = signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?;
+    // As in the library, a signer that does not submit signs version 1, which any relay can decode.
+    let transaction = match options.sign_only {
+        true => signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
+        false => signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
+    };
     let trailing_cancels = sign_trailing_cancels(&session, &signer, window.valid_from, &operation)?;
     if options.sign_only {
         let encoded = encode_transaction(&transaction);
