@@ -38,6 +38,10 @@ The mock balancer of the tests answered 502 at once, and so missed the second ro
 can reach the stopped backend, so the manual asks for one of the settings of the last row. A fixed delay of 250 ms would lower that chance, but send eight connections per client to a node that is slow
 because all clients reconnect.
 
+A second run with nginx failed one call. nginx has no health check, so a new CLI process can reach a follower that is still recovering. If that became active during the search, no backend was
+better, and the caller got the earlier `NodeBehind`. The call is now repeated in that case too, and a new connection gets a search at once. With 15 restarts and three CLI readers, 5 of 8,358 reads
+failed before, and none in three runs afterwards. The three set-ups of the last row passed again.
+
 **Limits.** An answer counts as outdated only beyond `max_block_age`. A read from a frozen backend fails with a timeout, and the next one reconnects. A `sendTransactionAndWait` that needs more than
 5 s after the stop gets no answer.
 

@@ -147,14 +147,13 @@ impl Endpoint {
             };
             let (is_unanswered, rpc_error) =
                 (matches!(error, ClientError::NoResponse { .. }), error.get_rpc_error());
-            let has_successor = if rpc_error.is_some_and(is_unhealthy_answer) {
-                self.search_backends().await;
-                connection.is_replaced()
+            let can_repeat = if rpc_error.is_some_and(is_unhealthy_answer) {
+                self.search_backends().await || !state.connector.is_open(&connection)
             } else {
                 // A call that has timed out has used up its time.
                 is_unanswered && error != connection.build_timeout_error()
             };
-            if has_successor
+            if can_repeat
                 && self.context.has_single_endpoint()
                 && connection_count < MAX_READ_CONNECTION_COUNT
             {
@@ -263,16 +262,12 @@ impl Endpoint {
         if results.len() != transactions.len() {
             return Err(self.reject_answer(VerificationError::WrongSubject("another number of results")));
         }
-        if results
-            .iter()
-            .any(|result| matches!(result, SubmissionResult::Error(error) if is_unhealthy_answer(error)))
-        {
-            self.search_backends().await;
-            if connection.is_replaced() {
-                // The router resends after this error, whereas it would report the refusal.
-                let reason = "the node is stalled or behind, and its connection was replaced".into();
-                return Err(ClientError::NoResponse { endpoint: self.get_name(), reason });
-            }
+        let is_unhealthy =
+            |result: &_| matches!(result, SubmissionResult::Error(error) if is_unhealthy_answer(error));
+        if results.iter().any(is_unhealthy) && (self.search_backends().await || connection.is_replaced()) {
+            // The router resends after this error, whereas it would report the refusal.
+            let reason = "the node was stalled or behind, and has recovered or been replaced".into();
+            return Err(ClientError::NoResponse { endpoint: self.get_name(), reason });
         }
         if results.iter().any(is_omitted_confirmation) {
             _ = timeout(

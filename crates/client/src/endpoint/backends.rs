@@ -35,11 +35,30 @@ pub(crate) struct BackendSearch(Arc<Mutex<SearchSchedule>>);
 struct SearchSchedule {
     backoff: Backoff,
     next_search_at: Instant,
+    /// That of the connector at the last search. The pause does not apply to a newer connection.
+    closed_count: u64,
+    /// When a search last ended with a connection to an active or better node.
+    succeeded_at: Option<Instant>,
+}
+
+/// In ascending order of success.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum SearchResult {
+    #[default]
+    Failed,
+    /// No backend is better, but the present one is active by now, as just after its start.
+    Recovered,
+    Replaced,
 }
 
 impl BackendSearch {
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(SearchSchedule { backoff: SEARCH_BACKOFF, next_search_at: Instant::now() })))
+        Self(Arc::new(Mutex::new(SearchSchedule {
+            backoff: SEARCH_BACKOFF,
+            next_search_at: Instant::now(),
+            closed_count: 0,
+            succeeded_at: None,
+        })))
     }
 }
 
@@ -72,7 +91,9 @@ impl Endpoint {
     /// Starts a search, unless one is running or the last one has failed too recently.
     pub fn start_backend_search(&self) {
         let Ok(mut schedule) = self.get_state().backend_search.0.clone().try_lock_owned() else { return };
-        if Instant::now() < schedule.next_search_at {
+        let closed_count = self.get_state().connector.get_closed_count();
+        let is_same_connection = std::mem::replace(&mut schedule.closed_count, closed_count) == closed_count;
+        if is_same_connection && Instant::now() < schedule.next_search_at {
             return;
         }
         if schedule.next_search_at.elapsed() > MAX_SEARCH_PAUSE {
@@ -82,7 +103,11 @@ impl Endpoint {
         let max_duration = config.connect_timeout.saturating_add(config.request_timeout);
         let search = timeout(max_duration, self.clone().replace_connections());
         tokio::spawn(async move {
-            if search.await != Ok(true) {
+            let result = search.await.unwrap_or_default();
+            if result != SearchResult::Failed {
+                schedule.succeeded_at = Some(Instant::now());
+            }
+            if result != SearchResult::Replaced {
                 let pause = schedule.backoff.record_failure().mul_f64(1.0 + rand::random::<f64>() / 2.0);
                 schedule.next_search_at = Instant::now() + pause;
             }
@@ -90,30 +115,31 @@ impl Endpoint {
     }
 
     /// As [`Self::start_backend_search`]. A client without another endpoint also waits for the end of the search.
-    pub async fn search_backends(&self) {
+    /// Returns whether that has made it worth repeating a call.
+    pub async fn search_backends(&self) -> bool {
+        let requested_at = Instant::now();
         self.start_backend_search();
-        if self.context.has_single_endpoint() {
-            drop(self.get_state().backend_search.0.lock().await);
-        }
+        self.context.has_single_endpoint()
+            && self.get_state().backend_search.0.lock().await.succeeded_at >= Some(requested_at)
     }
 
-    /// Returns whether a connection was replaced. The future is boxed, because a new connection can start a search.
-    fn replace_connections(self) -> BoxFuture<'static, bool> {
+    /// The future is boxed, because a new connection can start a search.
+    fn replace_connections(self) -> BoxFuture<'static, SearchResult> {
         async move {
             let (interactive, bulk) = tokio::join!(
                 self.replace_connection(Purpose::Interactive),
                 self.replace_connection(Purpose::Bulk)
             );
-            interactive == Ok(true) || bulk == Ok(true)
+            interactive.unwrap_or_default().max(bulk.unwrap_or_default())
         }
         .boxed()
     }
 
-    async fn replace_connection(&self, purpose: Purpose) -> Result<bool, ClientError> {
+    async fn replace_connection(&self, purpose: Purpose) -> Result<SearchResult, ClientError> {
         let connector = &self.get_state().connector;
-        let Some(current) = connector.get_open_connection(purpose) else { return Ok(false) };
+        let Some(current) = connector.get_open_connection(purpose) else { return Ok(SearchResult::Failed) };
         // They stay open until the search ends, so that a balancer that counts connections selects another backend.
-        let mut rejected_trials = Vec::new();
+        let (mut rejected_trials, mut is_active) = (Vec::new(), false);
         for _ in 0..if self.context.has_single_endpoint() { SINGLE_ENDPOINT_TRIAL_COUNT } else { 1 } {
             let (candidate, confirmations) = connector.open_connection(purpose, &self.context).await?;
             let (candidate_status, current_status) =
@@ -121,10 +147,11 @@ impl Endpoint {
             if is_better(&candidate_status, &current_status, self.context.get_block_interval()) {
                 tracing::info!(endpoint = self.get_name(), "changing to a better backend");
                 self.swap_connection(&current, candidate, confirmations);
-                return Ok(true);
+                return Ok(SearchResult::Replaced);
             }
+            is_active = current_status.engine.phase == NodePhase::Active;
             rejected_trials.push((candidate, confirmations));
         }
-        Ok(false)
+        Ok(if is_active { SearchResult::Recovered } else { SearchResult::Failed })
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::mock_chain::*;
-use crate::proxy::RawConnection;
+use crate::proxy::{RawConnection, start_proxy};
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -106,6 +106,29 @@ async fn read_leaves_an_outdated_backend_whatever_phase_it_claims() {
         isolate_node(&nodes[0], phase);
         let [.., height] = [(); 50].map(|()| chain.commit_block(Vec::new()));
         assert_eq!(client.get_account(get_address(1)).await.unwrap().get_height(), height);
+    }
+}
+
+#[tokio::test]
+async fn call_is_repeated_if_its_node_recovers_during_the_search() {
+    for is_read in [true, false] {
+        let Deployment { chain, nodes: [node, _], .. } = start_deployment().await;
+        chain.start_producing(BLOCK_INTERVAL);
+        node.backend.behavior.lock().phase = NodePhase::Recovering;
+        let (backend, handshake_count) = (node.backend.clone(), AtomicUsize::new(0));
+        // The result of `subscribeConfirmations` is a number.
+        let recover_at_first_trial = move |result: &mut serde_json::Value| {
+            if result.is_number() && handshake_count.fetch_add(1, Relaxed) == 1 {
+                backend.behavior.lock().phase = NodePhase::Active;
+            }
+        };
+        let client =
+            chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), recover_at_first_trial).await]);
+        if is_read {
+            client.get_account(get_address(1)).await.unwrap();
+        } else {
+            expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
+        }
     }
 }
 
