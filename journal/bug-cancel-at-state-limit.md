@@ -11,3 +11,5 @@ cancels, for 120 s. An account that is created meanwhile starts with a page whos
 window, that is an order signed at most 5 s after the account's creation. Older accounts are unaffected.
 
 **Test.** `cancel_of_a_signer_without_an_account_voids_its_order_in_a_full_state` in `crates/exchange/tests/state_limits.rs`.
+
+Rules version 5 [replace the floor](bug-history-omits-sender-at-state-limit.md), because of that cost.

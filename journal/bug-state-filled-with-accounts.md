@@ -5,9 +5,6 @@ account sends 1 unit to as many new addresses. Another user's order then fails w
 
 **Cause.** A new account costs only the fee of one transfer, and a balance entry is never deleted.
 
-**Why it stays open.** Deleting empty balances would not help, because these hold 1 unit. A deposit or a minimum balance per entry
-would fix it, and is a new economic rule. Validators can raise `fee` or `max_state_entries` by a parameter change.
+**Fix.** Deleting empty balances would not help, because these hold 1 unit. Rules version 5 take a [deposit](deposits.md) per entry, and keep the last eighth of the limit for orders.
 
-**Test.** `checks/known_issues/state-filled-with-accounts`.
-
-**Cost.** None, since nothing was changed.
+**Tests.** `capital_bounds_the_accounts_that_a_user_creates`, `new_accounts_leave_room_for_orders`.

@@ -77,6 +77,11 @@ fn searches_for_removals_share_one_limit_per_height_and_spare_funded_payers() {
     assert!(has_removal(&chain, ORDER_COUNT - 10, &mut scanned_count));
 }
 
+fn build_small_chain(deposit: u64) -> Chain {
+    let allocations = (1..4).flat_map(|account| [(account, 0, 120), (account, 1, 100)]);
+    Chain::with_deposit(FEE, StateLimits::DEFAULT, deposit, allocations)
+}
+
 fn draw_request(rng: &mut ChaCha8Rng) -> (u64, Payload) {
     let (signer, other) = (rng.random_range(1..4), get_address(rng.random_range(1..4)));
     let (order_id, price, quantity) =
@@ -108,9 +113,9 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
     let read_fees =
         |chain: &Chain| chain.run_query(AccountQuery { address: get_address(0) }).get_balance(0).free;
     let (mut dropped_count, mut prepaid_count) = (0, 0);
-    for seed in 0..2000 {
+    for seed in 0..4000 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = Chain::new(FEE, (1..4).flat_map(|account| [(account, 0, 120), (account, 1, 100)]));
+        let mut chain = build_small_chain(if seed < 2000 { 0 } else { 3 });
         let mut draw_requests = || Vec::from_iter((0..rng.random_range(0..10)).map(|_| draw_request(rng)));
         chain.commit_operations(draw_requests());
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
@@ -135,9 +140,9 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
 #[test]
 fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
     let mut kept_count = 0;
-    for seed in 0..2000 {
+    for seed in 0..4000 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = Chain::new(FEE, (1..4).flat_map(|account| [(account, 0, 120), (account, 1, 100)]));
+        let mut chain = build_small_chain(if seed < 2000 { 0 } else { 3 });
         chain.commit_operations(Vec::from_iter((0..5).map(|_| draw_request(rng))));
         let draft = chain.build_block(Vec::from_iter((0..10).map(|_| draw_request(rng))));
         let pairs = draft.get_transactions().iter().zip(Exchange::find_uncertain(&chain.state, &[], &draft));
