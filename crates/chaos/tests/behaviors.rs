@@ -13,6 +13,7 @@ fn build_options(behavior: Behavior, validator_count: usize, seed: u64) -> RunOp
     RunOptions {
         behavior: Some(behavior),
         faults,
+        has_sessions: behavior == ReorderedSession,
         ..RunOptions::new(seed, validator_count..=validator_count)
     }
 }
@@ -22,7 +23,7 @@ fn get_expected_effect(behavior: Behavior) -> Option<&'static str> {
     Some(match behavior {
         ForgedSignature | ReplayedNonce | ExpiredTransaction | OversizedBlock | WrongParent
         | FalseReputation | ExcessiveCost | EarlyCertificate | UnapprovedChange | HiddenQuorum
-        | HiddenCommit => "invalid_blocks",
+        | HiddenCommit | ReorderedSession => "invalid_blocks",
         InvalidCertificate | ForgedSync | ForgedFlood | BoundaryFlood => "invalid_messages",
         InconsistentFragments | InconsistentShards | WrongRepair => "rejected_copies",
         WithheldBodies | ExtremeTime | SilentRepair => "failed_rounds",

@@ -130,10 +130,12 @@ pub enum Behavior {
     LargeBlockRequests,
     /// Publishes batches of expired transactions to every validator, as if each were its relay.
     RelayFlood,
+    /// Proposes the transactions of client sessions in any order, including refused and superseded ones.
+    ReorderedSession,
 }
 
 impl Behavior {
-    /// Returns the behaviours that a seed may draw. Those after `Mixed` exhaust a resource, and run only when named.
+    /// Returns the behaviours that a seed may draw. Those after `Mixed` exhaust a resource or need client sessions.
     pub(crate) fn list_drawable() -> &'static [Self] {
         &Self::value_variants()[..=Self::Mixed as usize]
     }

@@ -15,6 +15,7 @@ mod process;
 mod proposals;
 mod protocol;
 mod repair;
+mod sessions;
 mod sync;
 mod voting;
 
@@ -38,6 +39,7 @@ pub(crate) use self::exhaustion::FloodSizes;
 use self::forging::Forger;
 use self::gossip::GossipState;
 pub(crate) use self::process::run_lying_node;
+use self::sessions::SessionState;
 use self::sync::ResponseCorrupter;
 use self::voting::VotingState;
 use crate::scenario::fault::FaultSwitch;
@@ -92,6 +94,7 @@ pub struct LyingEngine {
     forger: Forger,
     voting: VotingState,
     gossip: GossipState,
+    sessions: SessionState,
     corrupter: ResponseCorrupter,
     exhaustion: ExhaustionState,
 }
@@ -152,6 +155,7 @@ impl LyingEngine {
             forger: Forger::new(topology.clone(), ValidatorIndex(0), seed),
             voting: VotingState::default(),
             gossip: GossipState::default(),
+            sessions: SessionState::default(),
             exhaustion: ExhaustionState::default(),
             corrupter: ResponseCorrupter::new(fault_counter.clone(), seed),
             topology,
@@ -220,6 +224,7 @@ impl LyingEngine {
     /// Returns the event that the engine gets, if any.
     fn intercept_event(&mut self, mut event: Event) -> Option<Event> {
         gossip::skip_own_fee_check(&mut event);
+        self.record_session_transactions(&event);
         match &event {
             Event::Submit { token, transactions, .. } => {
                 (!self.drop_submissions(*token, transactions.len())).then_some(event)
@@ -302,6 +307,7 @@ impl LyingEngine {
                     self.corrupter.record_commit(certified);
                     self.send_early_certificate(certified);
                     self.record_large_block(&certified.block);
+                    self.record_session_floors(&certified.block);
                     self.last_commit = Some(certified.clone());
                     self.actions.push(action);
                     self.forger.discard_old_blocks(self.get_next_height());

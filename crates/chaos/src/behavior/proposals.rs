@@ -81,6 +81,7 @@ impl LyingEngine {
             }
             Behavior::FalseComplaints => self.build_forgery(draft),
             Behavior::LargeBlockRequests => self.forge_large_block(draft)?,
+            Behavior::ReorderedSession => self.forge_session_order(draft)?,
             Behavior::MarginalProposal => {
                 draft.transactions.retain(|transaction| transaction.get_id().0[0] % 2 == 0);
                 Forgery { delay: MARGINAL_DELAY, ..self.build_forgery(draft) }

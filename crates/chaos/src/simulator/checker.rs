@@ -7,10 +7,11 @@ use std::sync::Arc;
 use jonquil_engine::Verifier;
 use jonquil_exchange::{Exchange, FailureReason, Receipt, compute_asset_totals};
 use jonquil_state::{State, execute_block};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
-    Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, Epoch, ExecutionOutput, Genesis, Hash,
-    Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, SigningState, Timestamp, TransactionId,
-    ValidatorHistory, ValidatorIndex, Vote, VoteKind,
+    Ballot, Block, BlockId, Certificate, CertifiedBlock, ChainId, ChangeError, Epoch, ExecutionOutput,
+    Genesis, Hash, Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, SigningState, Timestamp,
+    Transaction, TransactionId, ValidatorHistory, ValidatorIndex, Vote, VoteKind,
 };
 
 use super::ViolationKind;
@@ -27,6 +28,7 @@ pub(super) fn is_recorded_position(state: &SigningState, position: VotePosition)
 
 pub(super) struct ReferenceBlock {
     pub block: Arc<Block>,
+    pub certificate: Certificate,
     pub output: Arc<ExecutionOutput>,
     result_hash: Hash,
 }
@@ -42,6 +44,8 @@ pub(super) struct Checker {
     chain: Vec<ReferenceBlock>,
     inclusion_heights: BTreeMap<TransactionId, Height>,
     nonce_expiries: BTreeMap<NonceKey, Timestamp>,
+    /// The `valid_from` of the last transaction of each session. Unlike a replay set, it forgets none.
+    session_floors: BTreeMap<NonceKey, Timestamp>,
     /// The votes are indexed by the mesh index of the signer.
     votes: Vec<BTreeMap<VotePosition, Ballot>>,
     proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
@@ -62,6 +66,7 @@ impl Checker {
             chain: Vec::new(),
             inclusion_heights: BTreeMap::new(),
             nonce_expiries: BTreeMap::new(),
+            session_floors: BTreeMap::new(),
             votes: vec![BTreeMap::new(); key_count],
             proposals: BTreeMap::new(),
             bodies: BTreeMap::new(),
@@ -71,6 +76,15 @@ impl Checker {
 
     pub fn get_height(&self) -> Height {
         Height(self.chain.len() as u64)
+    }
+
+    pub fn get_state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether the session of `transaction` has reached or passed it.
+    pub fn is_superseded(&self, transaction: &Transaction) -> bool {
+        self.session_floors.get(&transaction.get_nonce_key()) >= Some(&transaction.get_window().valid_from)
     }
 
     pub fn get_block_time(&self) -> Timestamp {
@@ -170,6 +184,10 @@ impl Checker {
                 DuplicateTransaction,
                 "{id:?} is at {earlier_height:?} and {height}"
             );
+            if transaction.is_in_session() {
+                self.check_session_order(transaction, header.time)?;
+                continue;
+            }
             let earlier_expiry = self.nonce_expiries.insert(transaction.get_nonce_key(), window.expires_at);
             require!(
                 earlier_expiry <= Some(header.time),
@@ -193,9 +211,21 @@ impl Checker {
         self.check_fees(block, &output)?;
         self.chain.push(ReferenceBlock {
             block: block.clone(),
+            certificate: certificate.clone(),
             result_hash: output.result.compute_hash(),
             output,
         });
+        Ok(())
+    }
+
+    fn check_session_order(&mut self, transaction: &Transaction, time: Timestamp) -> Checked {
+        let (after, valid_from) = (transaction.get_after(), transaction.get_window().valid_from);
+        let last = self.session_floors.insert(transaction.get_nonce_key(), valid_from);
+        require!(
+            last < Some(valid_from) && after <= last.max(Some(time - MAX_VALIDITY_WINDOW)),
+            SessionOrder,
+            "{transaction:?} has after {after:?} and valid_from {valid_from:?}, and follows {last:?}"
+        );
         Ok(())
     }
 
@@ -213,6 +243,10 @@ impl Checker {
             "index {index:?} at height {}",
             block.get_height()
         );
+        let last_items =
+            BTreeMap::from_iter(block.get_transactions().iter().map(|it| (it.get_nonce_key(), it)));
+        let skip = last_items.into_values().find(|transaction| transaction.is_skip());
+        require!(!is_honest || skip.is_none(), UnpaidTransaction, "the skip {skip:?} has no successor");
         Ok(())
     }
 

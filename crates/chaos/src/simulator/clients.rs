@@ -248,6 +248,11 @@ impl Simulation<'_> {
         self.sign_operation(account, nonce, lifetime, operation)
     }
 
+    /// Signs `transfer` with a key whose funds no fault exhausts.
+    pub fn sign_funding(&self, transfer: Operation, nonce: u32) -> Transaction {
+        self.sign_operation(ACCOUNT_COUNT, nonce as usize, Duration::from_secs(5), transfer)
+    }
+
     /// The window follows the block time if that is ahead of the clock.
     fn sign_operation(
         &self,

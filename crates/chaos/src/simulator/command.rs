@@ -41,6 +41,9 @@ pub struct SimulateArguments {
     /// Make f validators run this behaviour in every seed; with --defect too-many-liars, half of them.
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,
+    /// Add clients that sign in sessions, with the RPC servers and a follower.
+    #[arg(long)]
+    pub sessions: bool,
     /// Seeds that run at once [default: the number of cores].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -111,6 +114,7 @@ impl SimulateArguments {
             faults,
             defect: self.defect,
             behavior: self.behavior,
+            has_sessions: self.sessions,
             is_traced: self.trace,
         }
     }
@@ -124,6 +128,9 @@ impl SimulateArguments {
         }
         if let Some(behavior) = self.behavior {
             command += &format!(" --behavior {behavior}");
+        }
+        if self.sessions {
+            command += " --sessions";
         }
         if let Some(faults) = &self.faults {
             command +=

@@ -32,6 +32,28 @@ pub enum Defect {
     MinHeightIgnored,
     /// The start-up handshake ends at once, as if no peer had seen this validator.
     NoRecoveryHandshake,
+    /// The library signs a successor again, in place of a skip. This and the later defects need --sessions.
+    SignsAgain,
+    /// A confirmed successor alone counts as proof that a transaction never executed.
+    ExpiryWithoutScan,
+    /// No transaction signs its predecessor.
+    UnsignedAfter,
+    /// A skip signs no predecessor.
+    SkipWithoutAfter,
+    /// The library signs no skip.
+    NoSkip,
+    /// The library signs no skip for a transaction that was never submitted.
+    WaitsForUnsubmitted,
+    /// After a step back of the clock, no cancel follows the post-dated orders.
+    NoTrailingCancel,
+    /// Each replacement changes the order ID.
+    RenamedOrders,
+    /// The fee check removes an unpaid transaction, and keeps its successors.
+    FeeCheckIgnoresSessions,
+    /// A start restores the session floors of only the last block.
+    ShortSessionHistory,
+    /// A start restores no floor of a session whose last transaction has expired.
+    RecordEndsAtExpiry,
 }
 
 pub(super) struct DefectiveEngine {

@@ -5,6 +5,8 @@
 use std::time::Duration;
 
 use jonquil_engine::{Action, Event, ExecutionJob, Message, TransactionSource};
+use jonquil_mempool::FeeJob;
+use jonquil_rpc::Admission;
 use jonquil_types::{
     Ballot, BlockRecord, MonotonicTime, SignedProposal, SignedVote, SigningState, Transaction, ValidatorIndex,
 };
@@ -14,6 +16,7 @@ use super::checker::is_recorded_position;
 use super::node::{CrashTrigger, Process, Replica, Slowdown};
 use super::plan::Role;
 use super::scheduler::{Input, NodeIndex, Worker};
+use super::sessions::keep_blocked_successors;
 use super::simulation::Simulation;
 use super::violation::{Checked, require};
 use super::{Defect, Fault, ViolationKind};
@@ -136,7 +139,12 @@ impl Simulation<'_> {
                 self.schedule_event(node, Event::CertificateVerified { block_id, is_valid });
             }
             Action::CheckFees(job) => {
-                let event = self.get_process_mut(node).workers.fees.handle_job(job);
+                let draft =
+                    if let FeeJob::Proposal { draft, .. } = &job { Some(draft.clone()) } else { None };
+                let mut event = self.get_process_mut(node).workers.fees.handle_job(job);
+                if let (Some(draft), Some(Defect::FeeCheckIgnoresSessions)) = (draft, self.options.defect) {
+                    keep_blocked_successors(&draft, &mut event);
+                }
                 self.schedule_ordered_event(node, event);
             }
             Action::WriteVoteLog { sequence, state } => {
@@ -179,7 +187,12 @@ impl Simulation<'_> {
                 }
                 return self.send_message(node, &[to], &Message::SyncResponse(response));
             }
-            Action::Admitted { results, .. } => self.count_admissions(&results),
+            Action::Admitted { token, height, results } => {
+                self.count_admissions(&results);
+                if let Some(sessions) = &mut self.sessions {
+                    sessions.complete_admission(token, Admission { height, results });
+                }
+            }
             Action::SetPeers(table) => {
                 for (peer, misbehavior) in table.get_quarantined_peers() {
                     self.write_trace(format_args!("node {node} quarantines validator {peer}: {misbehavior}"));

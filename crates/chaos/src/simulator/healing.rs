@@ -36,7 +36,7 @@ pub(super) struct Healing {
     /// The honest validators that are certainly able to vote.
     pub quorum: Vec<NodeIndex>,
     /// Whether every set has enough of them.
-    requires_progress: bool,
+    pub requires_progress: bool,
     /// Set once they have recovered. The run then continues until their backfills end.
     recovery_time: Option<Duration>,
 }

@@ -206,6 +206,7 @@ impl MeasureArguments {
             engine.consensus.quarantine_duration = Duration::ZERO;
         }
         Plan {
+            has_scarce_credit: false,
             roles,
             block_interval: self.block_interval,
             engine,

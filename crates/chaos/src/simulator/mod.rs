@@ -25,6 +25,7 @@ mod restart;
 mod scheduler;
 #[cfg(test)]
 mod scripted_tests;
+mod sessions;
 mod simulation;
 #[cfg(test)]
 mod slow_node_tests;

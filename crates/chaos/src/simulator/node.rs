@@ -8,7 +8,9 @@ use std::time::Duration;
 use jonquil_engine::{BootState, Engine, ExecutionJob, PeerTable};
 use jonquil_exchange::Exchange;
 use jonquil_node::Protocol;
+use jonquil_state::Application;
 use jonquil_storage::{SimulatedDisk, VoteLog};
+use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp,
@@ -21,10 +23,14 @@ use super::checker::{VotePosition, is_recorded_position};
 use super::defects::DefectiveEngine;
 use super::plan::Role;
 use super::scheduler::{Input, NodeIndex, Task};
+use super::sessions::weaken_replay_set;
 use super::simulation::{Simulation, add_count};
 use super::violation::{Checked, require};
 use super::{Fault, ViolationKind};
 use crate::behavior::LyingEngine;
+
+/// The transactions in a full block of a run with scarce credit.
+const SCARCE_BLOCK_CAPACITY: u32 = 4;
 
 pub(super) struct Node {
     pub validator: ValidatorIndex,
@@ -222,7 +228,7 @@ impl Simulation<'_> {
     fn build_process(
         &mut self,
         index: NodeIndex,
-        boot_state: BootState,
+        mut boot_state: BootState,
         workers: Workers<Exchange>,
     ) -> Process {
         let (started_at, key) = (self.scheduler.now, self.nodes[index].key.clone());
@@ -235,6 +241,15 @@ impl Simulation<'_> {
         };
         let (config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
         let now = self.read_clock(index, started_at);
+        weaken_replay_set(
+            self,
+            &mut boot_state,
+            Exchange::get_fee(&workers.committed_state.read_committed().state),
+        );
+        if self.plan.has_scarce_credit {
+            boot_state.mempool =
+                boot_state.mempool.with_cost_function(|_| MAX_BLOCK_COST / SCARCE_BLOCK_CAPACITY);
+        }
         let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
         let peer_table = engine.get_peer_table().clone();
         let protocol = match (self.nodes[index].role, self.options.defect) {

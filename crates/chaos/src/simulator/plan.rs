@@ -30,6 +30,8 @@ pub struct RunOptions {
     pub defect: Option<Defect>,
     /// Replaces the drawn roles: `f` validators run this behaviour, or half with `Defect::TooManyLiars`.
     pub behavior: Option<Behavior>,
+    /// Adds clients that sign in sessions, and reach the validators through RPC servers and a follower.
+    pub has_sessions: bool,
     /// Prints every event to the standard error stream. It does not change the run.
     pub is_traced: bool,
 }
@@ -106,6 +108,8 @@ pub(super) struct Plan {
     pub injection_gap: Duration,
     /// Upper bound of the random part of a frame's delay.
     pub jitter: Duration,
+    /// Whether a block holds so few transactions that the clients use up the admission credit.
+    pub has_scarce_credit: bool,
 }
 
 impl Fault {
@@ -130,6 +134,7 @@ impl RunOptions {
             faults: Fault::list_all(),
             defect: None,
             behavior: None,
+            has_sessions: false,
             is_traced: false,
         }
     }
@@ -193,6 +198,7 @@ impl Plan {
             injection_count: rng.random_range(4..=24) * if rng.random_ratio(1, 16) { 5 } else { 1 },
             injection_gap: Duration::from_millis(choose_item(rng, &[300, 800, 1500])),
             jitter: Duration::from_millis(choose_item(rng, &[1, 5, 40])),
+            has_scarce_credit: options.has_sessions && rng.random_ratio(1, 4),
             faults,
         }
     }
@@ -215,6 +221,8 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
         roles[..fault_tolerance].fill(Role::Liar(behavior));
     } else {
         let liar = Role::Liar(choose_item(rng, Behavior::list_drawable()));
+        let liar =
+            if options.has_sessions && rng.random() { Role::Liar(Behavior::ReorderedSession) } else { liar };
         let kinds = [(Fault::LyingValidators, liar), (Fault::Twins, Role::Twins)];
         let faulty_roles: Vec<_> = kinds.iter().filter(|(fault, _)| faults.contains(fault)).collect();
         let faulty_count = if rng.random() { fault_tolerance } else { rng.random_range(0..=fault_tolerance) };

@@ -31,6 +31,7 @@ pub(super) enum Task {
     InjectFault,
     Heal,
     StepClient,
+    StepSessions,
     CheckProgress,
 }
 

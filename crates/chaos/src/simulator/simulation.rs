@@ -24,6 +24,7 @@ use super::network::Network;
 use super::node::Node;
 use super::plan::{Plan, Role, get_value_name};
 use super::scheduler::{Input, NodeIndex, Scheduler, Task};
+use super::sessions::Sessions;
 use super::violation::{Checked, require};
 use super::{Fault, RunOptions, Violation, ViolationKind};
 
@@ -60,6 +61,8 @@ pub(super) struct Simulation<'a> {
     pub nodes: Vec<Node>,
     pub network: Network,
     pub clients: Clients,
+    /// `None` without [`RunOptions::has_sessions`], and during their step.
+    pub sessions: Option<Box<Sessions>>,
     pub checker: Checker,
     /// `None` while faults are being injected.
     pub healing: Option<Healing>,
@@ -131,6 +134,7 @@ impl<'a> Simulation<'a> {
             checker: Checker::new(&genesis, genesis_state.clone(), plan.roles.len(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,
+            sessions: None,
             measurement: arguments.map(|arguments| Measurement::new(arguments, &plan, &genesis)),
             epoch: START_TIME,
             all_paused_until: MonotonicTime(0),
@@ -159,6 +163,10 @@ impl<'a> Simulation<'a> {
             self.scheduler.schedule_within(0..=50, Task::Restart(node));
         }
         self.scheduler.schedule_within(300..=600, Task::StepClient);
+        if self.options.has_sessions {
+            self.sessions = Some(Box::new(Sessions::new(self)));
+            self.scheduler.schedule_within(300..=600, Task::StepSessions);
+        }
     }
 
     /// Returns the recovery time.
@@ -190,7 +198,13 @@ impl<'a> Simulation<'a> {
                 return Ok(is_complete.then_some(Duration::ZERO));
             }
             Task::StepClient => self.step_client()?,
-            Task::CheckProgress => return self.check_progress(),
+            Task::StepSessions => return self.step_sessions(),
+            Task::CheckProgress => match (self.check_progress()?, &mut self.sessions, &self.healing) {
+                (Some(time), Some(sessions), Some(healing)) if healing.requires_progress => {
+                    sessions.record_recovery(self.scheduler.now, time)
+                }
+                (recovery_time, ..) => return Ok(recovery_time),
+            },
         }
         Ok(None)
     }

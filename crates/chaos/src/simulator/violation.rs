@@ -15,9 +15,19 @@ pub enum ViolationKind {
     /// An honest validator rejected a block as invalid in a run without liars.
     HonestBlockRejected,
     DuplicateTransaction,
+    /// A block includes a transaction below the floor of its session, or without its predecessor.
+    SessionOrder,
+    /// A block passes a transaction that the library had no reason to abandon.
+    SupersededWithoutConsent,
+    /// An outcome of the library or an answer of an RPC server contradicts the reference chain.
+    WrongOutcome,
+    DoublePayment,
+    OrderOpenAfterCancel,
+    /// After the healing, a submission gets no outcome or a cancel is not confirmed.
+    SessionBlocked,
     LostTransaction,
     AssetTotalChanged,
-    /// The block of an honest proposer has a transaction that could not pay its fee.
+    /// The block of an honest proposer has a transaction that could not pay its fee, or a skip without a successor.
     UnpaidTransaction,
     /// An honest key signed conflicting votes or proposals.
     Equivocation,

@@ -1,0 +1,327 @@
+//! A program with one account that pays invoices and trades. It restarts, presigns, post-dates and has its clock
+//! changed. Its balance stays near zero, so that transactions become unpaid in mid-session.
+
+use std::time::Duration;
+
+use jonquil_exchange::{AccountQuery, Exchange, Operation, OrderId, Payload, Query, Side, TimeInForce};
+use jonquil_state::Application as _;
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{Address, Genesis, MonotonicTime, Timestamp, Transaction, ValidityWindow};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::Context;
+use super::endpoint::Endpoint;
+use super::history::{ORDER_ID_STRIDE, Outcome};
+use super::process::{Process, ProcessConfig};
+use crate::simulator::Defect;
+use crate::simulator::scheduler::choose_item;
+use crate::simulator::violation::{Checked, require};
+
+/// The accounts of the other clients have the seed 0.
+const KEY_SEED: u64 = 1;
+const LIFETIMES_MS: [u64; 4] = [600, 2000, 8000, 8000];
+/// The last exceeds the 5 s by which a window starts early, and so post-dates transactions.
+const CLOCK_OFFSETS_MS: [i64; 6] = [0, 0, 0, -1500, 3000, 7000];
+/// No other client sells at this price, so only a cancel removes an order.
+const ORDER_PRICE: u64 = 1;
+const FINAL_LIFETIME: Duration = Duration::from_secs(25);
+/// Byzantine nodes, and those with a wrong clock, may refuse a final cancel. None may make it expire.
+const MAX_FINAL_ATTEMPTS: u32 = 3;
+
+pub(super) struct Application {
+    pub process: Process,
+    address: Address,
+    clock_offset_ms: i64,
+    /// The last number of an invoice or an order.
+    last_number: u64,
+    open_order_ids: Vec<OrderId>,
+    /// To be submitted later, each with whether it was submitted before.
+    stored: Vec<(Transaction, bool)>,
+    next_funding_at: MonotonicTime,
+    final_cancel: FinalCancel,
+    final_attempt_count: u32,
+}
+
+/// The progress check: a cancel behind a payment that cannot pay its fee, and one that is never submitted.
+#[derive(Debug, PartialEq, Eq)]
+enum FinalCancel {
+    NotSubmitted,
+    Submitted { order: Transaction, cancel: Transaction },
+    Confirmed,
+}
+
+fn build_order(order_id: OrderId, quantity: u64) -> Payload {
+    Operation::Place {
+        market: 0,
+        order_id,
+        side: Side::Buy,
+        price: ORDER_PRICE,
+        quantity,
+        time_in_force: TimeInForce::Gtc,
+    }
+    .into()
+}
+
+fn build_cancel(order_id: OrderId) -> Payload {
+    Operation::Cancel { market: 0, order_id }.into()
+}
+
+fn decode_payload(transaction: &Transaction) -> Option<Payload> {
+    Payload::from_bytes(transaction.get_payload()).ok()
+}
+
+impl Application {
+    /// Application 0 uses only the follower, 1 only the validators, and 2 one route of each kind.
+    pub fn new(
+        index: usize,
+        genesis: &Genesis,
+        node_count: usize,
+        defect: Option<Defect>,
+        rng: &mut ChaCha8Rng,
+    ) -> Self {
+        let (key, mut validators) =
+            (derive_account_key(KEY_SEED, index as u64), Vec::from_iter(0..node_count));
+        validators.shuffle(rng);
+        let route_orders = match index {
+            0 => vec![vec![node_count]],
+            1 => vec![validators],
+            _ => vec![[&[node_count], &validators[..]].concat(), validators],
+        };
+        let (genesis, chain_id) = (genesis.clone(), genesis.compute_chain_id());
+        Self {
+            address: key.get_public_key(),
+            process: Process::new(ProcessConfig {
+                key,
+                genesis,
+                chain_id,
+                endpoint_count: node_count + 1,
+                route_orders,
+                defect,
+            }),
+            clock_offset_ms: 0,
+            last_number: 0,
+            open_order_ids: Vec::new(),
+            stored: Vec::new(),
+            next_funding_at: MonotonicTime(0),
+            final_cancel: FinalCancel::NotSubmitted,
+            final_attempt_count: 0,
+        }
+    }
+
+    /// Returns `None` once the application has passed the progress check.
+    pub fn describe_open_work(&self) -> Option<String> {
+        let (unresolved, cancel) = (Vec::from_iter(self.process.iter_unresolved()), &self.final_cancel);
+        (!unresolved.is_empty() || *cancel != FinalCancel::Confirmed)
+            .then(|| format!("{unresolved:?} are unresolved, and the final cancel is {cancel:?}"))
+    }
+
+    /// Returns the free balance and the fee.
+    fn read_funds(&self, context: &Context<'_>) -> (u64, u64) {
+        let state = context.checker.get_state();
+        let account = AccountQuery { address: self.address }
+            .read_state(state)
+            .expect("the reference state is well-formed");
+        (account.balances.first().map_or(0, |balance| balance.free as u64), Exchange::get_fee(state))
+    }
+
+    fn is_funded(&self, context: &Context<'_>) -> bool {
+        let (balance, fee) = self.read_funds(context);
+        balance > 4 * fee
+    }
+
+    /// Returns a transfer to this account, which another must sign.
+    pub fn draw_funding(&mut self, context: &mut Context<'_>) -> Option<Operation> {
+        if context.now < self.next_funding_at || self.final_cancel != FinalCancel::NotSubmitted {
+            return None;
+        }
+        self.next_funding_at = context.now + Duration::from_millis(context.rng.random_range(200..1200));
+        let amount = (self.read_funds(context).1 + 1) * context.rng.random_range(2..20);
+        (!self.is_funded(context)).then_some(Operation::Transfer { to: self.address, asset: 0, amount })
+    }
+
+    pub fn run_step(
+        &mut self,
+        endpoints: &[Option<Endpoint>],
+        has_recovered: bool,
+        context: &mut Context<'_>,
+    ) -> Checked {
+        if context.draw_event(Duration::from_secs(2)) {
+            self.clock_offset_ms = choose_item(context.rng, &CLOCK_OFFSETS_MS);
+        }
+        let offset_micros = if context.has_faults { self.clock_offset_ms * 1000 } else { 0 };
+        self.process.library.wall = Timestamp(context.wall.0.saturating_add_signed(offset_micros));
+        for (transaction, outcome) in self.process.run_step(endpoints, context)? {
+            self.handle_outcome(transaction, outcome, context)?;
+        }
+        if context.draw_event(Duration::from_secs(6)) {
+            context.write_trace(format_args!("the application of {} restarts", self.address));
+            self.process.restart_process(context);
+        }
+        if context.draw_event(Duration::from_secs(3)) {
+            let (payment, lifetime) = (self.build_payment(), draw_lifetime(context));
+            self.stored.push((self.process.sign_payload(&payment, lifetime, context), false));
+        }
+        if let Some((transaction, is_repeated)) =
+            self.stored.pop_if(|_| context.draw_event(Duration::from_millis(700)))
+        {
+            self.process.submit_transaction(transaction, is_repeated, context);
+        }
+        if context.draw_event(Duration::from_secs(6)) {
+            self.submit_schedule(context);
+        }
+        if context.draw_event(Duration::from_millis(400)) {
+            (0..context.rng.random_range(1..=4)).try_for_each(|_| self.submit_operation(context))?;
+        }
+        if has_recovered
+            && self.final_cancel == FinalCancel::NotSubmitted
+            && self.process.iter_unresolved().next().is_none()
+            && self.is_funded(context)
+        {
+            self.submit_final_cancel(context);
+        }
+        Ok(())
+    }
+
+    fn handle_outcome(
+        &mut self,
+        transaction: Transaction,
+        outcome: Outcome,
+        context: &mut Context<'_>,
+    ) -> Checked {
+        if let FinalCancel::Submitted { order, cancel } = &self.final_cancel
+            && *cancel == transaction
+        {
+            let is_confirmed = matches!(outcome, Outcome::Confirmed(_));
+            // Only the order prepays the cancel. A trailing cancel may have spent its fee.
+            let is_prepaid = context.checker.get_inclusion_height(order.get_id()).is_some();
+            let may_retry =
+                (outcome == Outcome::Refused || !is_prepaid) && self.final_attempt_count < MAX_FINAL_ATTEMPTS;
+            require!(
+                is_confirmed || may_retry,
+                SessionBlocked,
+                "the final cancel {transaction:?} is {outcome:?}"
+            );
+            context.count_effect(if is_confirmed { "final cancels" } else { "refused final cancels" });
+            self.final_cancel = if is_confirmed { FinalCancel::Confirmed } else { FinalCancel::NotSubmitted };
+        } else if outcome == Outcome::Refused && context.rng.random_ratio(1, 4) {
+            self.stored.push((transaction, true));
+        } else if outcome == Outcome::Expired
+            && context.has_faults
+            && let Some(payment @ Payload { operation: Operation::Transfer { .. }, .. }) =
+                decode_payload(&transaction)
+        {
+            self.submit_payload(&payment, draw_lifetime(context), context);
+        }
+        Ok(())
+    }
+
+    /// The memo is the number of the invoice.
+    fn build_payment(&mut self) -> Payload {
+        self.last_number += 1;
+        let transfer = Operation::Transfer { to: self.address, asset: 0, amount: 1 };
+        Payload { memo: self.last_number.to_le_bytes().to_vec(), ..transfer.into() }
+    }
+
+    fn create_order_id(&mut self) -> OrderId {
+        self.last_number += 1;
+        self.last_number * ORDER_ID_STRIDE
+    }
+
+    fn submit_payload(
+        &mut self,
+        payload: &Payload,
+        lifetime: Duration,
+        context: &mut Context<'_>,
+    ) -> Transaction {
+        let transaction = self.process.sign_payload(payload, lifetime, context);
+        context.history.require_retention(&transaction);
+        self.process.submit_transaction(transaction.clone(), false, context);
+        transaction
+    }
+
+    fn submit_operation(&mut self, context: &mut Context<'_>) -> Checked {
+        let (balance, fee) = self.read_funds(context);
+        let quantity = choose_item(context.rng, &[fee + 1, 2 * fee + 1, balance.saturating_sub(fee).max(1)]);
+        self.open_order_ids.shuffle(context.rng);
+        let payload = match (context.rng.random_range(0..8), self.open_order_ids.last_mut()) {
+            (0..2, Some(order_id)) => {
+                let new_order_id = *order_id + u64::from(context.defect == Some(Defect::RenamedOrders));
+                let order_id = std::mem::replace(order_id, new_order_id);
+                Operation::Replace {
+                    market: 0,
+                    order_id,
+                    new_order_id,
+                    price: ORDER_PRICE,
+                    quantity,
+                    post_only: false,
+                }
+                .into()
+            }
+            (2..4, Some(&mut order_id)) => {
+                self.open_order_ids.pop();
+                return self.submit_cancel(order_id, context);
+            }
+            (..6, _) => {
+                let order_id = self.create_order_id();
+                self.open_order_ids.push(order_id);
+                build_order(order_id, quantity)
+            }
+            _ => self.build_payment(),
+        };
+        self.submit_payload(&payload, draw_lifetime(context), context);
+        Ok(())
+    }
+
+    /// If the order is pending with a later `valid_from`, the library must add a cancel in the order's session.
+    fn submit_cancel(&mut self, order_id: OrderId, context: &mut Context<'_>) -> Checked {
+        let cancel = self.submit_payload(&build_cancel(order_id), draw_lifetime(context), context);
+        let is_later_order = |it: &&Transaction| {
+            matches!(decode_payload(it), Some(Payload { operation: Operation::Place { order_id: id, .. }, .. }) if id == order_id)
+                && it.get_window().valid_from > cancel.get_window().valid_from
+                && self.process.has_session(it)
+                && !context.checker.is_superseded(it)
+        };
+        let Some(order) = self.process.iter_unresolved().find(is_later_order) else { return Ok(()) };
+        let follows_order = |it: &Transaction| {
+            it.get_nonce_key() == order.get_nonce_key()
+                && decode_payload(it).is_some_and(|payload| {
+                    payload.operation.get_items().contains(&build_cancel(order_id).operation)
+                })
+        };
+        let has_cancel = self.process.signing_log.lock().transactions.iter().any(follows_order);
+        require!(has_cancel, OrderOpenAfterCancel, "no cancel follows the post-dated {order:?}");
+        context.count_effect("trailing cancels");
+        Ok(())
+    }
+
+    /// Submits post-dated payments in a session of their own.
+    fn submit_schedule(&mut self, context: &mut Context<'_>) {
+        let (session, mut valid_from) = (self.process.open_session(context), self.process.library.wall);
+        for _ in 0..context.rng.random_range(2..=4) {
+            valid_from = valid_from + Duration::from_millis(context.rng.random_range(1..1500));
+            let window = ValidityWindow { valid_from, expires_at: valid_from + draw_lifetime(context) };
+            let transaction =
+                session.sign_payload(&self.build_payment(), window).expect("the windows ascend");
+            context.count_effect("post-dated payments");
+            context.history.require_retention(&transaction);
+            self.process.submit_transaction(transaction, false, context);
+        }
+    }
+
+    fn submit_final_cancel(&mut self, context: &mut Context<'_>) {
+        let ((balance, fee), order_id) = (self.read_funds(context), self.create_order_id());
+        let (unpaid, unsubmitted) = (self.build_payment(), self.build_payment());
+        let order = self.submit_payload(&build_order(order_id, balance - fee), FINAL_LIFETIME, context);
+        self.submit_payload(&unpaid, FINAL_LIFETIME, context);
+        self.process.sign_payload(&unsubmitted, FINAL_LIFETIME, context);
+        let cancel = self.submit_payload(&build_cancel(order_id), FINAL_LIFETIME, context);
+        self.final_cancel = FinalCancel::Submitted { order, cancel };
+        self.final_attempt_count += 1;
+    }
+}
+
+fn draw_lifetime(context: &mut Context<'_>) -> Duration {
+    Duration::from_millis(choose_item(context.rng, &LIFETIMES_MS))
+}

@@ -1,0 +1,167 @@
+//! Checks what applications were told, and what they have consented to, against the reference chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jonquil_exchange::{FailureReason, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt};
+use jonquil_types::{Address, Height, NonceKey, Timestamp, Transaction, TransactionId};
+
+use super::Context;
+use crate::simulator::violation::{Checked, require};
+
+/// The IDs that an order can get by replacements have one quotient by this number.
+pub(super) const ORDER_ID_STRIDE: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Confirmed(Height),
+    Refused,
+    Expired,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    checked_height: Height,
+    /// The transactions that must never execute, with the outcome that has promised that.
+    excluded: BTreeMap<TransactionId, Outcome>,
+    /// A Byzantine node can refuse these and still propose them.
+    byzantine_receipts: BTreeSet<TransactionId>,
+    /// By session and `valid_from`, the transactions that the library has had no reason to abandon.
+    retained: BTreeMap<(NonceKey, Timestamp), Transaction>,
+    /// The executed transactions without a predecessor whose windows are open. Only the floor excludes their replay.
+    pub replayable: Vec<Transaction>,
+    paid_invoices: BTreeSet<(Address, Vec<u8>)>,
+    /// The `valid_from` of each executed placement.
+    placements: BTreeMap<(Address, OrderId), Timestamp>,
+    /// The highest `valid_from` of an executed cancel of each order.
+    cancels: BTreeMap<(Address, OrderId), Timestamp>,
+}
+
+fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
+    (transaction.get_nonce_key(), transaction.get_window().valid_from)
+}
+
+impl History {
+    pub fn record_byzantine_receiver(&mut self, transactions: &[Transaction]) {
+        self.byzantine_receipts.extend(transactions.iter().map(Transaction::get_id));
+    }
+
+    pub fn has_byzantine_receiver(&self, id: TransactionId) -> bool {
+        self.byzantine_receipts.contains(&id)
+    }
+
+    /// A refusal covers only the submissions before it.
+    pub fn record_resubmission(&mut self, transaction: &Transaction) {
+        if self.excluded.get(&transaction.get_id()) == Some(&Outcome::Refused) {
+            self.excluded.remove(&transaction.get_id());
+        }
+    }
+
+    /// Until [`Self::allow_abandonment`], no block may pass `transaction` within its window.
+    pub fn require_retention(&mut self, transaction: &Transaction) {
+        self.retained.insert(get_position(transaction), transaction.clone());
+    }
+
+    pub fn allow_abandonment(&mut self, transaction: &Transaction) {
+        self.retained.remove(&get_position(transaction));
+    }
+
+    fn check_execution(&self, id: TransactionId) -> Checked {
+        let outcome =
+            self.excluded.get(&id).filter(|it| **it == Outcome::Expired || !self.has_byzantine_receiver(id));
+        require!(outcome.is_none(), WrongOutcome, "{id:?} has executed, and its outcome is {outcome:?}");
+        Ok(())
+    }
+
+    fn check_inclusion(&mut self, transaction: &Transaction, receipt: &Receipt, time: Timestamp) -> Checked {
+        let (signer, position @ (session, valid_from)) =
+            (transaction.get_signer(), get_position(transaction));
+        self.check_execution(transaction.get_id())?;
+        self.replayable.retain(|it| time < it.get_window().expires_at);
+        self.replayable.extend(transaction.get_after().is_none().then(|| transaction.clone()));
+        for (_, passed) in self.retained.extract_if((session, Timestamp(0))..=position, |_, _| true) {
+            let is_allowed = passed == *transaction || passed.get_window().expires_at <= time;
+            require!(is_allowed, SupersededWithoutConsent, "{transaction:?} supersedes {passed:?}");
+        }
+        let Ok(Payload { operation, memo, .. }) = Payload::from_bytes(transaction.get_payload()) else {
+            return Ok(());
+        };
+        for item in operation.get_items() {
+            match (item, receipt.get_failure_reason()) {
+                (Operation::Transfer { .. }, None) => {
+                    require!(
+                        self.paid_invoices.insert((signer, memo.clone())),
+                        DoublePayment,
+                        "{transaction:?} repeats a payment"
+                    );
+                }
+                (Operation::Place { order_id, .. }, None) => {
+                    self.placements.insert((signer, order_id / ORDER_ID_STRIDE), valid_from);
+                }
+                (Operation::Cancel { order_id, .. }, reason)
+                    if reason != Some(FailureReason::InsufficientFee) =>
+                {
+                    let latest = self.cancels.entry((signer, order_id / ORDER_ID_STRIDE)).or_default();
+                    *latest = valid_from.max(*latest);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Context<'_> {
+    pub fn check_outcome(&mut self, id: TransactionId, outcome: Outcome) -> Checked {
+        self.write_trace(format_args!("the outcome of {id:?} is {outcome:?}"));
+        let inclusion_height = self.checker.get_inclusion_height(id);
+        if let Outcome::Confirmed(height) = outcome {
+            self.count_effect("Confirmed");
+            require!(
+                inclusion_height == Some(height),
+                WrongOutcome,
+                "{id:?} is at {inclusion_height:?}, and not at {height}"
+            );
+            return Ok(());
+        }
+        self.count_effect(&format!("{outcome:?}"));
+        self.history.excluded.insert(id, outcome);
+        inclusion_height.map_or(Ok(()), |_| self.history.check_execution(id))
+    }
+
+    pub fn check_new_blocks(&mut self) -> Checked {
+        let mut signers = BTreeSet::new();
+        while let Some(reference) = self.checker.get_block(self.history.checked_height + 1) {
+            self.history.checked_height = reference.block.get_height();
+            let items =
+                reference.block.get_transactions().iter().zip(reference.output.receipts.iter_receipts());
+            for (transaction, receipt) in items.filter(|(transaction, _)| transaction.is_in_session()) {
+                self.write_trace(format_args!(
+                    "{transaction:?} is in block {}",
+                    reference.block.get_height()
+                ));
+                self.count_effect(if transaction.is_skip() {
+                    "committed skips"
+                } else {
+                    "committed transactions"
+                });
+                let receipt = Receipt::from_bytes(receipt).expect("the exchange has encoded the receipt");
+                self.history.check_inclusion(transaction, &receipt, reference.block.get_header().time)?;
+                signers.insert(transaction.get_signer());
+            }
+        }
+        signers.into_iter().try_for_each(|signer| self.check_open_orders(signer))
+    }
+
+    /// A cancel covers its order in every session, unless the order has a later `valid_from`.
+    fn check_open_orders(&self, address: Address) -> Checked {
+        let query = OpenOrdersQuery { address, after_order_id: None, limit: u32::MAX };
+        for order in
+            query.read_state(self.checker.get_state()).expect("the reference state is well-formed").orders
+        {
+            let key = (address, order.order_id / ORDER_ID_STRIDE);
+            let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key);
+            require!(!is_cancelled, OrderOpenAfterCancel, "order {} of {address}", order.order_id);
+        }
+        Ok(())
+    }
+}

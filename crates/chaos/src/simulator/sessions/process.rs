@@ -1,0 +1,249 @@
+//! The client library of one application: it signs in sessions, submits, and turns resolutions into outcomes. The
+//! scan of ID lists behind `Expired` is modelled on the reference chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_client::build_next_window;
+use jonquil_client::routing::{Event, Resolution};
+use jonquil_client::session::Session;
+use jonquil_exchange::Payload;
+use jonquil_types::{
+    ChainId, Genesis, Height, MonotonicTime, SigningKey, Timestamp, Transaction, TransactionId,
+    ValidityWindow,
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::defects::{SecondSignatures, weaken_position};
+use super::endpoint::Endpoint;
+use super::history::Outcome;
+use super::library::Library;
+use super::{Context, is_removal};
+use crate::simulator::Defect;
+use crate::simulator::violation::{Checked, require};
+
+/// A later removal may abandon a transaction that no node has accepted within this time, which is one tick below 400 ms.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(375);
+/// After these times it may also abandon an accepted transaction, and an earlier removal.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const REMOVAL_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// What survives a restart.
+#[derive(Clone)]
+pub(super) struct ProcessConfig {
+    pub key: SigningKey,
+    pub genesis: Genesis,
+    pub chain_id: ChainId,
+    pub endpoint_count: usize,
+    pub route_orders: Vec<Vec<usize>>,
+    pub defect: Option<Defect>,
+}
+
+/// The use of the key, by the application and by the library.
+#[derive(Default)]
+pub(super) struct SigningLog {
+    pub transactions: Vec<Transaction>,
+    /// The `valid_from` of each submitted transaction.
+    pub submitted_times: BTreeSet<Timestamp>,
+}
+
+pub(super) struct Process {
+    config: ProcessConfig,
+    pub library: Library,
+    pub signing_log: Arc<Mutex<SigningLog>>,
+    /// The sessions that this process has opened, by ID.
+    sessions: BTreeMap<u64, Session>,
+    default_session: Option<Session>,
+    last_valid_from: Timestamp,
+    /// The application has stored these bytes, so they survive a restart.
+    unresolved: BTreeMap<TransactionId, Submission>,
+    /// These wait for the end of their windows.
+    scans: Vec<Transaction>,
+}
+
+struct Submission {
+    transaction: Transaction,
+    submitted_at: MonotonicTime,
+    window_ends_at: MonotonicTime,
+    /// A refusal says nothing about an earlier submission.
+    is_repeated: bool,
+}
+
+impl ProcessConfig {
+    fn build_library(&self) -> Library {
+        let second_signatures = (self.defect == Some(Defect::SignsAgain))
+            .then(|| SecondSignatures::new(self.key.clone(), self.chain_id));
+        Library::new(self.endpoint_count, &self.route_orders, self.genesis.block_interval, second_signatures)
+    }
+}
+
+impl Process {
+    pub fn new(config: ProcessConfig) -> Self {
+        let (signing_log, sessions, default_session, last_valid_from, unresolved, scans) = Default::default();
+        Self {
+            library: config.build_library(),
+            config,
+            signing_log,
+            sessions,
+            default_session,
+            last_valid_from,
+            unresolved,
+            scans,
+        }
+    }
+
+    pub fn iter_unresolved(&self) -> impl Iterator<Item = &Transaction> {
+        self.unresolved.values().map(|submission| &submission.transaction)
+    }
+
+    pub fn has_session(&self, transaction: &Transaction) -> bool {
+        self.find_session(transaction).is_some()
+    }
+
+    fn find_session(&self, transaction: &Transaction) -> Option<&Session> {
+        self.sessions.get(&transaction.get_session_position()?.session_id)
+    }
+
+    /// Loses the sessions, and submits the stored transactions again.
+    pub fn restart_process(&mut self, context: &mut Context<'_>) {
+        let wall = self.library.wall;
+        self.library.restart_process(self.config.build_library());
+        self.library.wall = wall;
+        (self.sessions, self.default_session, self.last_valid_from) = Default::default();
+        for submission in std::mem::take(&mut self.unresolved).into_values() {
+            self.submit_transaction(submission.transaction, true, context);
+        }
+    }
+
+    pub fn open_session(&mut self, context: &mut Context<'_>) -> Session {
+        let (ProcessConfig { key, chain_id, defect, .. }, log) =
+            (self.config.clone(), self.signing_log.clone());
+        let session = Session::new(context.rng.random(), move |position, window, payload: &[u8]| {
+            let position = weaken_position(defect, position, window, payload, &log.lock())?;
+            let result = Transaction::sign_in_session(&key, chain_id, position, window, payload);
+            result.inspect(|transaction| log.lock().transactions.push(transaction.clone()))
+        });
+        self.sessions.insert(session.get_session_id(), session.clone());
+        session
+    }
+
+    /// Signs in the default session, with a window that ends after `lifetime`.
+    pub fn sign_payload(
+        &mut self,
+        payload: &Payload,
+        lifetime: Duration,
+        context: &mut Context<'_>,
+    ) -> Transaction {
+        let valid_from = build_next_window(self.last_valid_from, self.library.wall).valid_from;
+        self.last_valid_from = valid_from;
+        let session = match self.default_session.take() {
+            Some(session) if session.can_continue(valid_from) => session,
+            Some(session) if context.defect != Some(Defect::NoTrailingCancel) => {
+                session.open_successor(context.rng.random())
+            }
+            _ => self.open_session(context),
+        };
+        self.sessions.insert(session.get_session_id(), session.clone());
+        let window = ValidityWindow { valid_from, expires_at: self.library.wall + lifetime };
+        self.default_session.insert(session).sign_payload(payload, window).expect("the windows ascend")
+    }
+
+    pub fn submit_transaction(
+        &mut self,
+        transaction: Transaction,
+        is_repeated: bool,
+        context: &mut Context<'_>,
+    ) {
+        let (window, position) = (transaction.get_window(), transaction.get_session_position());
+        let operation = Payload::from_bytes(transaction.get_payload()).map(|payload| payload.operation);
+        context.write_trace(format_args!(
+            "{transaction:?} is submitted: {position:?}, {window:?}, {operation:?}"
+        ));
+        context.history.record_resubmission(&transaction);
+        self.signing_log.lock().submitted_times.insert(window.valid_from);
+        let submission = Submission {
+            transaction: transaction.clone(),
+            submitted_at: context.now,
+            window_ends_at: context.now + (window.expires_at - self.library.wall),
+            is_repeated,
+        };
+        self.unresolved.insert(transaction.get_id(), submission);
+        let route = *self.library.routes.choose(context.rng).expect("a process has a route");
+        let event = match self.find_session(&transaction).cloned() {
+            Some(session) => Event::SubmittedInSession { route, transaction, session },
+            None => Event::Submitted { route, transaction },
+        };
+        self.library.handle_event(event, context);
+    }
+
+    /// Returns the transactions that have got an outcome.
+    pub fn run_step(
+        &mut self,
+        endpoints: &[Option<Endpoint>],
+        context: &mut Context<'_>,
+    ) -> Checked<Vec<(Transaction, Outcome)>> {
+        for (id, Submission { transaction, submitted_at, window_ends_at, .. }) in &self.unresolved {
+            let timeout = match (is_removal(transaction), self.library.accepted_ids.contains(id)) {
+                (true, _) => REMOVAL_CONFIRMATION_TIMEOUT,
+                (false, true) => CONFIRMATION_TIMEOUT,
+                (false, false) => ACCEPTANCE_TIMEOUT,
+            };
+            let has_ended =
+                *window_ends_at <= context.now || transaction.get_window().expires_at <= self.library.wall;
+            // A second signature supersedes the first by design.
+            if has_ended
+                || context.defect == Some(Defect::SignsAgain)
+                || *submitted_at + timeout <= context.now
+            {
+                context.history.allow_abandonment(transaction);
+            }
+        }
+        let mut outcomes = Vec::new();
+        for (id, resolution) in self.library.run_step(endpoints, context)? {
+            context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
+            // The library has signed any other itself.
+            let Some(Submission { transaction, is_repeated, .. }) = self.unresolved.remove(&id) else {
+                continue;
+            };
+            context.history.allow_abandonment(&transaction);
+            match resolution {
+                // The confirmation may be that of another ID.
+                Resolution::Confirmed(_) | Resolution::Superseded(_)
+                    if context.defect == Some(Defect::SignsAgain) => {}
+                Resolution::Confirmed(height) => outcomes.push((transaction, Outcome::Confirmed(height))),
+                Resolution::Refused(_) if !is_repeated => outcomes.push((transaction, Outcome::Refused)),
+                Resolution::Refused(_) | Resolution::WindowEnded => self.scans.push(transaction),
+                Resolution::Superseded(successor_id) => {
+                    context.count_effect("early resolutions");
+                    let height = context.checker.get_inclusion_height(successor_id);
+                    require!(
+                        height.is_some(),
+                        WrongOutcome,
+                        "{successor_id:?} is in no block, and supersedes {id:?}"
+                    );
+                    let scanned_height = height.filter(|_| context.defect != Some(Defect::ExpiryWithoutScan));
+                    outcomes
+                        .push((transaction, scan_blocks(id, scanned_height.unwrap_or_default(), context)));
+                }
+            }
+        }
+        let (height, time) = (context.checker.get_height(), context.checker.get_block_time());
+        let ended = self.scans.extract_if(.., |transaction| transaction.get_window().expires_at <= time);
+        outcomes
+            .extend(ended.map(|transaction| {
+                (transaction.clone(), scan_blocks(transaction.get_id(), height, context))
+            }));
+        outcomes
+            .iter()
+            .try_for_each(|(transaction, outcome)| context.check_outcome(transaction.get_id(), *outcome))?;
+        Ok(outcomes)
+    }
+}
+
+fn scan_blocks(id: TransactionId, last_height: Height, context: &Context<'_>) -> Outcome {
+    let height = context.checker.get_inclusion_height(id).filter(|height| *height <= last_height);
+    height.map_or(Outcome::Expired, Outcome::Confirmed)
+}
