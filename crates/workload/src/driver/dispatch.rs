@@ -23,6 +23,7 @@ use super::endpoints::Endpoints;
 use super::recorder::{Event, RequestEvent, Resolution, Step};
 use super::schedule::Batch;
 use super::signing::{Query, Request, RequestContent, Signer};
+use super::signing_times::UnresolvedCounts;
 use crate::report::{RequestKey, RunDescription};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
@@ -49,6 +50,8 @@ pub(super) struct Dispatch {
     events: Sender<Event>,
     /// The highest height that each account has been shown.
     shown_heights: Arc<[AtomicU64]>,
+    /// The direct connections leave them alone, because a presigned schedule must repeat exactly.
+    unresolved_counts: UnresolvedCounts,
 }
 
 /// The state of one client thread, or of the direct connections. Each request in the library holds one reference.
@@ -69,10 +72,11 @@ impl Dispatch {
         account_count: u32,
         clock: RunClock,
         signer: Arc<Signer>,
+        unresolved_counts: UnresolvedCounts,
     ) -> (Self, Receiver<Event>, watch::Sender<()>) {
         let ((events, receiver), (stop_sender, stop_signal)) = (unbounded(), watch::channel(()));
         let shown_heights = (0..account_count).map(|_| AtomicU64::new(0)).collect();
-        (Self { clock, signer, stop_signal, events, shown_heights }, receiver, stop_sender)
+        (Self { clock, signer, stop_signal, events, shown_heights, unresolved_counts }, receiver, stop_sender)
     }
 
     pub fn create_dispatcher(&self, endpoints: Endpoints) -> Dispatcher {
@@ -253,6 +257,9 @@ impl Dispatcher {
             .submit_traced_transaction(transaction);
         async move {
             let (outcome, trace) = outcome.await;
+            if !matches!(outcome, Outcome::Unknown(_)) {
+                dispatcher.shared.unresolved_counts.record_outcome(key.account);
+            }
             let convert_time = |time: Instant| (time - dispatcher.shared.clock.start).as_micros() as u64;
             let accepted_at_us = trace.accepted_at.map(convert_time);
             let delivery =

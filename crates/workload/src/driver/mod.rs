@@ -162,8 +162,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let signer = Arc::new(signer);
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
     let monitor = Monitor::start_polling(&endpoints, clock, is_first_part);
+    let unresolved_counts = schedule.session_tails.unresolved_counts.clone();
     let batches = schedule.start_signing(&signer, signatures, clock)?;
-    let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock, signer);
+    let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock, signer, unresolved_counts);
     let create_dispatcher = || Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses)?));
     let start_senders = || DirectSenders::start_senders(create_dispatcher()?, addresses, options);
     let direct_senders = options.presign.then(start_senders).transpose()?;
