@@ -18,4 +18,6 @@ therefore never gets it, and gossip names no predecessor of a transaction.
 
 A fix needs a predecessor per transaction in the gossip format, and a pull for it.
 
-**Test.** `checks/known_issues/restart-reorders-post-dated-payments`.
+**Test.** `checks/reproductions/restart-reorders-post-dated-payments`.
+
+**Resolution.** A proposer that lacks the first payment of a client session cannot include the second. The script signs in a session, compares indexes as well as heights, and passes. See [the ports](session-ports.md).
