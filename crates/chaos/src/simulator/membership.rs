@@ -23,11 +23,11 @@ use super::simulation::Simulation;
 const MIN_VALIDATOR_COUNT: usize = 4;
 
 /// The intervals give height windows from the largest to the smallest.
-fn draw_parameter_change(rng: &mut ChaCha8Rng) -> ParameterChange {
-    ParameterChange {
-        block_interval_us: choose_item(rng, &[None, Some(40_000), Some(100_000), Some(400_000)]),
-        settings: encode_settings(&[Setting::Fee(choose_item(rng, &[0, 1, 20]))]),
-    }
+fn draw_parameter_change(rng: &mut ChaCha8Rng, changes_deposit: bool) -> ParameterChange {
+    let block_interval_us = choose_item(rng, &[None, Some(40_000), Some(100_000), Some(400_000)]);
+    let mut settings = vec![Setting::Fee(choose_item(rng, &[0, 1, 20]))];
+    settings.extend(changes_deposit.then(|| Setting::Deposit(choose_item(rng, &[0, 1, 5]))));
+    ParameterChange { block_interval_us, settings: encode_settings(&settings) }
 }
 
 impl Simulation<'_> {
@@ -96,7 +96,7 @@ impl Simulation<'_> {
         let removed =
             committee.validators.as_slice().iter().map(|it| it.public_key).sample(rng, removed_count);
         let change = if self.plan.has_fault(Fault::ParameterChange) && choose_item(rng, &[false, true]) {
-            ValidatorChange::from_parameters(committee, draw_parameter_change(rng))
+            ValidatorChange::from_parameters(committee, draw_parameter_change(rng, self.options.has_sessions))
         } else {
             ValidatorChange::new(committee, removed, added)
         };
