@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use humantime::format_duration;
 use jonquil_client::changes::{describe_change, format_issuer};
-use jonquil_exchange::{Asset, AssetDefinition, AssetId, ChainParameters, Market, Setting, encode_settings};
+use jonquil_exchange::{
+    Asset, AssetDefinition, AssetId, ChainParameters, MarketSizes, Setting, encode_settings,
+};
 use jonquil_node::write_json_file;
 use jonquil_types::ParameterChange;
 use serde_json::json;
@@ -115,7 +117,7 @@ fn parse_market(text: &str, parameters: &ChainParameters) -> Result<Setting> {
     let market = find_asset(parameters, asset)?
         .checked_sub(1)
         .context("asset 0 is the quote asset of every market")?;
-    Ok(Setting::Market(Market {
+    Ok(Setting::Market(MarketSizes {
         market,
         tick_size: tick.parse().context("tick")?,
         lot_size: lot.parse().context("lot")?,

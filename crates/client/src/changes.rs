@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use humantime::format_duration;
-use jonquil_exchange::{AssetDefinition, ChainParameters, Market, QUOTE_ASSET, Setting, decode_settings};
+use jonquil_exchange::{
+    AssetDefinition, ChainParameters, MarketSizes, QUOTE_ASSET, Setting, decode_settings,
+};
 use jonquil_types::{
     Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, ValidatorChange,
 };
@@ -54,10 +56,17 @@ fn describe_parameter_change(change: &ParameterChange) -> Result<String> {
                 format_issuer(&it)
             )
         }
-        Setting::Market(Market { market, tick_size, lot_size }) => {
+        Setting::Market(MarketSizes { market, tick_size, lot_size }) => {
             let asset = u32::from(market) + 1;
             format!("list market {market} for asset {asset} with tick {tick_size} and lot {lot_size}\n")
         }
+        Setting::PriceScale(market, scale) => format!("set the price scale of market {market} to {scale}\n"),
+        Setting::TradingFees { market, maker_fee_ppm, taker_fee_ppm } => {
+            format!(
+                "set the fees of market {market} to maker {maker_fee_ppm} ppm, taker {taker_fee_ppm} ppm\n"
+            )
+        }
+        Setting::MarketStatus(market, status) => format!("set the status of market {market} to {status}\n"),
         Setting::Fee(fee) => format!("set fee to {fee}\n"),
         Setting::Deposit(deposit) => format!("set deposit to {deposit}\n"),
         Setting::FeeAccount(address) => format!("set fee_account to {address}\n"),

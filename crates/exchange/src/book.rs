@@ -104,10 +104,10 @@ impl Ledger<'_, '_> {
         if resting_quantity > 0 {
             self.insert_order(NewOrder { quantity: resting_quantity, ..order });
         }
-        let (paid_asset, held) = order.level.compute_hold(resting_quantity);
+        let (paid_asset, held) = self.compute_hold(order.level, resting_quantity);
         let debit = Balance { free: taker.paid_amount + held, held: 0 };
         self.change_balance(order.owner, paid_asset, Balance { free: 0, held }, debit);
-        let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
+        let received_asset = get_counterpart(order.level).get_held_asset();
         self.credit_free(order.owner, received_asset, taker.received_amount);
         let Taker { fills, self_trade_order_ids, is_truncated, .. } = taker;
         if is_truncated {
@@ -184,17 +184,20 @@ impl Ledger<'_, '_> {
 
     fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, order: Order, quantity: u64) {
         let level_id = order.level;
-        let (maker_asset, maker_amount) = level_id.compute_hold(quantity);
-        let (taker_asset, taker_amount) = get_counterpart(level_id).compute_hold(quantity);
-        let maker_debit = Balance { free: 0, held: maker_amount };
-        self.change_balance(maker.owner, maker_asset, Balance::default(), maker_debit);
-        self.credit_free(maker.owner, taker_asset, taker_amount);
+        let (maker_asset, maker_amount) = self.compute_hold(level_id, quantity);
+        let (taker_asset, taker_amount) = self.compute_hold(get_counterpart(level_id), quantity);
+        // Each side receives what the other pays.
+        let fees = self.get_market(level_id.market).rules.compute_fees(maker_amount, taker_amount);
+        let (rebate, maker_debit) =
+            (Balance { free: fees.maker_rebate.into(), held: 0 }, Balance { free: 0, held: maker_amount });
+        self.change_balance(maker.owner, maker_asset, rebate, maker_debit);
+        self.credit_free(maker.owner, taker_asset, taker_amount - u128::from(fees.maker_fee));
         taker.remaining_quantity -= quantity;
         taker.paid_amount += taker_amount;
-        taker.received_amount += maker_amount;
+        taker.received_amount += maker_amount - u128::from(fees.taker_fee);
         let QueueEntry { owner: maker, order_id: maker_order_id } = maker;
         let LevelId { market, side: maker_side, price } = level_id;
-        taker.fills.push(Fill { maker, maker_order_id, maker_side, price, quantity });
+        taker.fills.push(Fill { maker, maker_order_id, maker_side, price, quantity, fees });
         let trade = Trade {
             transaction_index: self.transaction_index,
             taker: taker.owner,
@@ -205,12 +208,14 @@ impl Ledger<'_, '_> {
             price,
             quantity,
             maker_remaining_quantity: order.quantity - quantity,
+            fees,
         };
         self.trades.push((market, trade));
     }
 
     fn release_hold(&mut self, owner: Address, order: Order) {
-        let (asset, amount) = order.level.compute_hold(order.quantity);
+        self.load_market(order.level.market);
+        let (asset, amount) = self.compute_hold(order.level, order.quantity);
         let (credit, debit) = (Balance { free: amount, held: 0 }, Balance { free: 0, held: amount });
         self.change_balance(owner, asset, credit, debit);
     }

@@ -3,6 +3,8 @@
 //! Released clients reject a receipt with further bytes, so these are events, in the topics above those of the markets.
 //! See `journal/charges.md`.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{Address, BlockEvents, EventTopic, encode_value};
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::ledger::Ledger;
 use crate::schema::decode_amount;
-use crate::{AssetId, DecodeError, MarketId, QUOTE_ASSET};
+use crate::{AssetId, DecodeError, FillFees, MarketId, QUOTE_ASSET, Trade};
 
 /// Its events are a list of [`FeeIncome`].
 pub const FEE_INCOME_TOPIC: EventTopic = 1 << MarketId::BITS;
@@ -113,16 +115,33 @@ impl ChargeList {
     }
 
     /// Adds the topics, which follow those of the markets in `events`.
-    pub fn write_events(self, fee_account: Address, events: &mut BlockEvents) {
-        if self.fee_sum > 0 {
-            let income = FeeIncome { account: fee_account, asset: QUOTE_ASSET, amount: self.fee_sum };
-            events.push_topic(FEE_INCOME_TOPIC, encode_value(&vec![income]));
+    pub fn write_events(self, incomes: &[FeeIncome], events: &mut BlockEvents) {
+        if !incomes.is_empty() {
+            events.push_topic(FEE_INCOME_TOPIC, encode_value(&incomes));
         }
         (FIRST_CHARGES_TOPIC..).zip(self.pages).for_each(|(topic, page)| events.push_topic(topic, page));
     }
 }
 
 impl Ledger<'_, '_> {
+    /// Credits the trading fees of the block to `account`, once per asset. Returns its whole income by ascending asset.
+    pub(crate) fn collect_fees(&mut self, account: Address, charges: &ChargeList) -> Vec<FeeIncome> {
+        let mut sums = BTreeMap::<AssetId, u128>::new();
+        for (market, Trade { maker_side, fees, .. }) in &self.trades {
+            if *fees != FillFees::default() {
+                *sums.entry(maker_side.get_paid_asset(*market)).or_default() +=
+                    u128::from(fees.taker_fee - fees.maker_rebate);
+                *sums.entry(maker_side.get_opposite().get_paid_asset(*market)).or_default() +=
+                    u128::from(fees.maker_fee);
+            }
+        }
+        sums.iter().for_each(|(&asset, &amount)| self.credit_free(account, asset, amount));
+        // Each transaction has credited its own fee.
+        *sums.entry(QUOTE_ASSET).or_default() += charges.fee_sum;
+        let incomes = sums.into_iter().map(|(asset, amount)| FeeIncome { account, asset, amount });
+        incomes.filter(|income| income.amount > 0).collect()
+    }
+
     /// Returns the charges of the current transaction, and resets them for the next.
     pub(crate) fn take_charges(&mut self) -> Charges {
         let (fee, change) = (std::mem::take(&mut self.paid_fee), std::mem::take(&mut self.deposit_change));

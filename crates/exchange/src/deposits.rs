@@ -128,6 +128,11 @@ impl Ledger<'_, '_> {
         level.side == Side::Buy && self.needs_balance_deposit(self.account, level.market + 1)
     }
 
+    pub(crate) fn read_order_refund(&self, order: Order) -> u128 {
+        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
+        QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit.into()
+    }
+
     /// Checks that the current account can pay the deposits of `order` beside its hold, once `replaced` is cancelled.
     pub(crate) fn check_order_deposit(
         &self,
@@ -137,7 +142,7 @@ impl Ledger<'_, '_> {
         if self.deposit == 0 {
             return Ok(());
         }
-        let compute_quote_hold = |level: LevelId, quantity| match level.compute_hold(quantity) {
+        let compute_quote_hold = |level: LevelId, quantity| match self.compute_hold(level, quantity) {
             (QUOTE_ASSET, amount) => amount,
             _ => 0,
         };
@@ -146,9 +151,7 @@ impl Ledger<'_, '_> {
             + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()));
         let shortfall = required.saturating_sub(self.get_balance(self.account, QUOTE_ASSET).free);
         let covers_shortfall = |old: Order| {
-            let value = self.overlay.get_value(&old.level.build_queue_key(old.sequence));
-            let refund = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit;
-            compute_quote_hold(old.level, old.quantity) + u128::from(refund) >= shortfall
+            compute_quote_hold(old.level, old.quantity) + self.read_order_refund(old) >= shortfall
         };
         require_condition(
             shortfall == 0 || replaced.is_some_and(covers_shortfall),

@@ -11,7 +11,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LEVEL_TAG, Level, LevelId, build_balance_key, convert_price_rank, decode_value};
-use crate::{AccountList, DecodeError, Link, MarketId, OrderId, Position, QUOTE_ASSET, Side};
+use crate::{AccountList, DecodeError, Link, MarketId, Position, QUOTE_ASSET, Side, Trade};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -23,29 +23,6 @@ pub struct MarketEvents {
     /// Each taker and maker of `trades` once, in order of appearance, with the link of its [`AccountList::Fills`].
     #[serde(skip)]
     pub traders: Vec<(Address, Link)>,
-}
-
-/// A fill with both of its accounts, at the price of the resting order.
-#[serde_as]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Trade {
-    /// The index of the taker's transaction in the block.
-    pub transaction_index: u32,
-    pub taker: Address,
-    #[serde_as(as = "DisplayFromStr")]
-    pub taker_order_id: OrderId,
-    pub maker: Address,
-    #[serde_as(as = "DisplayFromStr")]
-    pub maker_order_id: OrderId,
-    pub maker_side: Side,
-    #[serde_as(as = "DisplayFromStr")]
-    pub price: u64,
-    #[serde_as(as = "DisplayFromStr")]
-    pub quantity: u64,
-    /// 0 if this trade closed the resting order.
-    #[serde_as(as = "DisplayFromStr")]
-    pub maker_remaining_quantity: u64,
 }
 
 /// A price level after the block. A `quantity` of 0 removes the level.

@@ -17,8 +17,8 @@ use crate::schema::{
     DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key,
 };
 use crate::{
-    AssetId, Charges, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt,
-    StateLimits, TimeInForce, decode_payload, iter_named_accounts,
+    AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderId, Parameters, PayloadView,
+    QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload, iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -115,6 +115,8 @@ impl Exchange {
                 ledger.transaction_index += 1;
             }
         }
+        let fee_account = parameters.filter(|_| ledger.has_version_5()).map(|it| it.fee_account);
+        let incomes = fee_account.map(|account| ledger.collect_fees(account, &charges));
         if !ledger.is_version_1() {
             ledger.close_cancel_log();
             if let Some(change) = block.get_metadata().get_parameter_change() {
@@ -123,8 +125,8 @@ impl Exchange {
         }
         let mut receipts = receipts.encode_receipts();
         receipts.events = ledger.build_events(block.get_height());
-        if let Some(parameters) = parameters.filter(|_| block.get_rules_version() >= RulesVersion::V5) {
-            charges.write_events(parameters.fee_account, &mut receipts.events);
+        if let Some(incomes) = incomes {
+            charges.write_events(&incomes, &mut receipts.events);
         }
         receipts
     }
@@ -148,6 +150,7 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.initialize_order_counts();
     ledger.initialize_supplies();
     ledger.cancel_expired_orders();
+    ledger.cancel_closed_orders();
     // Those refunds belong to no transaction.
     ledger.deposit_change = 0;
 }
@@ -342,7 +345,7 @@ impl TransactionContext<'_, '_, '_> {
         if let Some(reason) = order.exceeded_limit {
             require_condition(self.ledger.find_crossing_level(order.level).is_some(), reason)?;
         }
-        let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
+        let received_asset = get_counterpart(order.level).get_held_asset();
         let can_receive = self.ledger.can_have_balance(order.owner, received_asset);
         require_condition(can_receive, FailureReason::StateFull)?;
         Ok(self.ledger.execute_order(order))
@@ -378,21 +381,30 @@ impl TransactionContext<'_, '_, '_> {
         force_post_only: bool,
     ) -> Result<(), FailureReason> {
         let NewOrder { owner, order_id, level, quantity, time_in_force, .. } = order;
+        let Market { tick_size, rules, .. } = *self.ledger.get_market(level.market);
+        let may_cross = !force_post_only && time_in_force != TimeInForce::PostOnly;
+        rules.status.check_new_order(may_cross)?;
         self.ledger.check_deadline()?;
         require_condition(level.price > 0 && quantity > 0, FailureReason::ZeroAmount)?;
-        let tick_size = self.ledger.get_market(level.market).tick_size;
         require_condition(level.price.is_multiple_of(tick_size), FailureReason::InvalidPrice)?;
         self.check_lot_size(level.market, quantity)?;
-        level.price.checked_mul(quantity).ok_or(FailureReason::Overflow)?;
+        require_condition(
+            rules.compute_quote_amount(level.price, quantity) <= u64::MAX.into(),
+            FailureReason::Overflow,
+        )?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)
             || self.ledger.overlay.get_value(&build_order_key(owner, order_id)).is_none();
         require_condition(is_id_available, FailureReason::DuplicateOrderId)?;
-        let (asset, hold) = level.compute_hold(quantity);
-        let released = replaced.map_or(0, |(_, old)| old.level.compute_hold(old.quantity).1);
+        let (asset, hold) = rules.compute_hold(level, quantity);
+        let released = replaced.map_or(0, |(_, old)| rules.compute_hold(old.level, old.quantity).1);
         let available = self.ledger.get_balance(owner, asset).free + released;
-        require_condition(hold <= available, FailureReason::InsufficientBalance)?;
+        let covers_hold =
+            |(_, old)| asset == QUOTE_ASSET && hold <= available + self.ledger.read_order_refund(old);
+        require_condition(
+            hold <= available || replaced.is_some_and(covers_hold),
+            FailureReason::InsufficientBalance,
+        )?;
         self.ledger.check_order_deposit(order, replaced.map(|(_, old)| old))?;
-        let may_cross = !force_post_only && time_in_force != TimeInForce::PostOnly;
         require_condition(
             may_cross || self.ledger.find_crossing_level(level).is_none(),
             FailureReason::PostOnlyCrosses,

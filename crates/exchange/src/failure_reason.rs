@@ -76,13 +76,19 @@ pub enum FailureReason {
         "the signer has no account and cannot get one, so the transaction is in no history and voids nothing"
     )]
     NoAccount,
+    #[error("the market admits only post-only orders")]
+    MarketPostOnly,
+    #[error("the market admits only cancels and reductions")]
+    MarketCancelOnly,
+    #[error("the market is closed")]
+    MarketClosed,
     /// A reason of a later release, with its code. That is 255 if only its name was received.
     #[error("reason {0}, which this release does not know")]
     Unknown(u8),
 }
 
 /// Each reason with its name. The index is the certified code, so new reasons go at the end.
-const KNOWN_REASONS: [(FailureReason, &str); 27] = [
+const KNOWN_REASONS: &[(FailureReason, &str)] = &[
     (FailureReason::InsufficientFee, "insufficient_fee"),
     (FailureReason::MalformedPayload, "malformed_payload"),
     (FailureReason::SmallOrderRecipient, "small_order_recipient"),
@@ -110,6 +116,9 @@ const KNOWN_REASONS: [(FailureReason, &str); 27] = [
     (FailureReason::ForbiddenOperation, "forbidden_operation"),
     (FailureReason::InsufficientDeposit, "insufficient_deposit"),
     (FailureReason::NoAccount, "no_account"),
+    (FailureReason::MarketPostOnly, "market_post_only"),
+    (FailureReason::MarketCancelOnly, "market_cancel_only"),
+    (FailureReason::MarketClosed, "market_closed"),
 ];
 
 impl FailureReason {

@@ -9,7 +9,8 @@ use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
 use crate::deadlines::DeadlineSummary;
 use crate::schema::{
-    Balance, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key, decode_value, encode_inline,
+    Balance, LevelId, MARKET_RULES_TAG, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key,
+    decode_value, encode_inline,
 };
 use crate::{AssetId, FailureReason, Market, MarketId, QUOTE_ASSET, Side, StateLimits, Trade};
 
@@ -116,13 +117,21 @@ impl<'a, 'state> Ledger<'a, 'state> {
     fn read_market(&mut self, market: MarketId) -> bool {
         let index = usize::from(market);
         self.markets.resize(self.markets.len().max(index + 1), None);
-        self.markets[index] =
-            Market::from_entry(market, self.get_entry(&build_numbered_key(MARKET_TAG, market)));
+        self.markets[index] = Market::from_entries(
+            market,
+            self.get_entry(&build_numbered_key(MARKET_TAG, market)),
+            self.get_entry(&build_numbered_key(MARKET_RULES_TAG, market)),
+        );
         self.markets[index].is_some()
     }
 
     pub fn get_market(&self, market: MarketId) -> &Market {
         self.markets[usize::from(market)].as_ref().expect("load_market has found the market")
+    }
+
+    /// Returns the asset and the amount that `quantity` holds at `level`, whose market is loaded.
+    pub fn compute_hold(&self, level: LevelId, quantity: u64) -> (AssetId, u128) {
+        self.get_market(level.market).rules.compute_hold(level, quantity)
     }
 
     pub fn get_entry<T: BorshDeserialize>(&self, key: &[u8]) -> Option<T> {

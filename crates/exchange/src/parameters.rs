@@ -11,12 +11,12 @@ use serde_with::{DisplayFromStr, DurationMicroSeconds, serde_as};
 
 use crate::query::decode_entries;
 use crate::schema::{
-    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
-    build_numbered_key, decode_value, get_key_suffix,
+    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, QUEUE_TAG, STATE_LIMITS_KEY,
+    SUPPLY_TAG, build_numbered_key, decode_value, get_key_suffix,
 };
 use crate::{
-    AssetId, DecodeError, MAX_ASSET_COUNT, MarketId, Parameters, ParametersQuery, Query, RangeRequest,
-    StateLimits, StateLimitsQuery,
+    AssetId, DecodeError, MAX_ASSET_COUNT, Market, MarketId, Parameters, ParametersQuery, Query,
+    RangeRequest, StateLimits, StateLimitsQuery,
 };
 
 #[serde_as]
@@ -60,35 +60,19 @@ pub struct AssetDefinition {
     pub issuer: Option<Address>,
 }
 
-#[serde_as]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Market {
-    pub market: MarketId,
-    /// The price of a new order is a multiple of it. In the state, 0 marks a number without a market.
-    #[serde_as(as = "DisplayFromStr")]
-    pub tick_size: u64,
-    /// The quantity of a new or reduced order is a multiple of it.
-    #[serde_as(as = "DisplayFromStr")]
-    pub lot_size: u64,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChainParametersQuery {
     /// The state has the block interval only after a change of it.
     pub genesis_interval: Duration,
 }
 
-impl Market {
-    /// Decodes the state's entry for a `market` below `market_count`. A market of the genesis has none.
-    pub(crate) fn from_entry(market: MarketId, entry: Option<Self>) -> Option<Self> {
-        Some(entry.unwrap_or(Self { market, tick_size: 1, lot_size: 1 })).filter(|it| it.tick_size > 0)
-    }
-}
-
 impl ChainParameters {
     pub fn find_market(&self, market: MarketId) -> Option<&Market> {
-        self.markets.iter().find(|it| it.market == market)
+        self.search_market(market).ok().map(|index| &self.markets[index])
+    }
+
+    pub(crate) fn search_market(&self, market: MarketId) -> Result<usize, usize> {
+        self.markets.binary_search_by_key(&market, |it| it.market)
     }
 
     /// Ignores the case of `symbol`.
@@ -99,14 +83,20 @@ impl ChainParameters {
 
 /// Whether `market` is listed. It reads two entries, whatever the number of markets.
 pub fn has_market(state: &State, market: MarketId) -> Result<bool, DecodeError> {
-    let entry = state.get_value(&build_numbered_key(MARKET_TAG, market)).map(decode_value).transpose()?;
+    let sizes = state.get_value(&build_numbered_key(MARKET_TAG, market)).map(decode_value).transpose()?;
     Ok(market < ParametersQuery.read_state(state)?.market_count
-        && Market::from_entry(market, entry).is_some())
+        && Market::from_entries(market, sizes, None).is_some())
 }
 
+pub fn has_open_orders(state: &State, market: MarketId) -> bool {
+    let prefix = build_numbered_key(QUEUE_TAG, market);
+    state.iter_from(&prefix).next().is_some_and(|(key, _)| key.starts_with(&prefix))
+}
+
+/// Ignores the entry whose key is the tag alone.
 fn decode_numbered<T: BorshDeserialize>(range: &VerifiedRange) -> Result<BTreeMap<u16, T>, DecodeError> {
-    decode_entries(range, |key, value| Ok((u16::from_be_bytes(get_key_suffix(key)?), decode_value(value)?)))
-        .map(BTreeMap::from_iter)
+    let numbered = range.entries.iter().filter_map(|(key, value)| Some((get_key_suffix(key).ok()?, value)));
+    numbered.map(|(number, value)| Ok((u16::from_be_bytes(number), decode_value(value)?))).collect()
 }
 
 impl Query for ChainParametersQuery {
@@ -127,7 +117,9 @@ impl Query for ChainParametersQuery {
             definition: definitions.remove(&asset).unwrap_or_default(),
             supply: supplies.remove(&asset),
         };
-        let build_market = |market| Market::from_entry(market, markets.remove(&market));
+        let mut rules = decode_numbered(&ranges[1])?;
+        let build_market =
+            |market| Market::from_entries(market, markets.remove(&market), rules.remove(&market));
         let interval_us = decode_entries(&ranges[5], |_, value| decode_value(value))?.pop();
         let deposit_entry = ranges[0].entries.iter().find(|(key, _)| key == DEPOSIT_KEY);
         Ok(ChainParameters {

@@ -378,4 +378,4 @@ macro_rules! implement_text_form {
     )*};
 }
 
-implement_text_form!(Side, TimeInForce, BatchMode);
+implement_text_form!(Side, TimeInForce, BatchMode, crate::MarketStatus);

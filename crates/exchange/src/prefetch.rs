@@ -57,7 +57,7 @@ fn uses_order_count(item: &Operation) -> bool {
 /// Returns the keys that cancelling `order` writes, except its own.
 fn list_cancel_keys(owner: Address, Order { level, sequence, .. }: Order) -> [InlineBytes; 3] {
     [
-        build_balance_key(owner, level.compute_hold(0).0),
+        build_balance_key(owner, level.get_held_asset()),
         level.build_level_key(),
         level.build_queue_key(sequence),
     ]

@@ -1,12 +1,11 @@
 //! The result of one transaction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::Address;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::batch::read_batch_list;
-use crate::{DecodeError, FailureReason, GrantId, LinkedReceipt, OrderId, Side};
+use crate::{DecodeError, FailureReason, Fill, GrantId, LinkedReceipt, OrderId};
 
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -48,21 +47,6 @@ pub enum Receipt {
         #[serde_as(as = "DisplayFromStr")]
         grant_id: GrantId,
     },
-}
-
-/// One trade between the signer and a resting order, at the price of the resting order.
-#[serde_as]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Fill {
-    pub maker: Address,
-    #[serde_as(as = "DisplayFromStr")]
-    pub maker_order_id: OrderId,
-    pub maker_side: Side,
-    #[serde_as(as = "DisplayFromStr")]
-    pub price: u64,
-    #[serde_as(as = "DisplayFromStr")]
-    pub quantity: u64,
 }
 
 impl Receipt {

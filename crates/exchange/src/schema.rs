@@ -11,6 +11,7 @@
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
+//! | `7 ‖ market` | [`MarketRules`](crate::MarketRules), unless they are the default. Released clients ignore them in the range of key `7` |
 //! | `8 ‖ address` | The number of open orders as a `u32`, unless it is 0 |
 //! | `9` | [`CancelLog`](crate::cancel_log::CancelLog) |
 //! | `10 ‖ address ‖ grant ID` | The head page of a signer's cancel log; the account's own key has grant ID 0 |
@@ -20,17 +21,18 @@
 //! | `14` | The greatest deadline whose orders were removed |
 //! | `15 ‖ asset` | [`AssetDefinition`](crate::AssetDefinition), once a change has set it |
 //! | `16 ‖ asset` | The supply as a `u128` |
-//! | `17 ‖ market` | [`Market`](crate::Market), from the first parameter change on |
+//! | `17 ‖ market` | [`MarketSizes`](crate::MarketSizes), from the first parameter change on |
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
 //! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
 //! | `21 ‖ key` | The deposit of the trade key or the deadline with that key as a `u64`, which its account has paid |
 //! | `22` | The accounts that signers have got in a row without room for one, as a `u64` |
+//! | `23 ‖ market` | Nothing. It exists until the orders of a closed market are cancelled |
 //! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.
-//! Only version 5 and later write deposits and key `22`.
+//! Only version 5 and later write deposits, market rules and the keys from `22` on.
 
 use std::io::{self, Read};
 
@@ -47,10 +49,11 @@ pub const DEPOSIT_KEY: &[u8] = &[0, 1];
 pub const BALANCE_TAG: u8 = 1;
 pub const ORDER_TAG: u8 = 2;
 pub const LEVEL_TAG: u8 = 3;
-const QUEUE_TAG: u8 = 4;
+pub const QUEUE_TAG: u8 = 4;
 const GRANT_TAG: u8 = 5;
 const GRANT_COUNTERS_TAG: u8 = 6;
 pub const STATE_LIMITS_KEY: &[u8] = &[7];
+pub const MARKET_RULES_TAG: u8 = 7;
 pub const ORDER_COUNT_TAG: u8 = 8;
 pub const CANCEL_LOG_KEY: &[u8] = &[9];
 pub const HEAD_PAGE_TAG: u8 = 10;
@@ -66,6 +69,7 @@ const ALIAS_TAG: u8 = 19;
 pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
 pub const ENTRY_DEPOSIT_TAG: u8 = 21;
 pub const RESERVE_ACCOUNT_COUNT_KEY: &[u8] = &[22];
+pub const CLOSING_MARKET_TAG: u8 = 23;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -300,12 +304,8 @@ impl LevelId {
         self.build_key(QUEUE_TAG, &sequence.to_be_bytes())
     }
 
-    /// Returns the asset and the amount that `quantity` holds at this level.
-    pub fn compute_hold(self, quantity: u64) -> (AssetId, u128) {
-        match self.side {
-            Side::Buy => (crate::QUOTE_ASSET, u128::from(self.price) * u128::from(quantity)),
-            Side::Sell => (self.market + 1, quantity.into()),
-        }
+    pub fn get_held_asset(self) -> AssetId {
+        self.side.get_paid_asset(self.market)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The exchange's part of a parameter change.
 //!
 //! Any other change voids the approvals of a pending one. So settings that are valid for the parameters of their
-//! epoch are still valid when they execute.
+//! epoch are still valid when they execute, unless they require an empty book that has since got an order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::VerifiedRange;
@@ -9,12 +9,12 @@ use jonquil_types::{Address, ParameterChange};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
-    build_numbered_key,
+    ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_RULES_TAG, MARKET_TAG, PARAMETERS_KEY,
+    STATE_LIMITS_KEY, SUPPLY_TAG, build_numbered_key, encode_inline,
 };
 use crate::{
-    Asset, AssetDefinition, AssetId, ChainParameters, ChainParametersQuery, MAX_ASSET_COUNT, Market,
-    MarketId, Query, RangeRequest,
+    Asset, AssetDefinition, AssetId, ChainParameters, ChainParametersQuery, MAX_ASSET_COUNT, MAX_FEE_PPM,
+    MAX_PRICE_SCALE, Market, MarketId, MarketRules, MarketSizes, MarketStatus, Query, RangeRequest,
 };
 
 pub const MAX_SYMBOL_LENGTH: usize = 12;
@@ -26,14 +26,21 @@ pub const MAX_DECIMALS: u8 = 18;
 pub enum Setting {
     /// Adds the asset if its number is `asset_count`, and otherwise replaces its definition.
     Asset(AssetId, AssetDefinition),
-    /// Lists the market, or changes its sizes. Open orders stay as they are.
-    Market(Market),
+    /// Lists the market, or changes its sizes. Its rules and open orders stay as they are.
+    Market(MarketSizes),
     Fee(u64),
     FeeAccount(Address),
     MaxStateEntries(u64),
     MaxAccountOrders(u32),
     /// The deposit for each new state entry. Those that were paid keep their amount.
     Deposit(u64),
+    PriceScale(MarketId, u64),
+    TradingFees {
+        market: MarketId,
+        maker_fee_ppm: i32,
+        taker_fee_ppm: u32,
+    },
+    MarketStatus(MarketId, MarketStatus),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +63,32 @@ pub enum SettingError {
     ZeroValue(&'static str),
     #[error("the {0} {1} is a small-order key, for which anyone can sign")]
     SmallOrderAddress(&'static str, Address),
+    #[error("market {0} is not listed")]
+    UnlistedMarket(MarketId),
+    #[error("expected a price scale that is a power of ten up to {MAX_PRICE_SCALE}, found {0}")]
+    InvalidPriceScale(u64),
+    #[error("market {}: tick {} times lot {} is not a multiple of the price scale {}", .0.market, .0.tick_size, .0.lot_size, .0.rules.price_scale)]
+    FractionalQuoteAmount(Market),
+    #[error(
+        "expected fees of at most {MAX_FEE_PPM} ppm and a rebate of at most the taker fee, \
+         found a maker fee of {maker_fee_ppm} ppm and a taker fee of {taker_fee_ppm} ppm"
+    )]
+    InvalidTradingFees { maker_fee_ppm: i32, taker_fee_ppm: u32 },
+    #[error(
+        "market {0} has open orders, so it can neither change its price scale or scaled sizes, nor reopen; \
+         close it, and wait until its book is empty"
+    )]
+    BookNotEmpty(MarketId),
+}
+
+impl Setting {
+    /// Whether earlier rules cannot decode it.
+    pub fn needs_version_5(&self) -> bool {
+        matches!(
+            self,
+            Self::Deposit(_) | Self::PriceScale(..) | Self::TradingFees { .. } | Self::MarketStatus(..)
+        )
+    }
 }
 
 pub fn encode_settings(settings: &[Setting]) -> Vec<u8> {
@@ -67,6 +100,21 @@ pub fn decode_settings(mut bytes: &[u8]) -> Result<Vec<Setting>, SettingError> {
     settings.collect::<Result<_, _>>().map_err(|_| SettingError::Malformed)
 }
 
+fn check_market(market: &Market) -> Result<(), SettingError> {
+    let MarketRules { price_scale, maker_fee_ppm, taker_fee_ppm, .. } = market.rules;
+    let maker_fee_range = -i64::from(taker_fee_ppm)..=MAX_FEE_PPM.into();
+    if !(1..=MAX_PRICE_SCALE).contains(&price_scale) || 10u64.pow(price_scale.ilog10()) != price_scale {
+        Err(SettingError::InvalidPriceScale(price_scale))
+    } else if !(u128::from(market.tick_size) * u128::from(market.lot_size)).is_multiple_of(price_scale.into())
+    {
+        Err(SettingError::FractionalQuoteAmount(*market))
+    } else if taker_fee_ppm > MAX_FEE_PPM || !maker_fee_range.contains(&maker_fee_ppm.into()) {
+        Err(SettingError::InvalidTradingFees { maker_fee_ppm, taker_fee_ppm })
+    } else {
+        Ok(())
+    }
+}
+
 impl ChainParameters {
     /// Returns the parameters after `change`, whose settings apply in order.
     pub fn apply_change(mut self, change: &ParameterChange) -> Result<Self, SettingError> {
@@ -74,6 +122,12 @@ impl ChainParameters {
             match setting {
                 Setting::Asset(asset, definition) => self.set_asset(asset, definition)?,
                 Setting::Market(market) => self.set_market(market)?,
+                Setting::PriceScale(market, scale) => self.get_rules_mut(market)?.price_scale = scale,
+                Setting::TradingFees { market, maker_fee_ppm, taker_fee_ppm } => {
+                    let rules = self.get_rules_mut(market)?;
+                    *rules = MarketRules { maker_fee_ppm, taker_fee_ppm, ..*rules };
+                }
+                Setting::MarketStatus(market, status) => self.get_rules_mut(market)?.status = status,
                 Setting::Fee(fee) => self.base.fee = fee,
                 Setting::Deposit(deposit) => self.deposit = deposit,
                 Setting::FeeAccount(address) => self.base.fee_account = address,
@@ -83,10 +137,30 @@ impl ChainParameters {
                 Setting::MaxAccountOrders(count) => self.limits.max_account_orders = count,
             }
         }
-        if self.base.fee > 0 && self.base.fee_account.is_small_order() {
+        self.markets.iter().try_for_each(check_market)?;
+        let has_fees = self.base.fee > 0 || self.markets.iter().any(|market| market.rules.has_fees());
+        if has_fees && self.base.fee_account.is_small_order() {
             return Err(SettingError::SmallOrderAddress("fee account", self.base.fee_account));
         }
         Ok(Self { block_interval: change.get_block_interval().unwrap_or(self.block_interval), ..self })
+    }
+
+    /// Checks the part of the change to `new` that depends on the open orders.
+    pub fn check_books(
+        &self,
+        new: &Self,
+        mut has_open_orders: impl FnMut(MarketId) -> bool,
+    ) -> Result<(), SettingError> {
+        let is_blocked = |old: &&Market| {
+            new.find_market(old.market).is_some_and(|new| old.requires_empty_book(new))
+                && has_open_orders(old.market)
+        };
+        self.markets.iter().find(is_blocked).map_or(Ok(()), |old| Err(SettingError::BookNotEmpty(old.market)))
+    }
+
+    fn get_rules_mut(&mut self, market: MarketId) -> Result<&mut MarketRules, SettingError> {
+        let index = self.search_market(market).map_err(|_| SettingError::UnlistedMarket(market))?;
+        Ok(&mut self.markets[index].rules)
     }
 
     fn set_asset(&mut self, asset: AssetId, definition: AssetDefinition) -> Result<(), SettingError> {
@@ -113,16 +187,21 @@ impl ChainParameters {
         Ok(())
     }
 
-    fn set_market(&mut self, market: Market) -> Result<(), SettingError> {
-        if market.market >= self.base.asset_count - 1 {
-            return Err(SettingError::InvalidMarket(market.market));
-        } else if market.tick_size == 0 || market.lot_size == 0 {
+    fn set_market(
+        &mut self,
+        MarketSizes { market, tick_size, lot_size }: MarketSizes,
+    ) -> Result<(), SettingError> {
+        if market >= self.base.asset_count - 1 {
+            return Err(SettingError::InvalidMarket(market));
+        } else if tick_size == 0 || lot_size == 0 {
             return Err(SettingError::ZeroValue("the tick size and the lot size"));
         }
-        self.base.market_count = self.base.market_count.max(market.market + 1);
-        match self.markets.binary_search_by_key(&market.market, |it| it.market) {
-            Ok(index) => self.markets[index] = market,
-            Err(index) => self.markets.insert(index, market),
+        self.base.market_count = self.base.market_count.max(market + 1);
+        match self.search_market(market) {
+            Ok(index) => self.markets[index] = Market { tick_size, lot_size, ..self.markets[index] },
+            Err(index) => self
+                .markets
+                .insert(index, Market { market, tick_size, lot_size, rules: MarketRules::default() }),
         }
         Ok(())
     }
@@ -138,8 +217,9 @@ impl Ledger<'_, '_> {
         let old = self.read_chain_parameters();
         let Ok(new) = old.clone().apply_change(change) else { return };
         let mut settings = decode_settings(&change.settings).into_iter().flatten();
-        if !self.has_version_5() && settings.any(|setting| matches!(setting, Setting::Deposit(_))) {
-            // Earlier rules cannot decode that setting.
+        if (!self.has_version_5() && settings.any(|setting| setting.needs_version_5()))
+            || old.check_books(&new, |market| !self.list_market_orders(market, 1).is_empty()).is_err()
+        {
             return;
         }
         self.overlay.update_value(DEPOSIT_KEY, |_| (new.deposit > 0).then(|| new.deposit.to_le_bytes()));
@@ -153,11 +233,23 @@ impl Ledger<'_, '_> {
             );
         }
         // The listed markets overwrite their numbers among the new ones.
-        let new_numbers = old.base.market_count..new.base.market_count;
-        for market in
-            new_numbers.map(|market| Market { market, tick_size: 0, lot_size: 0 }).chain(new.markets)
-        {
-            self.put_entry(&build_numbered_key(MARKET_TAG, market.market), &market);
+        for market in old.base.market_count..new.base.market_count {
+            self.put_entry(
+                &build_numbered_key(MARKET_TAG, market),
+                &MarketSizes { market, tick_size: 0, lot_size: 0 },
+            );
+        }
+        new.markets.iter().for_each(|market| self.write_market(market));
+    }
+
+    fn write_market(&mut self, listed @ &Market { market, rules, .. }: &Market) {
+        self.put_entry(&build_numbered_key(MARKET_TAG, market), &listed.get_sizes());
+        let value = (rules != MarketRules::default()).then(|| encode_inline(&rules));
+        self.overlay.update_value(&build_numbered_key(MARKET_RULES_TAG, market), |_| value);
+        if rules.status == MarketStatus::Closed {
+            self.begin_closing(market)
+        } else {
+            self.end_closing(market)
         }
     }
 

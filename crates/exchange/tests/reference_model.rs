@@ -17,6 +17,8 @@ const ACCOUNT_COUNT: u64 = 5;
 const MAX_ASSET: AssetId = 4;
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
+/// Holds the trading fees until the end of the block.
+const COLLECTOR: Address = jonquil_types::PublicKey([0; 32]);
 
 /// The delegation and the `valid_from` of a transaction.
 type Origin = (Option<Delegation>, u64);
@@ -83,21 +85,63 @@ struct Model {
     assets: Vec<(Option<Address>, i128)>,
     /// The tick size and the lot size of each listed market.
     markets: BTreeMap<MarketId, (u64, u64)>,
+    rules: BTreeMap<MarketId, MarketRules>,
     /// By account: the deadline, and whether the start of a block has applied it.
     deadlines: BTreeMap<Address, (Timestamp, bool)>,
 }
 
-fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
-    match order.side {
-        Side::Buy => (0, i128::from(order.price) * i128::from(order.quantity)),
-        Side::Sell => (order.market + 1, order.quantity.into()),
-    }
-}
-
 impl Model {
+    fn get_rules(&self, market: MarketId) -> MarketRules {
+        self.rules.get(&market).copied().unwrap_or_default()
+    }
+
+    fn compute_value(&self, order: &OpenOrder) -> u128 {
+        let (product, scale) =
+            (u128::from(order.price) * u128::from(order.quantity), self.get_rules(order.market).price_scale);
+        assert!(product.is_multiple_of(scale.into()), "{order:?} needs rounding at scale {scale}");
+        product / u128::from(scale)
+    }
+
+    fn compute_hold(&self, order: &OpenOrder) -> (AssetId, i128) {
+        match order.side {
+            Side::Buy => (0, self.compute_value(order) as i128),
+            Side::Sell => (order.market + 1, order.quantity.into()),
+        }
+    }
+
+    /// `filled` is the filled part of the maker's order.
+    fn settle_fill(&mut self, taker: Address, maker: Address, filled: OpenOrder) -> FillFees {
+        let rules = self.get_rules(filled.market);
+        let (taker_asset, taker_amount) = self.compute_hold(&filled);
+        let (maker_asset, maker_amount) =
+            self.compute_hold(&OpenOrder { side: filled.side.get_opposite(), ..filled });
+        let taker_fee = (taker_amount * i128::from(rules.taker_fee_ppm) + 999_999) / 1_000_000;
+        let maker_fee = (maker_amount * i128::from(rules.maker_fee_ppm.max(0)) + 999_999) / 1_000_000;
+        let rebate = taker_amount * i128::from((-rules.maker_fee_ppm).max(0)) / 1_000_000;
+        self.move_amount(maker, COLLECTOR, taker_asset, taker_amount);
+        self.move_amount(taker, COLLECTOR, maker_asset, maker_amount);
+        for (recipient, asset, amount) in [
+            (taker, taker_asset, taker_amount - taker_fee),
+            (maker, maker_asset, maker_amount - maker_fee),
+            (maker, taker_asset, rebate),
+        ] {
+            self.move_amount(COLLECTOR, recipient, asset, amount);
+        }
+        FillFees { taker_fee: taker_fee as u64, maker_fee: maker_fee as u64, maker_rebate: rebate as u64 }
+    }
+
+    fn collect_fees(&mut self) {
+        for asset in 0..=MAX_ASSET {
+            self.move_amount(COLLECTOR, get_address(0), asset, self.get_balance(COLLECTOR, asset).0);
+        }
+    }
+
     fn get_balance(&self, address: Address, asset: AssetId) -> (i128, i128) {
-        let holds =
-            self.orders.iter().filter(|(owner, _)| *owner == address).map(|(_, order)| get_hold(order));
+        let holds = self
+            .orders
+            .iter()
+            .filter(|(owner, _)| *owner == address)
+            .map(|(_, order)| self.compute_hold(order));
         let held: i128 = holds.filter(|hold| hold.0 == asset).map(|hold| hold.1).sum();
         let held = held + if asset == 0 { self.sum_deposits(address) } else { 0 };
         (self.totals.get(&(address, asset)).unwrap_or(&0) - held, held)
@@ -182,8 +226,10 @@ impl Model {
     }
 
     fn move_amount(&mut self, from: Address, to: Address, asset: AssetId, amount: i128) {
-        *self.totals.entry((from, asset)).or_default() -= amount;
-        *self.totals.entry((to, asset)).or_default() += amount;
+        if amount > 0 {
+            *self.totals.entry((from, asset)).or_default() -= amount;
+            *self.totals.entry((to, asset)).or_default() += amount;
+        }
     }
 
     fn list_keys(&self, account: Address) -> Vec<TradeKey> {
@@ -312,15 +358,22 @@ impl Model {
 
     /// Returns the next model and fee, or `None` if a setting is invalid.
     fn apply_settings(mut self, mut fee: u64, settings: &[Setting]) -> Option<(Self, u64)> {
+        let old = self.clone();
         for setting in settings {
             match *setting {
                 Setting::Asset(asset, AssetDefinition { issuer, .. }) => {
                     self.assets.extend((usize::from(asset) == self.assets.len()).then_some((None, 0)));
                     self.assets.get_mut(usize::from(asset))?.0 = issuer;
                 }
-                Setting::Market(Market { market, tick_size, lot_size }) => {
+                Setting::Market(MarketSizes { market, tick_size, lot_size }) => {
                     self.assets.get(usize::from(market) + 1)?;
                     self.markets.insert(market, (tick_size, lot_size));
+                }
+                Setting::PriceScale(market, scale) => self.find_rules_mut(market)?.price_scale = scale,
+                Setting::MarketStatus(market, status) => self.find_rules_mut(market)?.status = status,
+                Setting::TradingFees { market, maker_fee_ppm, taker_fee_ppm } => {
+                    let rules = self.find_rules_mut(market)?;
+                    (rules.maker_fee_ppm, rules.taker_fee_ppm) = (maker_fee_ppm, taker_fee_ppm);
                 }
                 Setting::Fee(new_fee) => fee = new_fee,
                 Setting::MaxAccountOrders(count) => self.max_account_orders = count,
@@ -328,7 +381,21 @@ impl Model {
                 _ => unreachable!("generate_setting has no other setting"),
             }
         }
-        Some((self, fee))
+        let is_valid = self.markets.iter().all(|(&market, &(tick, lot))| {
+            let (rules, old_rules) = (self.get_rules(market), old.get_rules(market));
+            let keeps_orders = rules.price_scale == old_rules.price_scale
+                && (rules.price_scale == 1 || old.markets[&market] == (tick, lot))
+                && (old_rules.status != MarketStatus::Closed || rules.status == MarketStatus::Closed);
+            (tick * lot).is_multiple_of(rules.price_scale)
+                && rules.maker_fee_ppm + rules.taker_fee_ppm as i32 >= 0
+                && (keeps_orders || self.orders.iter().all(|(_, order)| order.market != market))
+        });
+        is_valid.then_some((self, fee))
+    }
+
+    fn find_rules_mut(&mut self, market: MarketId) -> Option<&mut MarketRules> {
+        (self.is_version_5 && self.markets.contains_key(&market))
+            .then(|| self.rules.entry(market).or_default())
     }
 
     fn assert_equal_parameters(&self, chain: &Chain) {
@@ -352,6 +419,9 @@ impl Model {
             if *deadline <= self.time && !std::mem::replace(is_applied, true) {
                 self.orders.retain(|(owner, _)| owner != account);
             }
+        }
+        for (market, _) in self.rules.iter().filter(|(_, rules)| rules.status == MarketStatus::Closed) {
+            self.orders.retain(|(_, order)| order.market != *market);
         }
         self.delete_unused_balances();
     }
@@ -739,12 +809,12 @@ impl Model {
             Err(InvalidPrice)
         } else if !order.quantity.is_multiple_of(self.markets[&order.market].1) {
             Err(InvalidQuantity)
-        } else if u128::from(order.price) * u128::from(order.quantity) > u64::MAX.into() {
+        } else if self.compute_value(order) > u64::MAX.into() {
             Err(Overflow)
         } else if self.orders.iter().any(|(owner, open)| (*owner, open.order_id) == (signer, order.order_id))
         {
             Err(DuplicateOrderId)
-        } else if self.get_balance(signer, get_hold(order).0).0 < get_hold(order).1 {
+        } else if self.get_balance(signer, self.compute_hold(order).0).0 < self.compute_hold(order).1 {
             Err(InsufficientBalance)
         } else {
             Ok(())
@@ -758,12 +828,19 @@ impl Model {
         post_only: bool,
         may_rest: bool,
     ) -> Result<Receipt, FailureReason> {
-        self.check_order(signer, &order)?;
+        match self.get_rules(order.market).status {
+            MarketStatus::PostOnly if !post_only && order.time_in_force != TimeInForce::PostOnly => {
+                Err(MarketPostOnly)
+            }
+            MarketStatus::CancelOnly => Err(MarketCancelOnly),
+            MarketStatus::Closed => Err(MarketClosed),
+            _ => self.check_order(signer, &order),
+        }?;
         let (deposit, is_bid) = (self.compute_deposit(8 * i128::from(may_rest)), order.side == Side::Buy);
         if is_bid {
             self.create_entry(signer, signer, Entry::Balance(order.market + 1))?;
         }
-        if self.get_balance(signer, 0).0 < deposit + i128::from(is_bid) * get_hold(&order).1 {
+        if self.get_balance(signer, 0).0 < deposit + i128::from(is_bid) * self.compute_hold(&order).1 {
             return Err(InsufficientDeposit);
         }
         self.order_deposits.insert((signer, order.order_id), deposit);
@@ -782,15 +859,14 @@ impl Model {
                 continue;
             }
             let (price, quantity) = (resting.price, resting.quantity.min(order.quantity));
-            let (buyer, seller) = if order.side == Side::Buy { (signer, maker) } else { (maker, signer) };
-            self.move_amount(buyer, seller, 0, i128::from(price) * i128::from(quantity));
-            self.move_amount(seller, buyer, order.market + 1, quantity.into());
+            let fees = self.settle_fill(signer, maker, OpenOrder { quantity, ..resting });
             fills.push(Fill {
                 maker,
                 maker_order_id: resting.order_id,
                 maker_side: resting.side,
                 price,
                 quantity,
+                fees,
             });
             let trade = Trade {
                 transaction_index: self.transaction_index,
@@ -802,6 +878,7 @@ impl Model {
                 price,
                 quantity,
                 maker_remaining_quantity: resting.quantity - quantity,
+                fees,
             };
             self.trades.push((order.market, trade));
             order.quantity -= quantity;
@@ -949,7 +1026,12 @@ fn generate_setting() -> impl Strategy<Value = Setting> {
             Setting::Asset(asset, AssetDefinition { symbol, decimals: 2, issuer })
         }),
         2 => (0..MAX_ASSET, 1..3u64, 1..3u64)
-            .prop_map(|(market, tick_size, lot_size)| Setting::Market(Market { market, tick_size, lot_size })),
+            .prop_map(|(market, tick_size, lot_size)| Setting::Market(MarketSizes { market, tick_size, lot_size })),
+        1 => (0..2u16, prop::sample::select(vec![1, 10])).prop_map(|(market, scale)| Setting::PriceScale(market, scale)),
+        3 => (0..2u16, -60_000..100_000, 0..100_000u32)
+            .prop_map(|(market, maker_fee_ppm, taker_fee_ppm)| Setting::TradingFees { market, maker_fee_ppm, taker_fee_ppm }),
+        1 => (0..3u16, 0..4u8)
+            .prop_map(|(market, code)| Setting::MarketStatus(market, borsh::from_slice(&[code]).unwrap())),
         1 => (0..3u64).prop_map(Setting::Fee),
         1 => (0..4u64).prop_map(Setting::Deposit),
         1 => (2..20u32).prop_map(Setting::MaxAccountOrders),
@@ -991,7 +1073,14 @@ fn receipts_and_state_match_the_reference_model() {
     );
     // A transaction's `valid_from` is its position in the chain plus this offset less 60, so that it overtakes some others.
     let transaction = (0..=ACCOUNT_COUNT, 0..100u64, generate_payload());
-    let settings = prop::option::weighted(0.4, prop::collection::vec(generate_setting(), 1..4));
+    let scaled_listing = (0..2u16).prop_map(|market| {
+        vec![
+            Setting::Market(MarketSizes { market, tick_size: 5, lot_size: 2 }),
+            Setting::PriceScale(market, 10),
+        ]
+    });
+    let settings = prop_oneof![6 => prop::collection::vec(generate_setting(), 1..4), 1 => scaled_listing];
+    let settings = prop::option::weighted(0.5, settings);
     let blocks = prop::collection::vec((prop::collection::vec(transaction, 0..50), settings), 1..12);
     let rules =
         (prop::sample::select(vec![0, 0, 0, 2, 4, u64::MAX]), prop::sample::select(vec![3, 100, 100]));
@@ -1055,6 +1144,7 @@ fn receipts_and_state_match_the_reference_model() {
             } else {
                 statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
             }
+            model.collect_fees();
             model.add_fill_entries();
             model.assert_equal_links(&chain, &block);
             model.assert_equal_state(&chain);
@@ -1079,5 +1169,5 @@ fn receipts_and_state_match_the_reference_model() {
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
     // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction.
-    assert_eq!(covered_cases.borrow().len(), 23 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
+    assert_eq!(covered_cases.borrow().len(), 26 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
 }

@@ -11,7 +11,7 @@ fn build_asset(asset: AssetId, symbol: &str, decimals: u8) -> Setting {
 }
 
 fn build_market(market: MarketId, tick_size: u64, lot_size: u64) -> Setting {
-    Setting::Market(Market { market, tick_size, lot_size })
+    Setting::Market(MarketSizes { market, tick_size, lot_size })
 }
 
 #[test]

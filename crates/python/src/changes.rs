@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use jonquil_client::changes;
-use jonquil_exchange::{AssetDefinition, Market, Setting, encode_settings};
+use jonquil_exchange::{AssetDefinition, MarketSizes, Setting, encode_settings};
 use jonquil_types::ParameterChange;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -26,7 +26,7 @@ fn convert_asset(asset: &Bound<'_, PyAny>) -> PyResult<Setting> {
 }
 
 fn convert_market(market: &Bound<'_, PyAny>) -> PyResult<Setting> {
-    Ok(Setting::Market(Market {
+    Ok(Setting::Market(MarketSizes {
         market: convert_attribute(market, "market")?,
         tick_size: convert_attribute(market, "tick_size")?,
         lot_size: convert_attribute(market, "lot_size")?,

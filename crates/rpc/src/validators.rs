@@ -6,7 +6,7 @@ use jonquil_api::{
     Encoded, ErrorKind, GetValidatorChangesParameters, RpcError, SendValidatorChangeParameters,
     ValidatorChangesResult,
 };
-use jonquil_exchange::{ChainParametersQuery, Query};
+use jonquil_exchange::{ChainParametersQuery, Query, has_open_orders};
 use jonquil_types::{Epoch, Height, ParameterChange, SignedChange, ValidatorHistory};
 
 use crate::Backend;
@@ -42,16 +42,16 @@ fn check_settings(
     change: &ParameterChange,
     min_height: Height,
 ) -> Result<(), RpcError> {
-    let mut parameters = None;
+    let mut result = None;
     backend.visit_state(&mut |state, _| {
-        parameters = ChainParametersQuery::default()
-            .read_state(state)
-            .ok()
-            .filter(|_| state.get_height() >= min_height);
+        let parameters = ChainParametersQuery::default().read_state(state).ok();
+        result = parameters.filter(|_| state.get_height() >= min_height).map(|old| {
+            old.check_books(&old.clone().apply_change(change)?, |market| has_open_orders(state, market))
+        });
     });
-    let parameters = parameters
-        .ok_or_else(|| ErrorKind::NodeBehind.with_message("this node lacks the current parameters"))?;
-    parameters.apply_change(change).map(drop).map_err(|error| ErrorKind::InvalidParams.with_message(error))
+    let result =
+        result.ok_or_else(|| ErrorKind::NodeBehind.with_message("this node lacks the current parameters"))?;
+    result.map_err(|error| ErrorKind::InvalidParams.with_message(error))
 }
 
 /// A change that is already committed succeeds, with its proof.

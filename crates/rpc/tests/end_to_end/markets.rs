@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_client::ClientError;
-use jonquil_exchange::{AssetDefinition, Market, Setting, encode_settings};
+use jonquil_exchange::{AssetDefinition, MarketSizes, Setting, encode_settings};
 use jonquil_types::testing::approve_change;
 use jonquil_types::{ParameterChange, ValidatorChange};
 use serde_json::{Value, json};
@@ -71,7 +71,7 @@ async fn a_running_client_follows_a_parameter_change_and_the_node_refuses_an_inv
     };
     let settings = [
         Setting::Asset(3, AssetDefinition { symbol: "GOLD".into(), ..Default::default() }),
-        Setting::Market(Market { market: 2, tick_size: 1, lot_size: 1 }),
+        Setting::Market(MarketSizes { market: 2, tick_size: 1, lot_size: 1 }),
     ];
     let error = client.submit_validator_change(&sign_settings(&settings[1..])).await.unwrap_err();
     assert!(error.to_string().contains("market 2 would trade an asset that does not exist"), "{error}");
