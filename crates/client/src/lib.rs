@@ -33,6 +33,7 @@ mod small_map;
 mod stream;
 mod submission;
 mod topics;
+mod trailing_cancels;
 mod unsent;
 mod validators;
 pub mod verification;

@@ -7,7 +7,7 @@ use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, Pay
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 use crate::record_signing;
-use crate::session::{Session, SignedOrder, registry};
+use crate::session::{Session, registry};
 
 pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
@@ -27,7 +27,7 @@ pub struct TransactionSigner {
 #[derive(Clone, Debug)]
 pub struct SessionSigner {
     session: Session,
-    delegation: Option<Delegation>,
+    signer: TransactionSigner,
     process_id: u32,
 }
 
@@ -46,11 +46,6 @@ pub enum SigningError {
     WindowOutOfOrder { valid_from: Timestamp, previous_valid_from: Timestamp },
     #[error("the session was opened before a fork; open another one in this process")]
     InheritedSession,
-    #[error(
-        "nonce {0} is the session_id of a version 2 transaction, and both transactions would execute; submit that \
-         one again, or sign both with an explicit nonce"
-    )]
-    NonceIsSessionId(u64),
 }
 
 /// Returns a window of 30 s that starts 5 s before `now`.
@@ -134,11 +129,11 @@ impl TransactionSigner {
     ) -> Result<Transaction, SigningError> {
         let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
         let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
-        match registry::reserve_default_position(self, &payload.operation, reserve_window) {
-            Some(reservation) => reservation?.sign_payload(&bytes),
-            None => self.sign_bytes(&bytes, draw_random_number(), reserve_window()),
-        }
-        .inspect(record_signing)
+        let transaction = match registry::reserve_default_position(self, reserve_window) {
+            Some(reservation) => reservation?.sign_payload(&bytes)?,
+            None => self.sign_bytes(&bytes, draw_random_number(), reserve_window())?,
+        };
+        self.track_orders(&payload, transaction).inspect(record_signing)
     }
 
     /// Signs version 1, which is independent of all other transactions, with a random nonce.
@@ -149,7 +144,7 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
-        self.sign_bytes(&encode_payload(&payload)?, draw_random_number(), window).inspect(record_signing)
+        self.sign_payload(&payload, draw_random_number(), window).inspect(record_signing)
     }
 
     /// Signs version 1. Until it expires, no other version 1 transaction with `nonce` executes after it.
@@ -159,13 +154,10 @@ impl TransactionSigner {
         nonce: u64,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        if registry::has_session(self.get_address(), nonce) {
-            return Err(SigningError::NonceIsSessionId(nonce));
-        }
-        self.sign_bytes(&encode_payload(payload)?, nonce, window)
+        self.track_orders(payload, self.sign_bytes(&encode_payload(payload)?, nonce, window)?)
     }
 
-    fn sign_bytes(
+    pub(crate) fn sign_bytes(
         &self,
         bytes: &[u8],
         nonce: u64,
@@ -177,11 +169,7 @@ impl TransactionSigner {
     /// Opens a session beside the default one, for example for a post-dated schedule.
     pub fn open_session(&self) -> SessionSigner {
         let process_id = std::process::id();
-        SessionSigner {
-            session: registry::open_session(self, process_id),
-            delegation: self.delegation,
-            process_id,
-        }
+        SessionSigner { session: registry::open_session(self, process_id), signer: self.clone(), process_id }
     }
 
     pub(crate) fn create_session(&self) -> Session {
@@ -189,13 +177,6 @@ impl TransactionSigner {
         Session::new(draw_random_number(), move |position, window, payload: &[u8]| {
             Transaction::sign_in_session(&key, chain_id, position, window, payload)
         })
-    }
-
-    /// Returns the uncancelled orders that [`Self::sign_operation`] signed before a step back of the clock, and that a
-    /// cancel with the current time does not void. A client follows such a cancel with a later one.
-    pub fn list_post_dated_orders(&self) -> Vec<SignedOrder> {
-        let list_orders = |session: Session| session.list_orders(reserve_window().valid_from);
-        registry::find_default_session(self).map(list_orders).unwrap_or_default()
     }
 }
 
@@ -238,16 +219,29 @@ impl SessionSigner {
         if self.process_id != std::process::id() {
             return Err(SigningError::InheritedSession);
         }
-        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        let payload = Payload { delegation: self.signer.delegation, operation, memo: memo.to_vec() };
         let bytes = encode_payload(&payload)?;
-        let reservation = self.session.reserve_position(&payload.operation, |_| select_window())?;
-        reservation.sign_payload(&bytes).inspect(record_signing)
+        let transaction = self.session.reserve_position(select_window)?.sign_payload(&bytes)?;
+        self.signer.track_orders(&payload, transaction).inspect(record_signing)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use jonquil_types::testing::derive_account_key;
+
     use super::*;
+
+    #[test]
+    fn nonce_of_stored_version_2_bytes_cannot_be_signed() {
+        let (key, chain_id, window) = (derive_account_key(0, 1), ChainId::default(), reserve_window());
+        let payload = Payload::from(Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 });
+        let position = jonquil_types::SessionPosition { session_id: 7, after: None };
+        let stored =
+            Transaction::sign_in_session(&key, chain_id, position, window, &payload.to_bytes()).unwrap();
+        let retry = TransactionSigner::new(key, chain_id).sign_payload(&payload, stored.get_nonce(), window);
+        assert_eq!(retry, Err(TransactionError::ReservedNonce.into()));
+    }
 
     #[test]
     fn valid_from_increases_unless_that_would_delay_the_transaction() {

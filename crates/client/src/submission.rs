@@ -6,6 +6,7 @@ use futures_util::FutureExt;
 use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
+use crate::trailing_cancels::list_trailing_cancels;
 use crate::unsent::take_signing_number;
 use crate::{Client, ClientError, Confirmation, ErrorKind};
 
@@ -98,6 +99,8 @@ impl Client {
         let may_be_repeated = take_signing_number(transaction.get_id())
             < Some(self.context.first_signing_number)
             || is_resubmission;
+        let trailing_cancels = list_trailing_cancels(&transaction);
+        self.submit_trailing_cancels(&trailing_cancels);
         let (client, completion) =
             (self.clone(), self.context.start_submission(self.route.id, transaction.clone()));
         async move {
@@ -113,6 +116,9 @@ impl Client {
                     Box::pin(client.verify_outcome(&transaction, Some(successor_id))).await
                 }
             };
+            if !trailing_cancels.is_empty() && matches!(outcome, Outcome::Confirmed(_)) {
+                Box::pin(client.wait_for_trailing_cancels(&trailing_cancels)).await;
+            }
             (outcome, trace)
         }
     }

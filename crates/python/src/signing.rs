@@ -265,7 +265,7 @@ impl Transaction {
         self.0.get_signer().to_string()
     }
 
-    /// In a session it is the `session_id`, which is not unique and excludes no other transaction.
+    /// A transaction of a session has none. It returns a constant, which `sign_operation` refuses.
     #[getter]
     fn get_nonce(&self) -> u64 {
         self.0.get_nonce()

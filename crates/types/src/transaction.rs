@@ -23,6 +23,8 @@ use crate::{
 
 const INDEPENDENT_VERSION: u8 = 1;
 const SESSION_VERSION: u8 = 2;
+/// Only signing refuses it. It is valid in a block.
+const RESERVED_NONCE: u64 = u64::from_le_bytes(*b"no nonce");
 const SIGNATURE_BYTES: usize = 64;
 const NONCE_KEY_OFFSET: usize = 32;
 const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + size_of::<NonceKey>();
@@ -101,6 +103,11 @@ pub enum TransactionError {
     InvalidWindow,
     #[error("after must be a positive time that precedes valid_from by 1 to {} microseconds", u32::MAX)]
     InvalidAfter,
+    #[error(
+        "the nonce is that of a session's transaction, which has none, so both would execute; submit that transaction \
+         again, or sign both with an explicit nonce"
+    )]
+    ReservedNonce,
     #[error("the signer is a small-order key, which cannot own an account")]
     SmallOrderSigner,
     #[error("the signature is invalid for this signer and chain")]
@@ -148,6 +155,9 @@ impl Transaction {
         payload: &[u8],
         sign_message: impl FnOnce(&[u8]) -> Signature,
     ) -> Result<Self, TransactionError> {
+        if nonce == RESERVED_NONCE {
+            return Err(TransactionError::ReservedNonce);
+        }
         let fields = (INDEPENDENT_VERSION, signer, nonce, window.valid_from, window.expires_at);
         Self::sign_fields(&fields, payload, sign_message)
     }
@@ -291,9 +301,15 @@ impl Transaction {
         PublicKey(self.read_field(SIGNER_OFFSET))
     }
 
-    /// The nonce of version 1, or the `session_id` of version 2.
+    /// Version 2 has no nonce, and returns one that cannot be signed. A caller that signed a retry with its `session_id`
+    /// would expect only one of the two to execute.
     #[inline]
     pub fn get_nonce(&self) -> u64 {
+        if self.is_in_session() { RESERVED_NONCE } else { self.read_nonce_field() }
+    }
+
+    #[inline]
+    fn read_nonce_field(&self) -> u64 {
         u64::from_le_bytes(self.read_field(NONCE_OFFSET))
     }
 
@@ -313,7 +329,7 @@ impl Transaction {
     #[inline]
     pub fn get_session_position(&self) -> Option<SessionPosition> {
         self.is_in_session()
-            .then(|| SessionPosition { session_id: self.get_nonce(), after: self.get_after() })
+            .then(|| SessionPosition { session_id: self.read_nonce_field(), after: self.get_after() })
     }
 
     /// Returns the `valid_from` of the predecessor in the client session. Version 1 has none.

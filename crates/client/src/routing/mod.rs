@@ -68,6 +68,11 @@ pub enum Event<C = Confirmation> {
         transaction: Transaction,
         session: Session,
     },
+    /// A cancel of [`crate::session::RecentOrders`]. No caller would learn of its refusal, so it is resent until it expires.
+    TrailingCancelSubmitted {
+        route: RouteId,
+        transaction: Transaction,
+    },
     /// `replies` has one element for each transaction of the call.
     Replied {
         call: CallId,
@@ -123,7 +128,7 @@ pub enum Action<C = Confirmation> {
         route: RouteId,
         endpoint: EndpointIndex,
     },
-    /// The router has forgotten the transaction, which may be a cancel that it added after a step back of the clock.
+    /// The router has forgotten the transaction.
     Resolve {
         id: TransactionId,
         resolution: Resolution<C>,
@@ -150,8 +155,16 @@ struct Call {
     /// Empty once the call has started.
     transactions: Vec<Transaction>,
     byte_count: usize,
-    /// For the copies of overdue transactions, the endpoint that had accepted them.
-    checked_endpoint: Option<EndpointIndex>,
+    purpose: CallPurpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallPurpose {
+    Submission,
+    /// Copies of the overdue transactions that this endpoint had accepted.
+    OverdueCheck(EndpointIndex),
+    /// Copies of the accepted transactions that removals wait for, to the endpoint that has accepted them.
+    FeeCheck,
 }
 
 pub struct Router<C = Confirmation> {
@@ -167,7 +180,13 @@ pub struct Router<C = Confirmation> {
 
 impl Call {
     fn new(endpoint: EndpointIndex) -> Self {
-        Self { endpoint, items: Vec::new(), transactions: Vec::new(), byte_count: 0, checked_endpoint: None }
+        Self {
+            endpoint,
+            items: Vec::new(),
+            transactions: Vec::new(),
+            byte_count: 0,
+            purpose: CallPurpose::Submission,
+        }
     }
 
     /// Pairs the attempts of the call with their `replies`.
@@ -227,6 +246,11 @@ impl<C> Router<C> {
         heights.max().unwrap_or_default()
     }
 
+    /// Whether the transaction `id` is unresolved, and no node has accepted it.
+    pub fn is_unaccepted(&self, id: TransactionId) -> bool {
+        self.streams.is_unaccepted(id)
+    }
+
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         self.next_tick_at.into_iter().chain(self.streams.get_flush_deadline()).min()
     }
@@ -241,12 +265,10 @@ impl<C> Router<C> {
         match event {
             Event::Submitted { route, transaction } => self.handle_submission(route, transaction, None, now),
             Event::SubmittedInSession { route, transaction, session } => {
-                let trailing_cancels = session.sign_trailing_cancels(&transaction);
                 self.handle_submission(route, transaction, Some(session), now);
-                for cancel in trailing_cancels {
-                    tracing::warn!(id = %cancel.1.get_id(), "the clock stepped back; cancelling post-dated orders");
-                    self.streams.add_trailing_cancel(route, cancel, &mut self.routes, now);
-                }
+            }
+            Event::TrailingCancelSubmitted { route, transaction } => {
+                self.streams.add_trailing_cancel(route, transaction, &mut self.routes, now);
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
             Event::Certified { endpoint, height } => self.routes.record_height(endpoint, height, time),
@@ -271,7 +293,8 @@ impl<C> Router<C> {
             self.streams.handle_tick(&mut self.routes, now);
             let is_in_use = self.routes.handle_tick(now, &mut self.actions);
             self.apply_changes(now);
-            for call in self.checks.start_checks(&mut self.streams, &self.routes, now) {
+            let overdue_checks = self.checks.start_checks(&mut self.streams, &self.routes, now);
+            for call in overdue_checks.into_iter().chain(self.streams.take_fee_checks()) {
                 self.start_call(call);
             }
             self.next_tick_at = is_in_use.then_some(now + TICK_INTERVAL);

@@ -13,7 +13,7 @@ use jonquil_types::{MonotonicTime, scale_block_count};
 
 use super::routes::Routes;
 use super::streams::{Attempt, Streams};
-use super::{Call, EndpointIndex, Fault, Reply};
+use super::{Call, CallPurpose, EndpointIndex, Fault, Reply};
 
 /// This many transactions of any size fit in one call.
 const MAX_COPY_COUNT: usize = MAX_SUBMISSION_BYTES / MAX_TRANSACTION_BYTES;
@@ -107,7 +107,7 @@ impl OverdueChecks {
         }
         record.is_checking = true;
         let target = routes.select_alternative(route, endpoint, record.negative_count).unwrap_or(endpoint);
-        Some(Call { endpoint: target, checked_endpoint: Some(endpoint), ..call })
+        Some(Call { endpoint: target, purpose: CallPurpose::OverdueCheck(endpoint), ..call })
     }
 
     pub fn handle_replies<C>(
@@ -117,13 +117,12 @@ impl OverdueChecks {
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
-        let Some(endpoint) = call.checked_endpoint else {
+        if call.purpose == CallPurpose::Submission {
             let accepted = call.iter_attempts(replies).filter(|it| matches!(it.1, Reply::Pending { .. }));
             let due_at = now + self.resend_timeout;
-            return self.records[call.endpoint]
-                .accepted
-                .extend(accepted.map(|(attempt, _)| (due_at, attempt)));
-        };
+            self.records[call.endpoint].accepted.extend(accepted.map(|(attempt, _)| (due_at, attempt)));
+        }
+        let CallPurpose::OverdueCheck(endpoint) = call.purpose else { return };
         let is_lost = |(_, reply): &(Attempt, &Reply<C>)| match reply {
             Reply::Pending { was_pending } => !was_pending,
             // The confirmation of a recent height that the endpoint has not passed may be on its way.

@@ -8,23 +8,25 @@
 //! which has the position of the abandoned one and no payload. A caller's transaction is never signed again.
 
 mod order_log;
+mod recent_orders;
 pub(crate) mod registry;
 mod submissions;
 
 use std::fmt;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
 };
 
 pub use self::order_log::{OrderLog, SignedOrder};
+pub use self::recent_orders::RecentOrders;
 pub(crate) use self::submissions::MAX_PREFIX_LENGTH;
-use crate::signing::{DEFAULT_WINDOW_LENGTH, SigningError, encode_payload};
+use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 
 /// A default session ends when one of its transactions is unsubmitted for this long. If another process submits them,
@@ -52,8 +54,6 @@ pub struct Session(Arc<SharedSession>);
 struct SharedSession {
     session_id: u64,
     sign_transaction: Arc<dyn SignFunction>,
-    /// The recent sessions that this one has replaced, each with its last `valid_from`, in ascending order of that.
-    replaced_sessions: Vec<(Timestamp, Weak<SharedSession>)>,
     state: Mutex<State>,
 }
 
@@ -69,13 +69,14 @@ struct State {
     last_abandoned: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
-    orders: OrderLog,
 }
 
 struct Slot {
     expires_at: Timestamp,
     /// `None` until it is submitted.
     transaction: Option<Transaction>,
+    /// The routers that have its submission.
+    router_count: u32,
     verdict: Verdict,
     /// It is a removal, and no node has found it invalid while it was the first retained transaction.
     is_valid_removal: bool,
@@ -99,7 +100,13 @@ pub(crate) struct Reservation {
 
 impl Slot {
     fn new(expires_at: Timestamp) -> Self {
-        Self { expires_at, transaction: None, verdict: Verdict::Unanswered, is_valid_removal: false }
+        Self {
+            expires_at,
+            transaction: None,
+            router_count: 0,
+            verdict: Verdict::Unanswered,
+            is_valid_removal: false,
+        }
     }
 }
 
@@ -151,7 +158,6 @@ impl Session {
         Self(Arc::new(SharedSession {
             session_id,
             sign_transaction: Arc::new(sign_transaction),
-            replaced_sessions: Vec::new(),
             state: Mutex::default(),
         }))
     }
@@ -169,20 +175,10 @@ impl Session {
             && state.retained.range(unchecked).all(|(_, slot)| slot.transaction.is_some())
     }
 
-    /// Returns a new session of the same signer, whose cancels also reach the post-dated orders of this one.
+    /// Returns a new session of the same signer.
     pub fn open_successor(&self, session_id: u64) -> Self {
-        let last_valid_from = self.0.state.lock().last_valid_from;
-        let mut replaced_sessions = self.0.replaced_sessions.clone();
-        replaced_sessions.retain(|(time, _)| last_valid_from - *time <= order_log::RETENTION);
-        replaced_sessions.push((last_valid_from, Arc::downgrade(&self.0)));
-        replaced_sessions.sort_by_key(|(time, _)| *time);
         let sign_transaction = self.0.sign_transaction.clone();
-        Self(Arc::new(SharedSession {
-            session_id,
-            sign_transaction,
-            replaced_sessions,
-            state: Mutex::default(),
-        }))
+        Self(Arc::new(SharedSession { session_id, sign_transaction, state: Mutex::default() }))
     }
 
     /// Signs `payload` as the next transaction. `window.valid_from` must exceed that of the previous one.
@@ -192,25 +188,23 @@ impl Session {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let bytes = encode_payload(payload)?;
-        self.reserve_position(&payload.operation, |_| window)?.sign_payload(&bytes)
+        self.reserve_position(|| window)?.sign_payload(&bytes)
     }
 
-    /// `select_window` gets the last `valid_from`. It runs under the lock, so that concurrent calls get their windows and
+    /// `select_window` runs under the lock, so that concurrent calls get their windows and
     /// their positions in the same order.
     pub(crate) fn reserve_position(
         &self,
-        operation: &Operation,
-        select_window: impl FnOnce(Timestamp) -> ValidityWindow,
+        select_window: impl FnOnce() -> ValidityWindow,
     ) -> Result<Reservation, SigningError> {
         let mut state = self.0.state.lock();
         let previous_valid_from = state.last_valid_from;
-        let window @ ValidityWindow { valid_from, .. } = select_window(previous_valid_from);
+        let window @ ValidityWindow { valid_from, .. } = select_window();
         if valid_from <= previous_valid_from {
             return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
         }
         let after = state.find_predecessor(valid_from);
         state.append_slot(window);
-        state.orders.record_operation(valid_from, operation);
         Ok(Reservation { session: self.clone(), after, window, previous_valid_from })
     }
 
@@ -223,51 +217,12 @@ impl Session {
         (self.0.sign_transaction)(SessionPosition { session_id: self.0.session_id, after }, window, payload)
     }
 
-    /// Returns the replaced sessions that have signed at or after `valid_from`, which takes a step back of the clock.
-    fn iter_post_dated_sessions(&self, valid_from: Timestamp) -> impl Iterator<Item = Self> {
-        let sessions = self.0.replaced_sessions.iter().rev().take_while(move |(time, _)| *time >= valid_from);
-        sessions.filter_map(|(_, session)| session.upgrade().map(Self))
-    }
-
-    /// Returns the unconfirmed orders from `valid_from` on, of this session and those that it has replaced.
-    pub fn list_orders(&self, valid_from: Timestamp) -> Vec<SignedOrder> {
-        let sessions = self.iter_post_dated_sessions(valid_from).chain([self.clone()]);
-        sessions.flat_map(|session| session.0.state.lock().orders.list_orders(valid_from)).collect()
-    }
-
-    /// A cancel voids only orders with a lower `valid_from`. For those that `transaction` cancels and that were signed
-    /// before a step back of the clock, returns cancels that follow them in their own sessions.
-    pub(crate) fn sign_trailing_cancels(&self, transaction: &Transaction) -> Vec<(Self, Transaction)> {
-        let (valid_from, mut cancels) = (transaction.get_window().valid_from, Vec::new());
-        for session in self.iter_post_dated_sessions(valid_from) {
-            let Ok(payload) = Payload::from_bytes(transaction.get_payload()) else { break };
-            let operations = session.0.state.lock().orders.take_cancels(valid_from, &payload.operation);
-            for operation in operations {
-                let cancel =
-                    session.sign_next(&Payload { delegation: payload.delegation, ..operation.into() });
-                cancels.extend(cancel.map(|cancel| (session.clone(), cancel)));
-            }
-        }
-        cancels
-    }
-
-    /// Signs `payload` with the earliest window that the session allows.
-    fn sign_next(&self, payload: &Payload) -> Result<Transaction, SigningError> {
-        let select_window = |last_valid_from| {
-            let valid_from = last_valid_from + Duration::from_micros(1);
-            ValidityWindow { valid_from, expires_at: valid_from + DEFAULT_WINDOW_LENGTH }
-        };
-        self.reserve_position(&payload.operation, select_window)?.sign_payload(&payload.to_bytes())
-    }
-
     /// Whether a new session would behave as this one does: no transaction of it can still execute or need a skip.
     fn is_finished(&self, now: Timestamp) -> bool {
         let state = self.0.state.lock();
         let is_confirmed =
             state.get_floor() >= state.last_valid_from && state.last_abandoned + MAX_VALIDITY_WINDOW <= now;
-        // The clock may be ahead of the chain, and a correction then needs the orders.
-        let margin = if state.orders.is_empty() { CLOCK_SKEW_ALLOWANCE } else { order_log::RETENTION };
-        is_confirmed || state.last_expires_at + margin <= now
+        is_confirmed || state.last_expires_at + CLOCK_SKEW_ALLOWANCE <= now
     }
 }
 

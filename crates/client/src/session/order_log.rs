@@ -24,6 +24,21 @@ pub struct SignedOrder {
 pub struct OrderLog(VecDeque<SignedOrder>);
 
 impl SignedOrder {
+    pub(super) fn iter_orders(valid_from: Timestamp, operation: &Operation) -> impl Iterator<Item = Self> {
+        operation.get_items().iter().filter_map(move |item| match *item {
+            Operation::Place { market, order_id, .. }
+            | Operation::Replace { market, new_order_id: order_id, .. } => {
+                Some(Self { valid_from, market, order_id })
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether `operation` cancels this order, but cannot void it with `valid_from`.
+    fn is_missed_by(&self, valid_from: Timestamp, operation: &Operation) -> bool {
+        self.valid_from >= valid_from && operation.get_items().iter().any(|item| self.is_cancelled_by(item))
+    }
+
     fn is_cancelled_by(&self, item: &Operation) -> bool {
         match *item {
             Operation::Cancel { market, order_id } => (market, order_id) == (self.market, self.order_id),
@@ -40,24 +55,17 @@ impl SignedOrder {
 
 impl OrderLog {
     pub fn record_operation(&mut self, valid_from: Timestamp, operation: &Operation) {
-        self.remove_orders(valid_from - RETENTION);
-        for item in operation.get_items() {
-            if let Operation::Place { market, order_id, .. }
-            | Operation::Replace { market, new_order_id: order_id, .. } = *item
-            {
-                let index = self.0.partition_point(|order| order.valid_from <= valid_from);
-                self.0.insert(index, SignedOrder { valid_from, market, order_id });
-            }
-        }
+        while self.0.pop_front_if(|order| order.valid_from <= valid_from - RETENTION).is_some() {}
+        SignedOrder::iter_orders(valid_from, operation).for_each(|order| self.insert_order(order));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(super) fn insert_order(&mut self, order: SignedOrder) {
+        self.0.insert(self.0.partition_point(|other| other.valid_from <= order.valid_from), order);
     }
 
-    /// Removes the orders up to `valid_from`.
-    pub(super) fn remove_orders(&mut self, valid_from: Timestamp) {
-        while self.0.pop_front_if(|order| order.valid_from <= valid_from).is_some() {}
+    /// Returns the orders that [`Self::take_cancels`] would remove.
+    pub(super) fn select_cancelled(&self, valid_from: Timestamp, operation: &Operation) -> Self {
+        Self(self.0.iter().filter(|order| order.is_missed_by(valid_from, operation)).copied().collect())
     }
 
     /// Returns the orders that a cancel with `valid_from` cannot void.
@@ -70,8 +78,7 @@ impl OrderLog {
     pub fn take_cancels(&mut self, valid_from: Timestamp, operation: &Operation) -> Vec<Operation> {
         let mut order_keys = BTreeSet::new();
         self.0.retain(|order| {
-            let is_taken = order.valid_from >= valid_from
-                && operation.get_items().iter().any(|item| order.is_cancelled_by(item));
+            let is_taken = order.is_missed_by(valid_from, operation);
             order_keys.extend(is_taken.then_some((order.market, order.order_id)));
             !is_taken
         });

@@ -8,7 +8,6 @@ use std::sync::{Arc, LazyLock, MutexGuard, Weak};
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::Operation;
 use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
 
 use super::{Reservation, Session, SharedSession, SignFunction};
@@ -82,7 +81,6 @@ pub(crate) fn record_client() -> u32 {
 /// would tell the session which of its transactions to abandon.
 pub(crate) fn reserve_default_position(
     signer: &TransactionSigner,
-    operation: &Operation,
     reserve_window: impl FnOnce() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
@@ -102,19 +100,11 @@ pub(crate) fn reserve_default_position(
             shard.insert_session(address, session)
         }
     };
-    Some(session.reserve_position(operation, |_| window))
-}
-
-pub(crate) fn find_default_session(signer: &TransactionSigner) -> Option<Session> {
-    lock_shard(signer.get_address(), std::process::id()).find_default_session(signer)
+    Some(session.reserve_position(|| window))
 }
 
 pub(crate) fn open_session(signer: &TransactionSigner, process_id: u32) -> Session {
     lock_shard(signer.get_address(), process_id).insert_session(signer.get_address(), signer.create_session())
-}
-
-pub(crate) fn has_session(signer: Address, session_id: u64) -> bool {
-    lock_shard(signer, std::process::id()).sessions.contains_key(&(signer, session_id))
 }
 
 /// Returns `None` for version 1, and for a transaction that another process has signed.
@@ -142,7 +132,7 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
 mod tests {
     use std::time::Duration;
 
-    use jonquil_exchange::Payload;
+    use jonquil_exchange::{Operation, Payload};
     use jonquil_types::{PublicKey, Signature};
 
     use super::*;

@@ -46,6 +46,7 @@ impl Session {
     pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool) {
         if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
             slot.is_valid_removal = is_removal;
+            slot.router_count += 1;
         }
     }
 
@@ -57,7 +58,9 @@ impl Session {
 
     /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with `is_invalid`.
     pub(crate) fn record_refusal(&self, valid_from: Timestamp, is_invalid: bool) {
-        if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from) {
+        // The node of one router cannot revoke the acceptance that another router has.
+        let can_refuse = |slot: &&mut Slot| slot.router_count <= 1 || slot.verdict != Verdict::Accepted;
+        if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from).filter(can_refuse) {
             slot.verdict = Verdict::Refused;
             slot.is_valid_removal &= !is_invalid;
         }
@@ -70,20 +73,22 @@ impl Session {
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
         }
-        state.orders.remove_orders(valid_from);
     }
 
     pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {
         self.0.state.lock().abandon_slot(valid_from);
     }
 
-    /// Abandons a transaction that is about to be reported as refused. Returns false instead if another router may have
-    /// sent a copy, which a node may have accepted.
+    /// Abandons a transaction that is about to be reported as refused, unless another router has its submission too. Returns
+    /// false instead if another router may have sent a copy, which a node may have accepted.
     pub(crate) fn try_refuse_transaction(&self, valid_from: Timestamp) -> bool {
         let mut state = self.0.state.lock();
         let can_refuse = valid_from > state.last_copied;
-        if can_refuse {
-            state.abandon_slot(valid_from);
+        if let Some(slot) = state.retained.get_mut(&valid_from).filter(|_| can_refuse) {
+            slot.router_count = slot.router_count.saturating_sub(1);
+            if slot.router_count == 0 {
+                state.abandon_slot(valid_from);
+            }
         }
         can_refuse
     }

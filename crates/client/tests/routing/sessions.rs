@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jonquil_api::ErrorKind::{self, InvalidTransaction, MempoolFull, PredecessorMissing, RateLimited};
 use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, RouteId, Router};
-use jonquil_client::session::Session;
+use jonquil_client::session::{RecentOrders, Session};
 use jonquil_client::{ClientConfig, ClientError, SigningError, build_default_window};
 use jonquil_exchange::{Operation, Payload, Side, TimeInForce};
 use jonquil_types::{Height, PublicKey, Signature, Timestamp, Transaction, TransactionId, ValidityWindow};
@@ -320,9 +320,9 @@ fn predecessor_that_a_node_lacks_is_sent_beyond_max_send_count() {
 }
 
 #[test]
-fn overdue_cancel_passes_a_predecessor_whose_copy_is_invalid() {
+fn overdue_payment_passes_a_predecessor_whose_copy_is_invalid() {
     let mut fixture = Fixture::with_pending_payment();
-    fixture.submit_operation(CANCEL);
+    fixture.submit_operation(PAYMENT);
     fixture.accept_call();
     assert_eq!(fixture.advance_time(2000), "0");
     assert_eq!(fixture.refuse_call(&[InvalidTransaction]), "skip(0) 1");
@@ -409,7 +409,8 @@ fn cancel_passes_unanswered_transactions_within_400_ms_but_no_accepted_one_or_re
         let mut replies = vec![ACCEPTANCE; 6];
         replies[2..].fill(build_refusal(PredecessorMissing));
         fixture.answer_call(&replies);
-        assert_eq!(fixture.accept_call(), "6");
+        // A tick may add the fee check of transaction 0.
+        assert!(["6", "6 0"].contains(&fixture.accept_call().as_str()));
         assert_eq!(fixture.list_refused(), [3, 4]);
     }
 }
@@ -522,21 +523,74 @@ fn schedule_names_only_overlapping_windows_and_refuses_an_earlier_one() {
 
 #[test]
 fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_orders() {
-    let mut fixture = Fixture::new(&[0]);
+    let (mut fixture, mut orders) = (Fixture::new(&[0]), RecentOrders::default());
     for (market, order_id) in [(0, 1), (1, 2), (0, 3)] {
-        fixture.submit_in_window(build_order(market, order_id), fixture.build_window(40_000));
+        let (order, window) = (build_order(market, order_id), fixture.build_window(40_000));
+        assert_eq!(
+            orders.record_operation(0, window.valid_from, &order, build_now(fixture.time + 40_000).wall),
+            []
+        );
+        fixture.submit_in_window(order, window);
         fixture.accept_call();
     }
-    let valid_from = fixture.build_window(0).valid_from;
+    let (valid_from, now) = (fixture.build_window(0).valid_from, build_now(fixture.time).wall);
     assert!(!fixture.session.can_continue(valid_from));
     fixture.session = fixture.session.open_successor(1);
-    assert_eq!(fixture.session.list_orders(valid_from).len(), 3);
+    assert_eq!(orders.list_ahead_orders(0, valid_from, now).len(), 3);
     let cancel = Operation::CancelAll { market: Some(0), from_order_id: 0 };
-    assert_eq!(fixture.submit_operation(cancel.clone()), "3 4");
-    assert_eq!([3, 4].map(|index| fixture.get_predecessor(index)), [None, Some(2)]);
-    let trailing_cancel = Payload::from_bytes(fixture.transactions[4].get_payload()).unwrap().operation;
-    assert_eq!(trailing_cancel.get_items(), [1, 3].map(|order_id| Operation::Cancel { market: 0, order_id }));
-    fixture.answer_call(&[ACCEPTANCE, build_refusal(MempoolFull)]);
-    assert_eq!(fixture.submit_operation(cancel), "5");
-    assert_eq!(fixture.advance_time(200), "0 1 2 4");
+    assert_eq!((fixture.submit_operation(cancel.clone()).as_str(), fixture.get_predecessor(3)), ("3", None));
+    fixture.accept_call();
+
+    assert_eq!(orders.record_operation(1, valid_from, &cancel, now), []);
+    let [(operation, window)] = orders.record_operation(0, valid_from, &cancel, now).try_into().unwrap();
+    assert_eq!(operation.get_items(), [1, 3].map(|order_id| Operation::Cancel { market: 0, order_id }));
+    assert!(window.valid_from > fixture.transactions[2].get_window().valid_from);
+    let transaction = create_session(SIGNER, 2).sign_payload(&operation.into(), window).unwrap();
+    let id = transaction.get_id();
+    assert_eq!(
+        fixture.handle_event(Event::TrailingCancelSubmitted { route: fixture.route, transaction }),
+        "4"
+    );
+    assert_eq!(fixture.refuse_call(&[MempoolFull]) + &fixture.advance_time(200), "4");
+    assert!(fixture.router.is_unaccepted(id));
+    fixture.accept_call();
+    assert!(!fixture.router.is_unaccepted(id));
+}
+
+#[test]
+fn refusal_by_a_second_client_abandons_nothing_that_the_first_is_sending() {
+    let (mut first, mut second) = (Fixture::new(&[0]), Fixture::new(&[1]));
+    for operation in [PAYMENT, CANCEL] {
+        first.sign_operation(operation, first.build_window(0));
+    }
+    first.submit_transaction(0);
+    first.accept_call();
+    (second.session, second.transactions) = (first.session.clone(), first.transactions.clone());
+    second.submit_transaction(0);
+    second.refuse_call(&[RateLimited]);
+    assert_eq!(second.list_refused(), [0]);
+    assert_eq!(first.submit_transaction(1) + &first.advance_time(500), "1");
+}
+
+#[test]
+fn accepted_cancel_learns_within_600_ms_that_its_predecessor_is_unpaid() {
+    let mut fixture = Fixture::with_pending_payment();
+    fixture.submit_operation(CANCEL);
+    fixture.accept_call();
+    assert_eq!(fixture.advance_time(390), "0");
+    fixture.answer_call(&[Reply::Pending { was_pending: true }]);
+    assert_eq!(fixture.advance_time(195), "0");
+    assert_eq!(fixture.refuse_call(&[InvalidTransaction]), "skip(0) 1");
+}
+
+#[test]
+fn accepted_payment_that_is_unpaid_behind_a_pending_cancel_is_resent_after_it() {
+    let mut fixture = Fixture::new(&[0]);
+    for operation in [CANCEL, PAYMENT] {
+        fixture.submit_operation(operation);
+        fixture.accept_call();
+    }
+    fixture.handle_event(DISCONNECTION);
+    fixture.answer_call(&[ACCEPTANCE, build_refusal(InvalidTransaction)]);
+    assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(25), "1");
 }

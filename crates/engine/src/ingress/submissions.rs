@@ -54,7 +54,9 @@ impl Ingress {
                 predecessor,
             };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
-            if let Some(result) = self.mempool.find_known_result(&transaction).filter(|_| skip.is_none()) {
+            if let Some(result) = self.mempool.find_known_result(&transaction).filter(|_| skip.is_none())
+                && !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id()))
+            {
                 self.mempool.accept_resend(&transaction, predecessor);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);

@@ -93,7 +93,11 @@ pub fn build_request(time_ms: u64, max_count: usize) -> SelectionRequest<'static
 }
 
 pub fn get_nonces(transactions: &[Transaction]) -> Vec<u64> {
-    transactions.iter().map(Transaction::get_nonce).collect()
+    transactions.iter().map(get_nonce_or_session_id).collect()
+}
+
+pub fn get_nonce_or_session_id(transaction: &Transaction) -> u64 {
+    transaction.get_session_position().map_or(transaction.get_nonce(), |position| position.session_id)
 }
 
 pub struct Fixture {

@@ -21,7 +21,7 @@ const TICK_MS: u64 = 250;
 const RECENT_COUNT: usize = 24;
 
 fn is_same_session(left: &Transaction, right: &Transaction) -> bool {
-    (left.get_signer(), left.get_nonce()) == (right.get_signer(), right.get_nonce())
+    (left.get_signer(), get_nonce_or_session_id(left)) == (right.get_signer(), get_nonce_or_session_id(right))
 }
 
 fn compute_floor(transaction: &Transaction, included: &[Transaction], time: Timestamp) -> Timestamp {

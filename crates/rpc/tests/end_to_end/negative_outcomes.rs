@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jonquil_api::SubmissionResult;
-use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, Outcome, SigningError};
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, Outcome};
 use jonquil_rpc::Backend;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, ValidityWindow};
 use serde_json::{Value, json};
@@ -107,16 +107,6 @@ async fn confirmed_successor_expires_only_a_payment_that_no_block_lists() {
     assert_eq!(expect_confirmed(client.submit_transaction(executed).await).get_height(), height);
     assert_eq!(client.submit_transaction(passed.clone()).await, Outcome::Expired);
     assert!(passed.get_window().contains_time(Timestamp::read_system_clock()));
-}
-
-#[tokio::test]
-async fn session_id_is_refused_as_the_nonce_of_a_retry() {
-    let chain = Chain::new(4);
-    let _client = chain.build_client(&[chain.start_node().await.get_endpoint()]);
-    let first = chain.sign_transfer(1);
-    let retry =
-        chain.build_signer(0).sign_payload(&build_transfer(1).into(), first.get_nonce(), first.get_window());
-    assert_eq!(retry, Err(SigningError::NonceIsSessionId(first.get_nonce())));
 }
 
 #[tokio::test]

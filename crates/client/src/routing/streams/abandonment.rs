@@ -7,9 +7,9 @@ use std::time::Duration;
 use jonquil_types::{MonotonicTime, TransactionId};
 
 use super::entry::{Entry, Position, State};
-use super::{Stream, StreamKey, Streams};
+use super::{Attempt, Stream, StreamKey, Streams};
 use crate::routing::routes::Routes;
-use crate::routing::{Resolution, TICK_INTERVAL};
+use crate::routing::{Call, CallPurpose, Resolution, TICK_INTERVAL};
 use crate::session::Session;
 
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
@@ -17,6 +17,7 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK
 /// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
 /// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
 const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
+const FEE_CHECKS_PER_TIMEOUT: u32 = 5;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often an abandoned transaction is compared with the floor of its session, which other clients raise too.
@@ -109,9 +110,11 @@ impl<C> Streams<C> {
                 self.refuse_entry(id, routes, now);
             } else if entry.get_window_end() <= now {
                 self.leave_session(id, now);
-            } else if entry.state != State::Pending
-                && entry.get_removal_deadline().is_some_and(|it| it <= now)
-            {
+            } else if entry.get_removal_deadline().is_none_or(|deadline| deadline > now) {
+                continue;
+            } else if entry.state == State::Pending {
+                self.check_first_fee(id, routes, now);
+            } else {
                 let passes_accepted =
                     entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
                 let position = overdue_removals.entry((entry.get_stream_key(), passes_accepted)).or_default();
@@ -121,6 +124,39 @@ impl<C> Streams<C> {
         for ((key, passes_accepted), position) in overdue_removals {
             self.release_removal(key, position, passes_accepted, routes, now);
         }
+    }
+
+    /// Resends the transaction that the accepted, overdue removal `id` waits for. If it has become unpaid, only the refusal
+    /// of a resend says so.
+    fn check_first_fee(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
+        let (removal, interval) = (&self.entries[&id], self.config.resend_timeout / FEE_CHECKS_PER_TIMEOUT);
+        let Some(first) = self.iter_predecessors(removal).next() else { return };
+        let is_current = removal.convert_time(removal.get_valid_from()) <= now;
+        if !is_current
+            || self.count_acceptance_timeouts(removal, now) > 0
+            || routes.is_overloaded(removal.route, now)
+        {
+            return;
+        }
+        let (attempt, is_pending) =
+            (Attempt::new(first.transaction.get_id(), first.attempt_number), first.state == State::Pending);
+        self.timers.set_timer(id, now + interval);
+        let stream = self.get_stream(removal.get_stream_key());
+        if !is_pending || stream.session.is_none() || stream.next_fee_check_at > now {
+            return;
+        }
+        let endpoint = stream.endpoint;
+        stream.next_fee_check_at = now + interval;
+        let mut call = self.fee_checks.remove(&endpoint).unwrap_or_else(|| Call::new(endpoint));
+        if call.has_space() {
+            self.add_to_call(attempt, &mut call, now);
+            self.get_entry(attempt.id).history.fee_check_count += 1;
+        }
+        self.fee_checks.insert(endpoint, Call { purpose: CallPurpose::FeeCheck, ..call });
+    }
+
+    pub fn take_fee_checks(&mut self) -> impl Iterator<Item = Call> + use<C> {
+        std::mem::take(&mut self.fee_checks).into_values()
     }
 
     /// Returns for how many acceptance timeouts `entry` has been submitted and valid.

@@ -67,6 +67,8 @@ pub(super) struct SendHistory {
     pub send_count: usize,
     /// Sends for overdue checks.
     pub copy_count: u32,
+    /// Sends for fee checks, which `max_send_count` does not limit.
+    pub fee_check_count: usize,
     /// Unanswered calls that carry the transaction, those of superseded attempts included.
     pub open_call_count: u32,
     /// A node has accepted the transaction, or an answer was lost. No refusal is reported from then on.

@@ -23,7 +23,7 @@ pub(super) use self::sending::{Attempt, CallItem};
 use self::timers::Timers;
 use super::outbox::{FlushTimes, Outbox};
 use super::routes::Routes;
-use super::{Action, EndpointIndex, Fault, Resolution, RouteId};
+use super::{Action, Call, EndpointIndex, Fault, Resolution, RouteId};
 use crate::ClientConfig;
 use crate::session::Session;
 use crate::small_map::SmallMap;
@@ -52,6 +52,7 @@ struct Stream {
     resume_delay: Backoff,
     /// A node has lacked a predecessor, so each send includes those that were submitted to another route or client.
     sends_predecessors: bool,
+    next_fee_check_at: MonotonicTime,
     endpoint: EndpointIndex,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -75,6 +76,7 @@ pub(super) struct Streams<C> {
     changed_keys: VecDeque<StreamKey>,
     /// The streams that release no further held transaction before the next tick.
     waiting_keys: BTreeSet<StreamKey>,
+    fee_checks: BTreeMap<EndpointIndex, Call>,
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
@@ -94,6 +96,7 @@ impl Stream {
             resume_at: None,
             resume_delay: RESUME_DELAY,
             sends_predecessors: false,
+            next_fee_check_at: now,
             endpoint,
             tried: Vec::new(),
             moved_at: now,
@@ -153,6 +156,7 @@ impl<C> Streams<C> {
             resume_times: BTreeSet::new(),
             changed_keys: VecDeque::new(),
             waiting_keys: BTreeSet::new(),
+            fee_checks: BTreeMap::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
             last_number: 0,
@@ -167,17 +171,24 @@ impl<C> Streams<C> {
         self.resolutions.pop_front()
     }
 
-    /// Adds a cancel that the library has signed. No caller would learn of its refusal, so it is resent until it expires.
+    pub fn is_unaccepted(&self, id: TransactionId) -> bool {
+        self.entries.get(&id).is_some_and(|it| it.history.accepted_at.is_none())
+    }
+
     pub fn add_trailing_cancel(
         &mut self,
         route: RouteId,
-        (session, cancel): (Session, Transaction),
+        cancel: Transaction,
         routes: &mut Routes,
         now: Now,
     ) {
-        let mut entry = self.create_entry(route, cancel, now);
-        entry.history.may_be_pending = true;
-        self.add_entry(entry, Some(session), routes);
+        if !self.entries.contains_key(&cancel.get_id()) {
+            let mut entry = self.create_entry(route, cancel, now);
+            entry.history.may_be_pending = true;
+            self.add_entry(entry, None, routes);
+        } else if self.entries[&cancel.get_id()].state == State::Abandoned {
+            self.queue_entry(cancel.get_id(), now.monotonic);
+        }
     }
 
     pub fn add_transaction(
@@ -424,7 +435,8 @@ impl<C> Streams<C> {
     }
 
     fn can_send(&self, entry: &Entry) -> bool {
-        entry.history.send_count < self.config.max_send_count.max(1)
+        entry.history.send_count.saturating_sub(entry.history.fee_check_count)
+            < self.config.max_send_count.max(1)
     }
 
     fn set_state(&mut self, id: TransactionId, state: State) {

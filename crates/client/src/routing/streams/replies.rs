@@ -9,7 +9,7 @@ use super::entry::{Cause, Entry, Refusal, State};
 use super::{Attempt, CallItem, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, RouteId};
+use crate::routing::{Call, CallId, CallPurpose, EndpointIndex, Fault, Reply, RouteId};
 use crate::session::Session;
 
 /// For this long after its submission, a transaction is resent while nodes lack its predecessor. Another process may be
@@ -84,7 +84,7 @@ impl<C> Streams<C> {
     ) {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
-        let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
+        let (is_copy, mut refused_route) = (call.purpose != CallPurpose::Submission, None);
         for (item, reply) in call.items.into_iter().zip(replies) {
             let attempt @ Attempt { id, number, .. } = match item {
                 CallItem::Attempt(attempt) => attempt,
@@ -142,7 +142,10 @@ impl<C> Streams<C> {
         {
             session.record_acceptance(&entry.transaction);
         }
-        if is_current {
+        if is_current && entry.state == State::Sent {
+            if entry.get_removal_deadline().is_some_and(|deadline| deadline <= now) {
+                self.timers.set_timer(id, now);
+            }
             self.set_state(id, State::Pending);
         }
     }
@@ -236,10 +239,11 @@ impl<C> Streams<C> {
         self.get_entry(attempt.id).history.refusal_count += usize::from(is_verdict);
         let entry = &self.entries[&attempt.id];
         let session = self.get_session(entry).filter(|_| is_verdict);
-        // A removal can lack its fee until its predecessors have executed.
-        let awaits_predecessor = session.zip(attempt.floor).is_some_and(|(session, floor)| {
-            session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
-        });
+        // A transaction can lack its fee until its predecessors have executed.
+        let awaits_predecessor = (entry.is_removal || cause == Cause::Invalid)
+            && session.zip(attempt.floor).is_some_and(|(session, floor)| {
+                session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
+            });
         if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
             session.record_refusal(entry.get_valid_from(), cause == Cause::Invalid && !awaits_predecessor);
         }

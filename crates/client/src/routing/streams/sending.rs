@@ -25,7 +25,7 @@ pub(in crate::routing) struct Attempt {
     pub(super) number: u64,
     /// When it was sent, another send of its stream was unanswered.
     pub(super) is_pipelined: bool,
-    /// For a removal, the floor of its session when it was sent.
+    /// For a removal or a transaction that may be pending, the floor of its session when it was sent.
     pub(super) floor: Option<Timestamp>,
 }
 
@@ -39,7 +39,7 @@ pub(in crate::routing) enum CallItem {
 }
 
 impl Attempt {
-    fn new(id: TransactionId, number: u64) -> Self {
+    pub(super) fn new(id: TransactionId, number: u64) -> Self {
         Self { id, number, is_pipelined: false, floor: None }
     }
 }
@@ -233,7 +233,8 @@ impl<C> Streams<C> {
             }
         }
         attempt.is_pipelined = stream.sent_count + stream.refused_count > 0;
-        attempt.floor = session.filter(|_| entry.is_removal).map(Session::get_floor);
+        attempt.floor =
+            session.filter(|_| entry.is_removal || entry.history.may_be_pending).map(Session::get_floor);
         call.push_transaction(CallItem::Attempt(attempt), entry.transaction.clone(), session);
         let history = &mut self.get_entry(attempt.id).history;
         history.send_count += 1;

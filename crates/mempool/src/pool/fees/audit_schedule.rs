@@ -95,6 +95,12 @@ impl AuditSchedule {
         self.suspected_until.insert(origin, now + SUSPICION_DURATION);
     }
 
+    pub fn request_audit(&mut self, slot: Slot, entry: &Entry) {
+        if self.urgent.len() < MAX_AUDIT_COUNT {
+            self.urgent.push_back(EntryId { arrival_index: entry.arrival_index, slot });
+        }
+    }
+
     pub fn schedule_retry(&mut self, slot: Slot, entry: &Entry, now: MonotonicTime) {
         self.retries.push_back((now + RETRY_DELAY, EntryId { arrival_index: entry.arrival_index, slot }));
     }

@@ -1,0 +1,77 @@
+//! Finds the orders that a cancel misses because the clock has stepped back between their signings.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use jonquil_exchange::Operation;
+use jonquil_types::{Timestamp, ValidityWindow};
+
+use super::order_log::{OrderLog, RETENTION, SignedOrder};
+use crate::signing::DEFAULT_WINDOW_LENGTH;
+
+/// 5 MB. Beyond it, the oldest orders are forgotten.
+const MAX_ORDER_COUNT: usize = 1 << 17;
+
+/// The orders that any number of signers have signed in the last 125 s, in any session or none. An order is *ahead* while
+/// the clock is before the time of its signing, so one that is post-dated on purpose is not.
+#[derive(Default)]
+pub struct RecentOrders {
+    /// The time of signing, in ascending order, and the signer.
+    orders: VecDeque<(Timestamp, u64, SignedOrder)>,
+    ahead_orders: BTreeMap<u64, OrderLog>,
+    /// The latest time of signing among `ahead_orders`.
+    ahead_until: Timestamp,
+}
+
+impl RecentOrders {
+    fn advance_clock(&mut self, now: Timestamp) {
+        if self.ahead_until <= now {
+            self.ahead_orders.clear();
+        }
+        let count = match self.orders.back() {
+            Some(last) if last.0 > now => self.orders.partition_point(|item| item.0 <= now),
+            _ => self.orders.len(),
+        };
+        // No node has accepted an order that is further ahead.
+        for (signed_at, signer_id, order) in
+            self.orders.drain(count..).filter(|item| item.0 - now <= RETENTION)
+        {
+            self.ahead_orders.entry(signer_id).or_default().insert_order(order);
+            self.ahead_until = self.ahead_until.max(signed_at);
+        }
+        self.orders.drain(..count.saturating_sub(MAX_ORDER_COUNT));
+        while self.orders.pop_front_if(|item| now - item.0 > RETENTION).is_some() {}
+    }
+
+    /// Call it for each signing. Returns the *trailing cancels* to submit with it: a cancel voids only orders with a lower
+    /// `valid_from`, so one for orders that are ahead must follow them. `signer_id` names a key with its delegation.
+    pub fn record_operation(
+        &mut self,
+        signer_id: u64,
+        valid_from: Timestamp,
+        operation: &Operation,
+        now: Timestamp,
+    ) -> Vec<(Operation, ValidityWindow)> {
+        self.advance_clock(now);
+        self.orders
+            .extend(SignedOrder::iter_orders(valid_from, operation).map(|order| (now, signer_id, order)));
+        // The orders stay, because this cancel may never be submitted.
+        let Some(log) = self.ahead_orders.get(&signer_id) else { return Vec::new() };
+        let mut cancelled = log.select_cancelled(valid_from, operation);
+        let Some(last_order) = cancelled.list_orders(valid_from).pop() else { return Vec::new() };
+        let start = last_order.valid_from + Duration::from_micros(1);
+        let window = ValidityWindow { valid_from: start, expires_at: start + DEFAULT_WINDOW_LENGTH };
+        cancelled.take_cancels(valid_from, operation).into_iter().map(|cancel| (cancel, window)).collect()
+    }
+
+    /// Returns the orders of `signer_id` that are ahead, and that a cancel with `valid_from` cannot void.
+    pub fn list_ahead_orders(
+        &mut self,
+        signer_id: u64,
+        valid_from: Timestamp,
+        now: Timestamp,
+    ) -> Vec<SignedOrder> {
+        self.advance_clock(now);
+        self.ahead_orders.get(&signer_id).map(|log| log.list_orders(valid_from)).unwrap_or_default()
+    }
+}
