@@ -136,6 +136,16 @@ print(client.get_block().height > 0)
     assert run_script(localnet, script) == ["True"]
 
 
+def test_process_signs_independent_transactions_once_its_last_client_is_closed(localnet: Localnet) -> None:
+    script = """
+signer = Signer(SigningKey.generate_random(), client.chain_id)
+for item in client, client, Client(*sys.argv[1:]):
+    item.close()
+    print(signer.sign_operation(CancelAll()).session_id is None)
+"""
+    assert run_script(localnet, script) == ["False", "False", "True"]
+
+
 def test_forked_process_has_its_own_randomness_and_client(localnet: Localnet) -> None:
     script = """
 signer = Signer(SigningKey.generate_random(), client.chain_id)

@@ -18,7 +18,7 @@ use crate::expiry::ExpiryQueue;
 use crate::id_lists::IdListCache;
 use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
-use crate::session::registry::record_client;
+use crate::session::registry::ClientRegistration;
 use crate::unsent::get_signing_count;
 use crate::{ClientConfig, ClientError, Verifier};
 
@@ -50,7 +50,7 @@ pub(crate) struct Context {
     pub unproven: Mutex<UnprovenStore>,
     /// Transactions with a lower signing number predate this client.
     pub first_signing_number: u64,
-    pub process_id: u32,
+    pub registration: ClientRegistration,
     highest_height: AtomicU64,
 }
 
@@ -149,7 +149,7 @@ impl Client {
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
             first_signing_number: get_signing_count(),
-            process_id: record_client(),
+            registration: ClientRegistration::new(),
             highest_height: 0.into(),
         });
         let max_read_attempt_count = context.config.max_read_attempt_count;
@@ -192,6 +192,12 @@ impl Client {
 
     pub(crate) fn with_required_height(&self, height: Height) -> Self {
         Self { required_height: self.required_height.max(height), ..self.clone() }
+    }
+
+    /// Declares that this client and its clones submit nothing more, as dropping them does. A process without an open
+    /// client signs version 1.
+    pub fn mark_closed(&self) {
+        self.context.registration.release_client();
     }
 
     pub fn get_chain_id(&self) -> ChainId {

@@ -101,7 +101,7 @@ impl Context {
         transaction: Transaction,
     ) -> oneshot::Receiver<Completion> {
         let id = transaction.get_id();
-        let event = match find_session(&transaction, self.process_id) {
+        let event = match find_session(&transaction, self.registration.process_id) {
             Some(session) => Event::SubmittedInSession { route, transaction, session },
             None => Event::Submitted { route, transaction },
         };

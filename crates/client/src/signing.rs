@@ -113,7 +113,7 @@ impl TransactionSigner {
     }
 
     /// Signs `operation` with the window of [`reserve_window`], in the default session of this key and delegation. A
-    /// process that has created no [`Client`](crate::Client) signs version 1, with a random nonce.
+    /// process without a [`Client`](crate::Client) signs version 1, with a random nonce.
     ///
     /// Two calls make two transactions, which both execute: to retry, submit the same one again.
     pub fn sign_operation(&self, operation: Operation, memo: &[u8]) -> Result<Transaction, SigningError> {

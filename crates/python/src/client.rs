@@ -134,6 +134,7 @@ impl NativeClient {
     }
 
     fn close(&self) {
+        self.client.mark_closed();
         self.executor.shut_down();
     }
 

@@ -155,7 +155,7 @@ impl Signer {
     /// `lifetime` seconds after now, or after `valid_from_us`.
     ///
     /// The transaction joins the default session of the key. With `nonce` or `valid_from_us`, or in a process that has
-    /// created no client, it is independent of all others instead.
+    /// no open client, it is independent of all others instead.
     #[pyo3(signature = (operation, *, memo=None, lifetime=None, nonce=None, valid_from_us=None))]
     fn sign_operation(
         &self,

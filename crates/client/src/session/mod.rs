@@ -53,7 +53,7 @@ pub struct Session(Arc<SharedSession>);
 
 struct SharedSession {
     session_id: u64,
-    sign_transaction: Arc<dyn SignFunction>,
+    sign_transaction: Box<dyn SignFunction>,
     state: Mutex<State>,
 }
 
@@ -157,7 +157,7 @@ impl Session {
     pub fn new(session_id: u64, sign_transaction: impl SignFunction) -> Self {
         Self(Arc::new(SharedSession {
             session_id,
-            sign_transaction: Arc::new(sign_transaction),
+            sign_transaction: Box::new(sign_transaction),
             state: Mutex::default(),
         }))
     }
@@ -166,19 +166,13 @@ impl Session {
         self.0.session_id
     }
 
-    /// Whether a default session may sign at `valid_from`, which follows the clock. If not, use [`Self::open_successor`].
+    /// Whether a default session may sign at `valid_from`, which follows the clock. If not, a new one replaces it.
     pub fn can_continue(&self, valid_from: Timestamp) -> bool {
         let state = self.0.state.lock();
         // The previous signing has checked the older slots.
         let unchecked = state.last_valid_from - MAX_UNSUBMITTED_AGE..=valid_from - MAX_UNSUBMITTED_AGE;
         valid_from > state.last_valid_from
             && state.retained.range(unchecked).all(|(_, slot)| slot.transaction.is_some())
-    }
-
-    /// Returns a new session of the same signer.
-    pub fn open_successor(&self, session_id: u64) -> Self {
-        let sign_transaction = self.0.sign_transaction.clone();
-        Self(Arc::new(SharedSession { session_id, sign_transaction, state: Mutex::default() }))
     }
 
     /// Signs `payload` as the next transaction. `window.valid_from` must exceed that of the previous one.

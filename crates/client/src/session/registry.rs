@@ -3,7 +3,7 @@
 //! Only the threads of callers lock the registry. In Python they hold the GIL, so no fork copies it while it is locked.
 //! A child discards it, and so never locks a session that a thread of its parent was using.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, MutexGuard, Weak};
 
 use foldhash::HashMap;
@@ -11,7 +11,7 @@ use jonquil_api::locks::Mutex;
 use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
 
 use super::{Reservation, Session, SharedSession, SignFunction};
-use crate::signing::{SigningError, draw_random_number};
+use crate::signing::SigningError;
 use crate::{TransactionSigner, record_signing};
 
 /// Divides the contention of signing threads, and the pause of a pruning.
@@ -21,8 +21,8 @@ const MIN_PRUNING_COUNT: usize = 64;
 
 static SHARDS: LazyLock<[Mutex<Shard>; SHARD_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|_| Mutex::default()));
-/// The process that last created a client.
-static CLIENT_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+/// A process ID in the upper half, and the number of its open clients in the lower.
+static OPEN_CLIENTS: AtomicU64 = AtomicU64::new(0);
 
 /// The signer, and the account and grant of its delegation.
 type SignerKey = (ChainId, Address, Option<(Address, u64)>);
@@ -70,11 +70,38 @@ fn lock_shard(signer: Address, process_id: u32) -> MutexGuard<'static, Shard> {
     shard
 }
 
-/// Returns the ID of this process.
-pub(crate) fn record_client() -> u32 {
-    let process_id = std::process::id();
-    CLIENT_PROCESS_ID.store(process_id, Ordering::Relaxed);
-    process_id
+/// Returns 0 if `open_clients` is inherited from the parent of `process_id`.
+fn count_clients(open_clients: u64, process_id: u32) -> u32 {
+    if open_clients >> 32 == u64::from(process_id) { open_clients as u32 } else { 0 }
+}
+
+/// Counts as an open client until it is released or dropped.
+pub(crate) struct ClientRegistration {
+    pub process_id: u32,
+    is_released: AtomicBool,
+}
+
+impl ClientRegistration {
+    pub fn new() -> Self {
+        let process_id = std::process::id();
+        let add_client =
+            |value| Some(u64::from(process_id) << 32 | u64::from(count_clients(value, process_id) + 1));
+        _ = OPEN_CLIENTS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_client);
+        Self { process_id, is_released: false.into() }
+    }
+
+    pub fn release_client(&self) {
+        if !self.is_released.swap(true, Ordering::Relaxed) {
+            let remove_client = |value| (count_clients(value, self.process_id) > 0).then(|| value - 1);
+            _ = OPEN_CLIENTS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, remove_client);
+        }
+    }
+}
+
+impl Drop for ClientRegistration {
+    fn drop(&mut self) {
+        self.release_client();
+    }
 }
 
 /// Returns the next position of the default session of `signer`, or `None` in a process without a client, where nothing
@@ -84,18 +111,15 @@ pub(crate) fn reserve_default_position(
     reserve_window: impl FnOnce() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
-    if CLIENT_PROCESS_ID.load(Ordering::Relaxed) != process_id {
+    if count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) == 0 {
         return None;
     }
     let mut shard = lock_shard(address, process_id);
     let window = reserve_window();
     let session = match shard.find_default_session(signer) {
         Some(session) if session.can_continue(window.valid_from) => session,
-        previous => {
-            let session = previous.map_or_else(
-                || signer.create_session(),
-                |session| session.open_successor(draw_random_number()),
-            );
+        _ => {
+            let session = signer.create_session();
             shard.default_sessions.insert(get_signer_key(signer), Arc::downgrade(&session.0));
             shard.insert_session(address, session)
         }

@@ -89,9 +89,10 @@ impl Model {
             3..10 => operation = CANCEL,
             _ => {}
         }
-        let mut session = self.sessions[usize::from(self.rng.random_range(0..SIGNER_COUNT))].clone();
+        let signer_index = self.rng.random_range(0..SIGNER_COUNT);
+        let mut session = self.sessions[usize::from(signer_index)].clone();
         if window.valid_from > now.wall {
-            session = session.open_successor(1 + sequence);
+            session = create_session(PublicKey([7 + signer_index; 32]), 1 + sequence);
         }
         let transaction = session.sign_payload(&operation.into(), window).unwrap();
         self.expiring_ids.extend((window != build_default_window(now.wall)).then_some(transaction.get_id()));

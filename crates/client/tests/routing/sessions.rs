@@ -410,7 +410,7 @@ fn cancel_passes_unanswered_transactions_within_400_ms_but_no_accepted_one_or_re
         replies[2..].fill(build_refusal(PredecessorMissing));
         fixture.answer_call(&replies);
         // A tick may add the fee check of transaction 0.
-        assert!(["6", "6 0"].contains(&fixture.accept_call().as_str()));
+        assert!(["6", "0 6", "6 0"].contains(&fixture.accept_call().as_str()));
         assert_eq!(fixture.list_refused(), [3, 4]);
     }
 }
@@ -535,7 +535,7 @@ fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_
     }
     let (valid_from, now) = (fixture.build_window(0).valid_from, build_now(fixture.time).wall);
     assert!(!fixture.session.can_continue(valid_from));
-    fixture.session = fixture.session.open_successor(1);
+    fixture.session = create_session(SIGNER, 1);
     assert_eq!(orders.list_ahead_orders(0, valid_from, now).len(), 3);
     let cancel = Operation::CancelAll { market: Some(0), from_order_id: 0 };
     assert_eq!((fixture.submit_operation(cancel.clone()).as_str(), fixture.get_predecessor(3)), ("3", None));

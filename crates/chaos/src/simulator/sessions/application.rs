@@ -274,7 +274,7 @@ impl Application {
         Ok(())
     }
 
-    /// If the order is pending with a later `valid_from`, the library must add a cancel in the order's session.
+    /// If the order is pending with a later `valid_from`, the library must add a cancel that follows it.
     fn submit_cancel(&mut self, order_id: OrderId, context: &mut Context<'_>) -> Checked {
         let cancel = self.submit_payload(&build_cancel(order_id), draw_lifetime(context), context);
         let is_later_order = |it: &&Transaction| {
@@ -285,12 +285,13 @@ impl Application {
         };
         let Some(order) = self.process.iter_unresolved().find(is_later_order) else { return Ok(()) };
         let follows_order = |it: &Transaction| {
-            it.get_nonce_key() == order.get_nonce_key()
+            it.get_window().valid_from > order.get_window().valid_from
                 && decode_payload(it).is_some_and(|payload| {
                     payload.operation.get_items().contains(&build_cancel(order_id).operation)
                 })
         };
-        let has_cancel = self.process.signing_log.lock().transactions.iter().any(follows_order);
+        let has_cancel =
+            self.process.trailing_cancels.get(&cancel.get_id()).into_iter().flatten().any(follows_order);
         require!(has_cancel, OrderOpenAfterCancel, "no cancel follows the post-dated {order:?}");
         context.count_effect("trailing cancels");
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_client::build_next_window;
 use jonquil_client::routing::{Event, Resolution};
-use jonquil_client::session::Session;
+use jonquil_client::session::{RecentOrders, Session};
 use jonquil_exchange::Payload;
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, SigningKey, Timestamp, Transaction, TransactionId,
@@ -58,6 +58,9 @@ pub(super) struct Process {
     sessions: BTreeMap<u64, Session>,
     default_session: Option<Session>,
     last_valid_from: Timestamp,
+    recent_orders: RecentOrders,
+    /// The key is the ID of the application's cancel.
+    pub trailing_cancels: BTreeMap<TransactionId, Vec<Transaction>>,
     /// The application has stored these bytes, so they survive a restart.
     unresolved: BTreeMap<TransactionId, Submission>,
     /// These wait for the end of their windows.
@@ -90,6 +93,8 @@ impl Process {
             sessions,
             default_session,
             last_valid_from,
+            recent_orders: RecentOrders::default(),
+            trailing_cancels: BTreeMap::new(),
             unresolved,
             scans,
         }
@@ -113,6 +118,7 @@ impl Process {
         self.library.restart_process(self.config.build_library());
         self.library.wall = wall;
         (self.sessions, self.default_session, self.last_valid_from) = Default::default();
+        (self.recent_orders, self.trailing_cancels) = Default::default();
         for submission in std::mem::take(&mut self.unresolved).into_values() {
             self.submit_transaction(submission.transaction, true, context);
         }
@@ -141,14 +147,26 @@ impl Process {
         self.last_valid_from = valid_from;
         let session = match self.default_session.take() {
             Some(session) if session.can_continue(valid_from) => session,
-            Some(session) if context.defect != Some(Defect::NoTrailingCancel) => {
-                session.open_successor(context.rng.random())
-            }
             _ => self.open_session(context),
         };
         self.sessions.insert(session.get_session_id(), session.clone());
         let window = ValidityWindow { valid_from, expires_at: self.library.wall + lifetime };
-        self.default_session.insert(session).sign_payload(payload, window).expect("the windows ascend")
+        let transaction =
+            self.default_session.insert(session).sign_payload(payload, window).expect("the windows ascend");
+        let cancels =
+            self.recent_orders.record_operation(0, valid_from, &payload.operation, self.library.wall);
+        for (operation, window) in
+            cancels.into_iter().filter(|_| context.defect != Some(Defect::NoTrailingCancel))
+        {
+            let (ProcessConfig { key, chain_id, .. }, bytes) =
+                (&self.config, Payload::from(operation).to_bytes());
+            let cancel = Transaction::sign_payload(key, *chain_id, context.rng.random(), window, &bytes);
+            self.trailing_cancels
+                .entry(transaction.get_id())
+                .or_default()
+                .push(cancel.expect("the window is valid"));
+        }
+        transaction
     }
 
     pub fn submit_transaction(
@@ -172,6 +190,9 @@ impl Process {
         };
         self.unresolved.insert(transaction.get_id(), submission);
         let route = *self.library.routes.choose(context.rng).expect("a process has a route");
+        for cancel in self.trailing_cancels.get(&transaction.get_id()).cloned().unwrap_or_default() {
+            self.library.handle_event(Event::TrailingCancelSubmitted { route, transaction: cancel }, context);
+        }
         let event = match self.find_session(&transaction).cloned() {
             Some(session) => Event::SubmittedInSession { route, transaction, session },
             None => Event::Submitted { route, transaction },
