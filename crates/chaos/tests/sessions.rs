@@ -27,8 +27,11 @@ fn assert_detected(defect: Defect, faults: &[Fault], expected: ViolationKind) {
     let find_violation =
         |seed, defect| simulate_seed(&RunOptions { defect, ..build_options(seed, faults) }).violation;
     let is_detected = |seed: &u64| find_violation(*seed, Some(defect)).is_some_and(|it| it.kind == expected);
-    let seed =
-        (0..MAX_SEARCHED_SEEDS).find(is_detected).unwrap_or_else(|| panic!("no seed detects {defect:?}"));
+    let seed = Vec::from_iter(0..MAX_SEARCHED_SEEDS)
+        .into_par_iter()
+        .by_uniform_blocks(8)
+        .find_first(is_detected)
+        .unwrap_or_else(|| panic!("no seed detects {defect:?}"));
     assert_eq!(find_violation(seed, None), None, "seed {seed}");
 }
 

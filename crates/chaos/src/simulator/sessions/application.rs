@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jonquil_exchange::{AccountQuery, Exchange, Operation, OrderId, Payload, Query, Side, TimeInForce};
 use jonquil_state::Application as _;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Address, Genesis, MonotonicTime, Timestamp, Transaction, ValidityWindow};
 use rand::RngExt;
@@ -29,6 +30,8 @@ const ORDER_PRICE: u64 = 1;
 const FINAL_LIFETIME: Duration = Duration::from_secs(25);
 /// Byzantine nodes, and those with a wrong clock, may refuse a final cancel. None may make it expire.
 const MAX_FINAL_ATTEMPTS: u32 = 3;
+/// A full pool needs this long to drop the blocked transactions of the previous attempt.
+const FINAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Application {
     pub process: Process,
@@ -42,6 +45,7 @@ pub(super) struct Application {
     next_funding_at: MonotonicTime,
     final_cancel: FinalCancel,
     final_attempt_count: u32,
+    next_attempt_at: MonotonicTime,
 }
 
 /// The progress check: a cancel behind a payment that cannot pay its fee, and one that is never submitted.
@@ -107,6 +111,7 @@ impl Application {
             next_funding_at: MonotonicTime(0),
             final_cancel: FinalCancel::NotSubmitted,
             final_attempt_count: 0,
+            next_attempt_at: MonotonicTime(0),
         }
     }
 
@@ -171,10 +176,14 @@ impl Application {
         if context.draw_event(Duration::from_secs(6)) {
             self.submit_schedule(context);
         }
+        if context.draw_event(Duration::from_secs(12)) {
+            self.submit_late_successor(context);
+        }
         if context.draw_event(Duration::from_millis(400)) {
             (0..context.rng.random_range(1..=4)).try_for_each(|_| self.submit_operation(context))?;
         }
         if has_recovered
+            && self.next_attempt_at <= context.now
             && self.final_cancel == FinalCancel::NotSubmitted
             && self.process.iter_unresolved().next().is_none()
             && self.is_funded(context)
@@ -204,6 +213,7 @@ impl Application {
                 "the final cancel {transaction:?} is {outcome:?}"
             );
             context.count_effect(if is_confirmed { "final cancels" } else { "refused final cancels" });
+            self.next_attempt_at = context.now + FINAL_RETRY_DELAY;
             self.final_cancel = if is_confirmed { FinalCancel::Confirmed } else { FinalCancel::NotSubmitted };
         } else if outcome == Outcome::Refused && context.rng.random_ratio(1, 4) {
             self.stored.push((transaction, true));
@@ -307,6 +317,22 @@ impl Application {
                 session.sign_payload(&self.build_payment(), window).expect("the windows ascend");
             context.count_effect("post-dated payments");
             context.history.require_retention(&transaction);
+            self.process.submit_transaction(transaction, false, context);
+        }
+    }
+
+    /// Submits a payment with the longest window, and a successor that becomes valid as the record of their session ends.
+    fn submit_late_successor(&mut self, context: &mut Context<'_>) {
+        let (session, record_end) =
+            (self.process.open_session(context), self.process.library.wall + Duration::from_secs(1));
+        let first = ValidityWindow { valid_from: record_end - MAX_VALIDITY_WINDOW, expires_at: record_end };
+        let second = ValidityWindow {
+            valid_from: record_end - Duration::from_micros(1),
+            expires_at: record_end + Duration::from_secs(2),
+        };
+        for window in [first, second] {
+            let transaction =
+                session.sign_payload(&self.build_payment(), window).expect("the windows ascend");
             self.process.submit_transaction(transaction, false, context);
         }
     }
