@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 from base64 import b64decode
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -85,6 +86,33 @@ def test_withheld_payment_is_skipped_and_never_executes(
         assert client.resubmit_transaction(Transaction.from_bytes(first.to_bytes())).failure_reason is None
         assert client.get_account(recipient).get_balance().free == 101
         assert len(client.get_account_history(signer.address).entries) == 2
+
+
+def test_unpaid_replacement_neither_executes_late_nor_loses_a_successor(
+    tmp_path: Path, recipient: str
+) -> None:
+    operations: list[jonquil.Operation] = [
+        Place(market=5, order_id=2, side="buy", price=1, quantity=979),
+        Replace(market=5, order_id=1, price=1, quantity=1),
+        Cancel(market=5, order_id=2),
+        Cancel(market=5, order_id=1),
+        Transfer(to=recipient, amount=200),
+    ]
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--fee=10", "--deposit=0", "--followers=1")
+        bank = Signer(localnet.allocate_key(), localnet.chain_id)
+        for endpoint_index in ENDPOINT_INDEXES:
+            client = stack.enter_context(localnet.create_client(endpoint_index))
+            trader = Signer(jonquil.SigningKey.generate_random(), localnet.chain_id)
+            client.submit_transaction(bank.sign_operation(Transfer(to=trader.address, amount=1000)))
+            client.submit_transaction(trader.sign_operation(BID))
+            bid, replacement, *successors = client.submit_transactions(
+                list(map(trader.sign_operation, operations))
+            )
+            assert isinstance(replacement, jonquil.TransactionExpiredError | jonquil.TransactionRefusedError)
+            positions = list_positions([bid, *successors])
+            assert positions == sorted(positions)
+            assert client.get_account(trader.address).get_balance() == jonquil.AssetBalance(0, 750, 0)
 
 
 def test_stored_payments_of_an_ended_process_execute_once(
