@@ -13,3 +13,4 @@ from .operations import *  # noqa: F403
 from .results import *  # noqa: F403
 from .streams import AsyncStream as AsyncStream
 from .streams import Stream as Stream
+from .units import Units as Units

@@ -1,7 +1,7 @@
 from collections.abc import Mapping, Sequence
 from os import PathLike
 from types import GenericAlias
-from typing import Any, Generic, Self, TypedDict, TypeVar, Unpack, final
+from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, final
 
 from .errors import SubmissionError
 from .operations import Delegation, Operation
@@ -18,6 +18,7 @@ from .results import (
     HistoryPage,
     LevelChange,
     Market,
+    MarketChange,
     NodeStatus,
     OpenOrders,
     OrderBook,
@@ -28,12 +29,14 @@ from .results import (
     UnverifiedStatus,
     Update,
 )
+from .units import Units
 
 __all__ = [
     "Call",
     "CompletionQueue",
     "NativeClient",
     "NativeStream",
+    "NativeUnits",
     "Session",
     "Signer",
     "SigningKey",
@@ -45,10 +48,10 @@ _T_co = TypeVar("_T_co", covariant=True)
 
 class _Settings(TypedDict, total=False):
     assets: Sequence[Asset]
-    markets: Sequence[Market]
-    fee: int
+    markets: Sequence[Market | MarketChange]
+    fee: int | str
     fee_account: str
-    deposit: int
+    deposit: int | str
     max_state_entries: int
     max_account_orders: int
     block_interval: float
@@ -129,6 +132,17 @@ class Transaction:
     def __hash__(self) -> int: ...
 
 @final
+class NativeUnits:
+    def find_asset(self, name: str | int) -> int: ...
+    def find_market(self, name: str | int) -> int: ...
+    def parse_value(
+        self, kind: Literal["amount", "price", "quantity"], name: str | int, text: str, has_symbol: bool
+    ) -> int: ...
+    def format_value(
+        self, kind: Literal["amount", "price", "quantity"], name: str | int, value: int
+    ) -> str: ...
+
+@final
 class CompletionQueue:
     def __new__(cls) -> Self: ...
     def fileno(self) -> int: ...
@@ -181,9 +195,11 @@ class NativeClient:
     def get_trade_keys(self, address: str) -> Call[TradeKeys]: ...
     def get_cancel_deadline(self, address: str) -> Call[CancelDeadline]: ...
     def get_parameters(self) -> Call[Parameters]: ...
+    def get_units(self) -> Call[Units]: ...
     def propose_parameter_change(
         self, output: str | PathLike[str], **settings: Unpack[_Settings]
     ) -> Call[str]: ...
+    def describe_change(self, change: str | PathLike[str]) -> Call[str]: ...
     def submit_change(
         self, change: str | PathLike[str], approvals: Sequence[str | PathLike[str]]
     ) -> Call[Parameters]: ...

@@ -1,6 +1,6 @@
 """What the client returns. Addresses are bech32m text, and hashes are hexadecimal text."""
 
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Generic, Literal, TypeVar
 
@@ -39,6 +39,12 @@ class Fill:
     maker_side: Side
     price: int
     quantity: int
+    taker_fee: int = 0
+    """In the asset that the taker receives."""
+    maker_fee: int = 0
+    """In the asset that the maker receives."""
+    maker_rebate: int = 0
+    """The part of `taker_fee` that the maker receives."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -213,6 +219,35 @@ class Market:
     lot_size: int
 
 
+MarketStatus = Literal["active", "post_only", "cancel_only", "closed"]
+
+
+@dataclass(frozen=True, slots=True)
+class MarketRules:
+    market: int
+    price_scale: int
+    """A fill moves `price * quantity // price_scale` of asset 0, without a remainder."""
+    maker_fee_ppm: int
+    """A negative value is a rebate."""
+    taker_fee_ppm: int
+    status: MarketStatus
+
+
+@dataclass(frozen=True, slots=True)
+class MarketChange:
+    """Lists or changes the market of `asset`, a symbol or a number. `None` keeps a field."""
+
+    asset: str | int
+    _: KW_ONLY
+    tick: str | int | None = None
+    """A text such as `"0.10 USDC"`, or the chain's integer."""
+    lot: str | int | None = None
+    price_scale: int | None = None
+    maker_fee_ppm: int | None = None
+    taker_fee_ppm: int | None = None
+    status: MarketStatus | None = None
+
+
 @dataclass(frozen=True, slots=True)
 class Parameters(Verified):
     assets: tuple[Asset, ...]
@@ -226,6 +261,8 @@ class Parameters(Verified):
     block_interval_us: int
     deposit: int
     """Held in asset 0 for each new state entry."""
+    market_rules: tuple[MarketRules, ...]
+    """One for each of `markets`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -304,6 +341,10 @@ class Trade:
     price: int
     quantity: int
     maker_remaining_quantity: int
+    taker_fee: int = 0
+    maker_fee: int = 0
+    maker_rebate: int = 0
+    """The fees are those of the `Fill`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,7 +1,8 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
 use jonquil_client::AccountEntry;
-use jonquil_exchange::{Charges, Operation, Receipt};
+use jonquil_client::units::Units;
+use jonquil_exchange::{Charges, MarketId, Operation, QUOTE_ASSET, Receipt};
 use serde_json::{Value, json};
 
 /// Returns `None` if the operation, and every item of a batch, was carried out in full.
@@ -25,36 +26,59 @@ fn describe_shortfall(receipt: &Receipt) -> Option<String> {
 }
 
 /// Omits each amount that is 0.
-fn format_charges(Charges { fee, deposit, refund }: Charges) -> String {
+fn format_charges(units: &Units, Charges { fee, deposit, refund }: Charges) -> String {
     let amounts = [("fee", fee.into()), ("deposit", deposit), ("refund", refund)];
     amounts
         .iter()
         .filter(|(_, amount)| *amount > 0)
-        .map(|(name, amount)| format!("  {name} {amount}"))
+        .map(|(name, amount)| {
+            format!("  {name} {}", units.get_asset_unit(QUOTE_ASSET).format_amount(*amount))
+        })
         .collect()
 }
 
+pub fn format_terms(units: &Units, market: MarketId, price: u64, quantity: u64) -> String {
+    let quantity = units.get_quantity_unit(market).format_amount(quantity);
+    format!("{quantity} at {}", units.get_price_unit(market).format_amount(price))
+}
+
 fn format_entry(
+    units: &Units,
     AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry,
 ) -> String {
     let signer = transaction.get_signer();
     let operation = match payload.as_ref().map(|payload| &payload.operation) {
         Some(Operation::Transfer { to, asset, amount }) => {
-            format!("transfer {amount} of asset {asset} from {signer} to {to}")
+            format!("transfer {} from {signer} to {to}", units.describe_amount(*asset, *amount))
         }
-        Some(Operation::Mint { to, asset, amount }) => format!("mint {amount} of asset {asset} to {to}"),
+        Some(Operation::Mint { to, asset, amount }) => {
+            format!("mint {} to {to}", units.describe_amount(*asset, *amount))
+        }
+        Some(Operation::Burn { asset, amount }) => format!("burn {}", units.describe_amount(*asset, *amount)),
+        Some(&Operation::Place { market, order_id, side, price, quantity, time_in_force }) => {
+            format!(
+                "place order {order_id} in market {market}: {side} {} {time_in_force}",
+                format_terms(units, market, price, quantity)
+            )
+        }
+        Some(&Operation::Replace { market, order_id, new_order_id, price, quantity, .. }) => {
+            format!(
+                "replace order {order_id} in market {market} with order {new_order_id}: {}",
+                format_terms(units, market, price, quantity)
+            )
+        }
         operation => json!(operation).to_string(),
     };
     let result = describe_shortfall(receipt).unwrap_or_else(|| "success".into());
     let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
     // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
     let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
-    let charges = charges.map_or_else(|| "  fee unknown".into(), format_charges);
+    let charges = charges.map_or_else(|| "  fee unknown".into(), |it| format_charges(units, it));
     format!("{}  {operation}  {result}{charges}{memo}", confirmation.transaction_id)
 }
 
 /// Returns the JSON members, and one line for each of `entries`.
-pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
+pub fn format_entries(units: &Units, entries: &[AccountEntry]) -> (Value, Vec<String>) {
     let build_value =
         |AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry| {
             let mut value = json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
@@ -68,7 +92,7 @@ pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
         };
     (
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
-        entries.iter().map(format_entry).collect(),
+        entries.iter().map(|entry| format_entry(units, entry)).collect(),
     )
 }
 

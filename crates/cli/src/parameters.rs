@@ -1,20 +1,22 @@
 //! The `parameters` commands. A parameter change is signed and submitted like a change of the validator set.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use humantime::format_duration;
-use jonquil_client::changes::{describe_change, format_issuer};
-use jonquil_exchange::{
-    Asset, AssetDefinition, AssetId, ChainParameters, MarketSizes, Setting, encode_settings,
-};
+use jonquil_client::changes::format_issuer;
+use jonquil_client::proposals::{AssetProposal, MarketProposal, Proposal};
+use jonquil_client::units::{Amount, Units};
+use jonquil_exchange::{Asset, AssetDefinition, ChainParameters, Market, QUOTE_ASSET};
 use jonquil_node::write_json_file;
-use jonquil_types::ParameterChange;
+use jonquil_types::ValidatorChange;
 use serde_json::json;
 
 use crate::approvals::{SignArguments, SubmitArguments, sign_change, submit_change};
+use crate::files::read_json_file;
 use crate::output::{build_row, format_table};
 use crate::query::show_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
@@ -27,9 +29,17 @@ pub const EXAMPLE: &str = "Example:\n  jonquil parameters propose --fee 2 --outp
 pub enum ParametersCommand {
     /// Write a change of the current parameters
     #[command(after_help = "Example:\n  \
-        jonquil parameters propose --asset \"symbol=GOLD,decimals=3,issuer=$ISSUER\" \\\n    \
-        --market asset=GOLD,tick=5,lot=10 --output change.json")]
-    Propose(ProposeArguments),
+        jonquil parameters propose --asset \"symbol=BTC,decimals=8,issuer=$ISSUER\" \\\n    \
+        --market \"asset=BTC,tick=0.10 USDC,lot=0.00001 BTC,taker_fee_ppm=500\" --output change.json")]
+    Propose(Box<ProposeArguments>),
+    /// Print a change in display units, which are read from the chain with a proof
+    #[command(after_help = "Example:\n  jonquil parameters describe change.json")]
+    Describe {
+        /// The file of `propose`
+        change: PathBuf,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
     /// Approve a change with a validator key. Needs no network
     #[command(after_help = "Example:\n  \
         jonquil parameters sign change.json --key alpha/validator.key --output alpha.approval")]
@@ -45,18 +55,19 @@ pub struct ProposeArguments {
     /// Add an asset: symbol=SYMBOL,decimals=N[,issuer=ACCOUNT]. With id=ASSET, replace that asset's definition. Repeatable
     #[arg(long, value_name = "FIELDS", group = "settings")]
     asset: Vec<String>,
-    /// List the market of an asset against asset 0, or change its sizes: asset=ASSET,tick=N,lot=N. Repeatable
+    /// List the market of an asset against asset 0, or change it: asset=ASSET and any of tick, lot, maker_fee_ppm,
+    /// taker_fee_ppm, price_scale and status (active, post_only, cancel_only or closed). Repeatable
     #[arg(long, value_name = "FIELDS", group = "settings")]
     market: Vec<String>,
     /// Fee of each transaction, in asset 0
     #[arg(long, value_name = "AMOUNT", group = "settings")]
-    fee: Option<u64>,
+    fee: Option<Amount>,
     /// Recipient of the fees
     #[arg(long, value_name = "ACCOUNT", group = "settings")]
     fee_account: Option<AccountName>,
     /// Deposit for each new state entry, in asset 0
     #[arg(long, value_name = "AMOUNT", group = "settings")]
-    deposit: Option<u64>,
+    deposit: Option<Amount>,
     /// Limit on the entries of the state, for which every node needs the memory
     #[arg(long, value_name = "COUNT", group = "settings")]
     max_state_entries: Option<u64>,
@@ -89,110 +100,116 @@ fn parse_fields<'a, const COUNT: usize>(
     Ok(values)
 }
 
-/// `name` is a number or a symbol.
-pub fn find_asset(parameters: &ChainParameters, name: &str) -> Result<AssetId> {
-    let asset = name.parse().ok().or_else(|| Some(parameters.find_asset(name)?.asset));
-    asset.with_context(|| format!("no asset has the symbol {name:?}"))
+fn parse_value<T: FromStr<Err: std::error::Error + Send + Sync + 'static>>(
+    name: &str,
+    text: Option<&str>,
+) -> Result<Option<T>> {
+    text.map(|text| text.parse().with_context(|| format!("{name} {text:?}"))).transpose()
 }
 
-fn parse_asset(text: &str, parameters: &ChainParameters, session: &Session) -> Result<Setting> {
-    let [Some(symbol), Some(decimals), issuer, id] =
-        parse_fields(text, ["symbol", "decimals", "issuer", "id"])?
+fn parse_asset(text: &str, session: &Session) -> Result<AssetProposal> {
+    let [symbol, decimals, issuer, id] = parse_fields(text, ["symbol", "decimals", "issuer", "id"])?;
+    let (Some(symbol), Some(decimals)) = (symbol.map(String::from), parse_value("decimals", decimals)?)
     else {
         bail!("the fields symbol and decimals are required");
     };
-    let definition = AssetDefinition {
-        symbol: symbol.to_owned(),
-        decimals: decimals.parse().context("decimals")?,
-        issuer: issuer.map(|name| session.resolve_address(name.parse().context("issuer")?)).transpose()?,
-    };
-    let asset = id.map_or(Ok(parameters.base.asset_count), |name| find_asset(parameters, name))?;
-    Ok(Setting::Asset(asset, definition))
+    let issuer = parse_value("issuer", issuer)?.map(|name| session.resolve_address(name)).transpose()?;
+    Ok(AssetProposal { id: id.map(String::from), definition: AssetDefinition { symbol, decimals, issuer } })
 }
 
-fn parse_market(text: &str, parameters: &ChainParameters) -> Result<Setting> {
-    let [Some(asset), Some(tick), Some(lot)] = parse_fields(text, ["asset", "tick", "lot"])? else {
-        bail!("the fields asset, tick and lot are required");
-    };
-    let market = find_asset(parameters, asset)?
-        .checked_sub(1)
-        .context("asset 0 is the quote asset of every market")?;
-    Ok(Setting::Market(MarketSizes {
-        market,
-        tick_size: tick.parse().context("tick")?,
-        lot_size: lot.parse().context("lot")?,
-    }))
+fn parse_market(text: &str) -> Result<MarketProposal> {
+    let [asset, tick, lot, price_scale, maker_fee_ppm, taker_fee_ppm, status] = parse_fields(
+        text,
+        ["asset", "tick", "lot", "price_scale", "maker_fee_ppm", "taker_fee_ppm", "status"],
+    )?;
+    Ok(MarketProposal {
+        asset: asset.context("the field asset is required")?.to_owned(),
+        tick: parse_value("tick", tick)?,
+        lot: parse_value("lot", lot)?,
+        price_scale: parse_value("price_scale", price_scale)?,
+        maker_fee_ppm: parse_value("maker_fee_ppm", maker_fee_ppm)?,
+        taker_fee_ppm: parse_value("taker_fee_ppm", taker_fee_ppm)?,
+        status: parse_value("status", status)?,
+    })
 }
 
-/// Each setting sees the assets that those before it add.
-fn build_change(
-    arguments: &ProposeArguments,
-    current: &ChainParameters,
-    session: &Session,
-) -> Result<ParameterChange> {
-    let block_interval_us = arguments.block_interval.map(|it| it.as_micros().try_into().unwrap_or(u64::MAX));
-    let to_change =
-        |settings: &[Setting]| ParameterChange { block_interval_us, settings: encode_settings(settings) };
-    let apply_settings = |settings: &[Setting]| current.clone().apply_change(&to_change(settings));
-    let mut settings = Vec::new();
-    for text in &arguments.asset {
-        settings.push(
-            parse_asset(text, &apply_settings(&settings)?, session)
-                .with_context(|| format!("--asset {text}"))?,
-        );
-    }
-    for text in &arguments.market {
-        settings.push(
-            parse_market(text, &apply_settings(&settings)?).with_context(|| format!("--market {text}"))?,
-        );
-    }
-    let fee_account = arguments.fee_account.map(|name| session.resolve_address(name)).transpose()?;
-    settings.extend(arguments.fee.map(Setting::Fee));
-    settings.extend(fee_account.map(Setting::FeeAccount));
-    settings.extend(arguments.deposit.map(Setting::Deposit));
-    settings.extend(arguments.max_state_entries.map(Setting::MaxStateEntries));
-    settings.extend(arguments.max_account_orders.map(Setting::MaxAccountOrders));
-    Ok(to_change(&settings))
+fn build_proposal(arguments: &ProposeArguments, session: &Session) -> Result<Proposal> {
+    let assets =
+        arguments.asset.iter().map(|it| parse_asset(it, session).with_context(|| format!("--asset {it}")));
+    let markets =
+        arguments.market.iter().map(|it| parse_market(it).with_context(|| format!("--market {it}")));
+    Ok(Proposal {
+        assets: assets.collect::<Result<_>>()?,
+        markets: markets.collect::<Result<_>>()?,
+        fee: arguments.fee.clone(),
+        fee_account: arguments.fee_account.map(|name| session.resolve_address(name)).transpose()?,
+        deposit: arguments.deposit.clone(),
+        max_state_entries: arguments.max_state_entries,
+        max_account_orders: arguments.max_account_orders,
+        block_interval: arguments.block_interval,
+    })
 }
 
-pub fn format_parameters(
-    ChainParameters { base, deposit, limits, block_interval, assets, markets }: &ChainParameters,
-) -> String {
+pub fn format_markets(units: &Units, markets: &[Market]) -> String {
+    let rows = markets.iter().map(|&Market { market, tick_size, lot_size, rules }| {
+        let tick = units.get_price_unit(market).format_amount(tick_size);
+        let lot = units.get_quantity_unit(market).format_amount(lot_size);
+        let (maker_fee, taker_fee) = (rules.maker_fee_ppm, rules.taker_fee_ppm);
+        build_row![market, market + 1, tick, lot, rules.price_scale, maker_fee, taker_fee, rules.status]
+    });
+    let header =
+        ["market", "asset", "tick size", "lot size", "price scale", "maker ppm", "taker ppm", "status"];
+    format_table(header, rows)
+}
+
+pub fn format_parameters(parameters: &ChainParameters) -> String {
+    let ChainParameters { base, deposit, limits, block_interval, assets, markets } = parameters;
+    let units = Units::new(parameters);
+    let quote = units.get_asset_unit(QUOTE_ASSET);
     let values = [
         build_row!["block_interval", format_duration(*block_interval)],
-        build_row!["fee", base.fee],
+        build_row!["fee", quote.format_amount(base.fee)],
         build_row!["fee_account", base.fee_account],
-        build_row!["deposit", deposit],
+        build_row!["deposit", quote.format_amount(*deposit)],
         build_row!["max_state_entries", limits.max_state_entries],
         build_row!["max_account_orders", limits.max_account_orders],
     ];
     let assets = assets.iter().map(|Asset { asset, definition, supply }| {
-        let supply = supply.map_or("unknown".to_owned(), |supply| supply.to_string());
+        let supply = supply.map_or("unknown".to_owned(), |it| units.get_asset_unit(*asset).format_amount(it));
         build_row![asset, definition.symbol, definition.decimals, supply, format_issuer(definition)]
     });
-    let markets = markets.iter().map(|it| build_row![it.market, it.market + 1, it.tick_size, it.lot_size]);
     [
         format_table(["parameter", "value"], values),
         format_table(["asset", "symbol", "decimals", "supply", "issuer"], assets),
-        format_table(["market", "asset", "tick size", "lot size"], markets),
+        format_markets(&units, markets),
     ]
     .join("\n")
 }
 
+async fn describe_change(session: &Session, change: &ValidatorChange) -> Result<()> {
+    let text = session.client.describe_change(change).await?;
+    session.print_result(&json!({"changeHash": change.compute_hash(), "description": text}), &text)
+}
+
 async fn propose_change(arguments: &ProposeArguments) -> Result<()> {
     let session = Session::new(&arguments.session)?;
+    let proposal = build_proposal(arguments, &session)?;
     let (change, approval_count) =
-        session.client.propose_parameter_change(|current| build_change(arguments, current, &session)).await?;
+        session.client.propose_parameter_change(|current| proposal.build_change(current)).await?;
+    let description = session.client.describe_change(&change).await?;
     write_json_file(&arguments.output, &change)?;
     session.print_result(
         &json!({"changeHash": change.compute_hash(), "requiredApprovalCount": approval_count}),
-        format!("{}needs {approval_count} approvals", describe_change(&change)?),
+        format!("{description}needs {approval_count} approvals"),
     )
 }
 
 pub async fn run_parameters(command: ParametersCommand) -> Result<()> {
     match command {
         ParametersCommand::Propose(arguments) => propose_change(&arguments).await,
+        ParametersCommand::Describe { change, session } => {
+            describe_change(&Session::new(&session)?, &read_json_file(&change)?).await
+        }
         ParametersCommand::Sign(arguments) => sign_change(&arguments),
         ParametersCommand::Submit(arguments) => show_parameters(&submit_change(&arguments).await?.0).await,
     }

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
+use jonquil_client::units::Units;
 use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified, VerifiedHeader};
-use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, Position, PriceLevel};
+use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel};
 use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -48,8 +49,8 @@ pub enum QueryCommand {
     /// Show the best price levels of a market
     #[command(after_help = "Example:\n  jonquil query book 3 --depth 5")]
     Book {
-        /// Market M trades asset M + 1 against asset 0
-        market: MarketId,
+        /// Symbol of the traded asset, or a number: market M trades asset M + 1 against asset 0
+        market: String,
         /// Levels per side
         #[arg(long, default_value_t = 10, value_parser = build_limit_parser())]
         depth: u32,
@@ -132,7 +133,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
         History { account, cursor, limit, .. } => show_history(session, account, cursor, limit).await,
-        Book { market, depth, .. } => show_book(session, market, depth).await,
+        Book { market, depth, .. } => show_book(session, &market, depth).await,
         Orders { account, after, limit, .. } => {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
         }
@@ -166,7 +167,11 @@ fn print_latest(session: &Session, header: &VerifiedHeader, mut value: Value, te
 async fn show_account(session: &Session, name: AccountName) -> Result<()> {
     let answer = session.client.get_account(session.resolve_address(name)?).await?;
     let balances = &answer.value.balances;
-    let rows = balances.iter().map(|balance| build_row![balance.asset, balance.free, balance.held]);
+    let units = session.get_output_units().await?;
+    let rows = balances.iter().map(|balance| {
+        let unit = units.get_asset_unit(balance.asset);
+        build_row![balance.asset, unit.format_amount(balance.free), unit.format_amount(balance.held)]
+    });
     let table = if balances.is_empty() {
         "no balances".to_owned()
     } else {
@@ -183,7 +188,7 @@ async fn show_history(
 ) -> Result<()> {
     let address = session.resolve_address(name)?;
     let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
-    let (mut value, lines) = format_entries(&page.entries);
+    let (mut value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
     (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
     let mut text: String = headers
@@ -201,21 +206,36 @@ async fn show_history(
     }
 }
 
-async fn show_book(session: &Session, market: MarketId, depth: u32) -> Result<()> {
+async fn show_book(session: &Session, market_name: &str, depth: u32) -> Result<()> {
+    let market = session.resolve_market(market_name).await?;
     let answer = session.client.get_order_book(market, depth).await?;
-    let format_level =
-        |side: &str, level: &PriceLevel| build_row![side, level.price, level.quantity, level.order_count];
+    let units = session.get_output_units().await?;
+    let format_level = |side: &str, level: &PriceLevel| {
+        let price = units.get_price_unit(market).format_amount(level.price);
+        build_row![
+            side,
+            price,
+            units.get_quantity_unit(market).format_amount(level.quantity),
+            level.order_count
+        ]
+    };
     let asks = answer.value.asks.iter().rev().map(|level| format_level("ask", level));
     let bids = answer.value.bids.iter().map(|level| format_level("bid", level));
     print_verified(session, &answer, format_table(["side", "price", "quantity", "orders"], asks.chain(bids)))
 }
 
+fn format_orders(units: &Units, orders: &[OpenOrder]) -> String {
+    let rows = orders.iter().map(|order| {
+        let price = units.get_price_unit(order.market).format_amount(order.price);
+        let quantity = units.get_quantity_unit(order.market).format_amount(order.quantity);
+        build_row![order.order_id, order.market, order.side, price, quantity, order.time_in_force]
+    });
+    format_table(["order", "market", "side", "price", "quantity", "time in force"], rows)
+}
+
 async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId>, limit: u32) -> Result<()> {
     let answer = session.client.get_open_orders(session.resolve_address(name)?, after, limit).await?;
-    let rows = answer.value.orders.iter().map(|order| {
-        build_row![order.order_id, order.market, order.side, order.price, order.quantity, order.time_in_force]
-    });
-    let mut text = format_table(["order", "market", "side", "price", "quantity", "time in force"], rows);
+    let mut text = format_orders(&session.get_output_units().await?, &answer.value.orders);
     if let Some(last) = answer.value.orders.last().filter(|_| answer.value.has_more) {
         text += &format!("next page: --after {}", last.order_id);
     }
@@ -264,7 +284,7 @@ async fn wait_for_nodes<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) ->
 async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
     let status = match wait_for_nodes(async || session.client.get_transaction(id).await).await? {
         TransactionLookup::Confirmed(confirmation) => {
-            return print_confirmation(session, &confirmation).map(drop);
+            return print_confirmation(session, &confirmation, &Units::default(), None).map(drop);
         }
         TransactionLookup::Pending => "pending",
         TransactionLookup::Expired => "expired",

@@ -7,8 +7,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use jonquil_client::units::{UnitError, Units};
 use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, build_next_window};
-use jonquil_exchange::AssetId;
+use jonquil_exchange::MarketId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
 use serde_json::Value;
@@ -18,7 +19,6 @@ use crate::files::read_json_file;
 use crate::launcher::DEFAULT_ENDPOINT;
 use crate::number_store::update_number;
 use crate::output::print_output;
-use crate::parameters::find_asset;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Client")]
@@ -91,12 +91,26 @@ impl Session {
         Ok(Self { changes_path, stored_progress, client, genesis, height_path, is_json: options.json })
     }
 
-    /// `name` is a number or a symbol. Only a symbol needs the network.
-    pub async fn resolve_asset(&self, name: &str) -> Result<AssetId> {
-        match name.parse() {
-            Ok(asset) => Ok(asset),
-            Err(_) => find_asset(&self.client.get_parameters().await?.value, name),
+    /// Returns the result of `convert` and the units that it received. Only a symbol needs the network: input
+    /// without one converts with empty units.
+    pub async fn convert_input<T>(&self, convert: impl Fn(&Units) -> Result<T>) -> Result<(T, Units)> {
+        match convert(&Units::default()) {
+            Err(error) if error.downcast_ref().is_some_and(UnitError::is_lookup_failure) => {
+                let units =
+                    self.client.get_units().await.map_err(|error| self.explain_error(error.into()))?;
+                Ok((convert(&units)?, units))
+            }
+            result => Ok((result?, Units::default())),
         }
+    }
+
+    pub async fn resolve_market(&self, name: &str) -> Result<MarketId> {
+        Ok(self.convert_input(|units| Ok(units.find_market(name)?)).await?.0)
+    }
+
+    /// JSON has only integers, so it needs no read.
+    pub async fn get_output_units(&self) -> Result<Units> {
+        Ok(if self.is_json { Units::default() } else { self.client.get_units().await? })
     }
 
     pub fn derive_key(&self, account_index: u64) -> Result<SigningKey> {

@@ -1,22 +1,25 @@
 //! The `tx` commands. The exit code is 0 only for a verified confirmation with a successful receipt.
 
-mod receipt;
+mod orders;
+pub mod receipt;
 mod trailing_cancels;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
+use jonquil_client::units::{Amount, Units};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
-    BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
+    AssetId, BatchMode, Delegation, GrantId, Operation, OrderId, Payload, Receipt, Side, TimeInForce,
 };
 use jonquil_node::read_key_file;
-use jonquil_types::{Address, Timestamp, Transaction, strip_byte_order_mark};
-use serde_json::{Map, Value, json};
+use jonquil_types::{Address, Timestamp, Transaction};
+use serde_json::json;
 
+use self::orders::{convert_items, convert_terms, read_items};
 use self::receipt::format_receipt;
 use self::trailing_cancels::{sign_trailing_cancels, submit_trailing_cancels};
 use crate::session::{AccountName, Session, SessionOptions};
@@ -37,14 +40,8 @@ pub enum TransactionCommand {
         /// Address, or index of a test account
         #[arg(long, value_name = "ACCOUNT")]
         to: AccountName,
-        /// Number or symbol of the asset to send
-        #[arg(long, default_value = "0")]
-        asset: String,
-        /// Integer amount
-        #[arg(long)]
-        amount: u64,
         #[command(flatten)]
-        options: SigningOptions,
+        arguments: AmountArguments,
     },
     /// Create an amount of an asset, as its issuer
     #[command(
@@ -55,14 +52,15 @@ pub enum TransactionCommand {
         #[arg(long, value_name = "ACCOUNT")]
         to: AccountName,
         #[command(flatten)]
-        arguments: SupplyArguments,
+        arguments: AmountArguments,
     },
     /// Destroy an amount of the issuer's own free balance
     #[command(after_help = "Example:\n  jonquil tx burn --key issuer.key --asset GOLD --amount 100")]
-    Burn(SupplyArguments),
+    Burn(AmountArguments),
     /// Place a limit order
     #[command(after_help = "Example:\n  \
-        jonquil tx place --account 0 --market 3 --order-id 1 --side buy --price 10050 --quantity 7")]
+        jonquil tx place --account 0 --market 3 --order-id 1 --side buy --price 10050 --quantity 7\n  \
+        jonquil tx place --key alice.key --market BTC --order-id 2 --side sell --price \"65000.10 USDC\" --quantity \"0.5 BTC\"")]
     Place {
         #[command(flatten)]
         order: OrderName,
@@ -101,7 +99,7 @@ pub enum TransactionCommand {
         order: OrderName,
         /// The most that remains unfilled
         #[arg(long)]
-        quantity: u64,
+        quantity: Amount,
         #[command(flatten)]
         options: SigningOptions,
     },
@@ -116,9 +114,9 @@ pub enum TransactionCommand {
     /// Cancel the open orders of the account, in one market or in all
     #[command(after_help = "Example:\n  jonquil tx cancel-all --account 0 --market 3")]
     CancelAll {
-        /// [default: all markets]
+        /// Number of the market, or symbol of its asset [default: all markets]
         #[arg(long)]
-        market: Option<MarketId>,
+        market: Option<String>,
         /// Keep the orders whose ID and alias are lower
         #[arg(long, value_name = "ID", default_value_t = 0)]
         from_order_id: OrderId,
@@ -170,9 +168,9 @@ pub enum TransactionCommand {
 
 #[derive(Debug, Args)]
 pub struct OrderName {
-    /// Market M trades asset M + 1 against asset 0
+    /// Symbol of the traded asset, or a number: market M trades asset M + 1 against asset 0
     #[arg(long)]
-    market: MarketId,
+    market: String,
     /// Unique among the open orders of the account
     #[arg(long, value_name = "ID")]
     order_id: OrderId,
@@ -180,22 +178,22 @@ pub struct OrderName {
 
 #[derive(Debug, Args)]
 pub struct OrderLimit {
-    /// Units of asset 0 for one unit of the market's asset
+    /// Per whole unit, as in "65000.10 USDC", or the chain's integer
     #[arg(long)]
-    price: u64,
-    /// Units of the market's asset
+    price: Amount,
+    /// A decimal with a symbol, as in "0.5 BTC", or an integer of the smallest unit
     #[arg(long)]
-    quantity: u64,
+    quantity: Amount,
 }
 
 #[derive(Debug, Args)]
-pub struct SupplyArguments {
-    /// Number or symbol of the asset
+pub struct AmountArguments {
+    /// Number or symbol of the asset [default: that of --amount, or for a transfer 0]
     #[arg(long)]
-    asset: String,
-    /// Integer amount, whatever the decimals of the asset
+    asset: Option<String>,
+    /// A decimal with a symbol, as in "1.5 BTC", or an integer of the smallest unit
     #[arg(long)]
-    amount: u64,
+    amount: Amount,
     #[command(flatten)]
     options: SigningOptions,
 }
@@ -234,37 +232,40 @@ pub struct SigningOptions {
     session: SessionOptions,
 }
 
+/// A mint or a burn has no default asset.
+fn convert_supply_amount(units: &Units, asset: Option<&str>, amount: &Amount) -> Result<(AssetId, u64)> {
+    let asset = asset.or(amount.get_symbol());
+    let asset = asset.with_context(|| format!("--amount {amount} has no symbol, so --asset is required"))?;
+    Ok(units.convert_amount(Some(asset), amount)?)
+}
+
 pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
     match command {
-        TransactionCommand::Transfer { to, asset, amount, options } => {
-            let build_transfer = async |session: &Session| {
-                Ok(Operation::Transfer {
-                    to: session.resolve_address(to)?,
-                    asset: session.resolve_asset(&asset).await?,
-                    amount,
-                })
-            };
-            run_operation(options, build_transfer).await
-        }
-        TransactionCommand::Mint { to, arguments: SupplyArguments { asset, amount, options } } => {
-            run_operation(options, async |session| {
-                Ok(Operation::Mint {
-                    to: session.resolve_address(to)?,
-                    asset: session.resolve_asset(&asset).await?,
-                    amount,
-                })
+        TransactionCommand::Transfer { to, arguments: AmountArguments { asset, amount, options } } => {
+            run_operation(options, |session, units| {
+                let (asset, amount) = units.convert_amount(asset.as_deref(), &amount)?;
+                Ok(Operation::Transfer { to: session.resolve_address(to)?, asset, amount })
             })
             .await
         }
-        TransactionCommand::Burn(SupplyArguments { asset, amount, options }) => {
-            run_operation(options, async |session| {
-                Ok(Operation::Burn { asset: session.resolve_asset(&asset).await?, amount })
+        TransactionCommand::Mint { to, arguments: AmountArguments { asset, amount, options } } => {
+            run_operation(options, |session, units| {
+                let (asset, amount) = convert_supply_amount(units, asset.as_deref(), &amount)?;
+                Ok(Operation::Mint { to: session.resolve_address(to)?, asset, amount })
+            })
+            .await
+        }
+        TransactionCommand::Burn(AmountArguments { asset, amount, options }) => {
+            run_operation(options, |_, units| {
+                let (asset, amount) = convert_supply_amount(units, asset.as_deref(), &amount)?;
+                Ok(Operation::Burn { asset, amount })
             })
             .await
         }
         TransactionCommand::Place { order, side, limit, time_in_force, options } => {
             let (OrderName { market, order_id }, OrderLimit { price, quantity }) = (order, limit);
-            run_operation(options, async |_| {
+            run_operation(options, |_, units| {
+                let (market, price, quantity) = convert_terms(units, &market, Some(&price), Some(&quantity))?;
                 Ok(Operation::Place { market, order_id, side, price, quantity, time_in_force })
             })
             .await
@@ -272,40 +273,58 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         TransactionCommand::Replace { order, new_order_id, limit, post_only, options } => {
             let (OrderName { market, order_id }, OrderLimit { price, quantity }) = (order, limit);
             let new_order_id = new_order_id.unwrap_or(order_id);
-            run_operation(options, async |_| {
+            run_operation(options, |_, units| {
+                let (market, price, quantity) = convert_terms(units, &market, Some(&price), Some(&quantity))?;
                 Ok(Operation::Replace { market, order_id, new_order_id, price, quantity, post_only })
             })
             .await
         }
         TransactionCommand::Cancel { order: OrderName { market, order_id }, options } => {
-            run_operation(options, async |_| Ok(Operation::Cancel { market, order_id })).await
+            run_operation(options, |_, units| {
+                Ok(Operation::Cancel { market: units.find_market(&market)?, order_id })
+            })
+            .await
         }
         TransactionCommand::CancelAll { market, from_order_id, options } => {
-            run_operation(options, async |_| Ok(Operation::CancelAll { market, from_order_id })).await
+            run_operation(options, |_, units| {
+                let market = market.as_deref().map(|name| units.find_market(name)).transpose()?;
+                Ok(Operation::CancelAll { market, from_order_id })
+            })
+            .await
         }
         TransactionCommand::Reduce { order: OrderName { market, order_id }, quantity, options } => {
-            run_operation(options, async |_| Ok(Operation::Reduce { market, order_id, quantity })).await
+            run_operation(options, |_, units| {
+                let (market, _, quantity) = convert_terms(units, &market, None, Some(&quantity))?;
+                Ok(Operation::Reduce { market, order_id, quantity })
+            })
+            .await
         }
         TransactionCommand::ScheduleCancel { after, options, .. } => {
             let compute_deadline = |after| Timestamp::read_system_clock() + after;
-            run_operation(options, async |_| {
+            run_operation(options, |_, _| {
                 Ok(Operation::ScheduleCancel { deadline: after.map(compute_deadline) })
             })
             .await
         }
-        TransactionCommand::Batch { items, mode, options } => {
-            let items = read_items(&items)
-                .with_context(|| format!("cannot read the batch in {}", items.display()))?;
-            run_operation(options, async |_| Ok(Operation::Batch { mode, items })).await
+        TransactionCommand::Batch { items: path, mode, options } => {
+            let describe_failure = || format!("cannot read the batch in {}", path.display());
+            let items = read_items(&path).with_context(describe_failure)?;
+            run_operation(options, |_, units| {
+                Ok(Operation::Batch {
+                    mode,
+                    items: convert_items(units, &items).with_context(describe_failure)?,
+                })
+            })
+            .await
         }
         TransactionCommand::GrantKey(TradeKeyArguments { trade_key, options }) => {
-            run_operation(options, async |session| {
+            run_operation(options, |session, _| {
                 Ok(Operation::GrantKey { key: session.resolve_address(trade_key)? })
             })
             .await
         }
         TransactionCommand::RevokeKey(TradeKeyArguments { trade_key, options }) => {
-            run_operation(options, async |session| {
+            run_operation(options, |session, _| {
                 Ok(Operation::RevokeKey { key: session.resolve_address(trade_key)? })
             })
             .await
@@ -315,28 +334,13 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
                 BASE64_STANDARD.decode(transaction.trim()).context("the transaction is not base64")?;
             submit_transaction(
                 &Session::new(&session)?,
+                &Units::default(),
                 Transaction::from_bytes(&bytes)?,
                 Client::resubmit_transaction,
             )
             .await
         }
     }
-}
-
-/// A replacement without `newOrderId` keeps its `orderId`.
-fn read_items(path: &Path) -> Result<Vec<Operation>> {
-    let text =
-        if path == "-" { std::io::read_to_string(std::io::stdin())? } else { std::fs::read_to_string(path)? };
-    let items: Vec<Map<String, Value>> = serde_json::from_str(strip_byte_order_mark(&text))?;
-    let decode_item = |(index, mut item): (usize, Map<String, Value>)| {
-        if item.get("op").is_some_and(|name| name == "replace")
-            && let Some(order_id) = item.get("orderId").cloned()
-        {
-            item.entry("newOrderId").or_insert(order_id);
-        }
-        serde_json::from_value(item.into()).with_context(|| format!("the item at index {index} is invalid"))
-    };
-    items.into_iter().enumerate().map(decode_item).collect()
 }
 
 async fn find_delegation(session: &Session, account: Address, key: Address) -> Result<Delegation> {
@@ -347,7 +351,7 @@ async fn find_delegation(session: &Session, account: Address, key: Address) -> R
 
 async fn run_operation(
     options: SigningOptions,
-    build_operation: impl AsyncFnOnce(&Session) -> Result<Operation>,
+    build_operation: impl Fn(&Session, &Units) -> Result<Operation>,
 ) -> Result<()> {
     let session = Session::new(&options.session)?;
     let key = match options.key {
@@ -363,7 +367,8 @@ async fn run_operation(
         };
         signer = signer.with_delegation(delegation);
     }
-    let (operation, memo) = (build_operation(&session).await?, options.memo.unwrap_or_default());
+    let (operation, units) = session.convert_input(|units| build_operation(&session, units)).await?;
+    let memo = options.memo.unwrap_or_default();
     let window = session.reserve_window()?;
     // As in the library, a signer that does not submit signs version 1, which any relay can decode.
     let transaction = match options.sign_only {
@@ -377,7 +382,7 @@ async fn run_operation(
     }
     // The caller's transaction is queued first, because the payer may be able to cover only one.
     let (result, trailing_result) = futures_util::future::join(
-        submit_transaction(&session, transaction, Client::submit_transaction),
+        submit_transaction(&session, &units, transaction, Client::submit_transaction),
         submit_trailing_cancels(&session, trailing_cancels),
     )
     .await;
@@ -390,15 +395,17 @@ fn encode_transaction(transaction: &Transaction) -> String {
 
 async fn submit_transaction<F: Future<Output = Outcome>>(
     session: &Session,
+    units: &Units,
     transaction: Transaction,
     submit: impl FnOnce(&Client, Transaction) -> F,
 ) -> Result<()> {
     let (id, encoded) = (transaction.get_id(), encode_transaction(&transaction));
     // Printed first, because after an interruption only these bytes give a safe retry or a verified expiry.
     eprintln!("Submitting {id}; if interrupted, continue with: jonquil tx submit {encoded}");
+    let operation = Payload::from_bytes(transaction.get_payload()).ok().map(|payload| payload.operation);
     let (status, cause) = match submit(&session.client, transaction).await {
         Outcome::Confirmed(confirmation) => {
-            let receipt = print_confirmation(session, &confirmation)?;
+            let receipt = print_confirmation(session, &confirmation, units, operation.as_ref())?;
             match receipt.get_failure_reason() {
                 Some(reason) => bail!("the transaction is confirmed, but it failed: {reason}"),
                 None if receipt.is_incomplete() => {
@@ -429,10 +436,15 @@ async fn submit_transaction<F: Future<Output = Outcome>>(
     bail!("the transaction is {status}: {cause}")
 }
 
-pub fn print_confirmation(session: &Session, confirmation: &Confirmation) -> Result<Receipt> {
+pub fn print_confirmation(
+    session: &Session,
+    confirmation: &Confirmation,
+    units: &Units,
+    operation: Option<&Operation>,
+) -> Result<Receipt> {
     let (id, height, receipt) =
         (confirmation.transaction_id, confirmation.get_height(), confirmation.decode_receipt()?);
-    let text = format!("confirmed {id} at height {height}\n{}", format_receipt(&receipt));
+    let text = format!("confirmed {id} at height {height}\n{}", format_receipt(&receipt, units, operation));
     let value = json!({"id": id, "status": "confirmed", "height": height, "blockId": confirmation.get_block_id(),
         "index": confirmation.index, "receipt": receipt});
     session.print_result(&value, text)?;

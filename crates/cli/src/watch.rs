@@ -2,14 +2,16 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use jonquil_client::units::Units;
 use jonquil_client::{AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
 use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade};
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
-use crate::account_entries::format_entries;
+use crate::account_entries::{format_entries, format_terms};
 use crate::output::ignore_closed_output;
 use crate::session::{AccountName, Session, SessionOptions};
+use crate::transaction::receipt::format_fill_fees;
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil watch account 1 --from-height 1200 --json";
 
@@ -29,9 +31,9 @@ pub enum WatchCommand {
     /// Print the trades of a market or of an account
     #[command(after_help = "Example:\n  jonquil watch fills --market 3")]
     Fills {
-        /// Market M trades asset M + 1 against asset 0
+        /// Symbol of the traded asset, or a number: market M trades asset M + 1 against asset 0
         #[arg(long, required_unless_present = "account", conflicts_with = "account")]
-        market: Option<MarketId>,
+        market: Option<String>,
         /// Address, or index of a test account
         #[arg(long)]
         account: Option<AccountName>,
@@ -44,8 +46,8 @@ pub enum WatchCommand {
     /// Print a snapshot of a book, then its changes; with --from-height, only the changes
     #[command(after_help = "Example:\n  jonquil watch book 3 --json")]
     Book {
-        /// Market M trades asset M + 1 against asset 0
-        market: MarketId,
+        /// Symbol of the traded asset, or a number: market M trades asset M + 1 against asset 0
+        market: String,
         #[command(flatten)]
         options: WatchOptions,
     },
@@ -74,7 +76,11 @@ pub async fn run_watch(command: WatchCommand) -> Result<()> {
     | Fills { options, .. }
     | Book { options, .. }) = &command;
     let session = &Session::new(&options.session)?;
-    let printer = Printer { session, count: options.count.unwrap_or(u64::MAX) };
+    let printer = Printer {
+        session,
+        count: options.count.unwrap_or(u64::MAX),
+        needs_units: !matches!(command, Blocks(_)),
+    };
     let result = watch_topic(printer, &command, options.from_height.map(Height)).await;
     ignore_closed_output(result).map_err(|error| session.explain_error(error))
 }
@@ -88,38 +94,53 @@ async fn watch_topic(
     match *command {
         WatchCommand::Blocks(_) => {
             printer
-                .print_stream(client.subscribe_blocks(from_height).await?, |header, ()| format_block(header))
+                .print_stream(client.subscribe_blocks(from_height).await?, |_, header, ()| {
+                    format_block(header)
+                })
                 .await
         }
         WatchCommand::Fees(_) => {
-            printer.print_stream(client.subscribe_fees(from_height).await?, |_, fees| format_fees(fees)).await
+            printer
+                .print_stream(client.subscribe_fees(from_height).await?, |units, _, fees| {
+                    format_fees(units, fees)
+                })
+                .await
         }
         WatchCommand::Account { account, .. } => {
             let stream =
                 client.subscribe_confirmations(session.resolve_address(account)?, from_height).await?;
-            printer.print_stream(stream, |_, entries| format_entries(&entries)).await
+            printer.print_stream(stream, |units, _, entries| format_entries(units, &entries)).await
         }
-        WatchCommand::Fills { market: Some(market), .. } => {
+        WatchCommand::Fills { market: Some(ref name), .. } => {
+            let market = session.resolve_market(name).await?;
             let add_market = |trade| AccountFill { market, trade };
             let stream = client.subscribe_market_fills(market, from_height).await?;
             printer
-                .print_stream(stream, |_, trades| format_fills(trades.into_iter().map(add_market).collect()))
+                .print_stream(stream, |units, _, trades| {
+                    format_fills(units, trades.into_iter().map(add_market).collect())
+                })
                 .await
         }
         WatchCommand::Fills { account, .. } => {
             let address = session.resolve_address(account.expect("clap requires --market or --account"))?;
             let stream = client.subscribe_account_fills(address, from_height).await?;
-            printer.print_stream(stream, |_, fills| format_fills(fills)).await
+            printer.print_stream(stream, |units, _, fills| format_fills(units, fills)).await
         }
-        WatchCommand::Book { market, .. } if from_height.is_some() => {
-            let stream = client.subscribe_book_changes(market, from_height).await?;
-            printer.print_stream(stream, |_, changes| format_book(BookUpdate::Changes(changes))).await
-        }
-        WatchCommand::Book { market, .. } => {
-            let mut stream = client.subscribe_book(market).await?;
-            printer
-                .print_updates(async || stream.receive_update().await, |_, update| format_book(update))
-                .await
+        WatchCommand::Book { market: ref name, .. } => {
+            let market = session.resolve_market(name).await?;
+            let format_update =
+                |units: &Units, _: &VerifiedHeader, update| format_book(units, market, update);
+            if from_height.is_some() {
+                let stream = client.subscribe_book_changes(market, from_height).await?;
+                printer
+                    .print_stream(stream, |units, header, it| {
+                        format_update(units, header, BookUpdate::Changes(it))
+                    })
+                    .await
+            } else {
+                let mut stream = client.subscribe_book(market).await?;
+                printer.print_updates(async || stream.receive_update().await, format_update).await
+            }
         }
     }
 }
@@ -127,13 +148,14 @@ async fn watch_topic(
 struct Printer<'a> {
     session: &'a Session,
     count: u64,
+    needs_units: bool,
 }
 
 impl Printer<'_> {
     async fn print_stream<T>(
         self,
         mut stream: Stream<T>,
-        format: impl Fn(&VerifiedHeader, T) -> Output,
+        format: impl Fn(&Units, &VerifiedHeader, T) -> Output,
     ) -> Result<()> {
         self.print_updates(async || stream.receive_update().await, format).await
     }
@@ -141,11 +163,18 @@ impl Printer<'_> {
     async fn print_updates<T>(
         mut self,
         mut receive_update: impl AsyncFnMut() -> Result<Verified<T>, ClientError>,
-        format: impl Fn(&VerifiedHeader, T) -> Output,
+        format: impl Fn(&Units, &VerifiedHeader, T) -> Output,
     ) -> Result<()> {
+        let (mut units, mut units_epoch) = (Units::default(), None);
         while self.count > 0 {
             let Verified { header, value } = receive_update().await?;
-            let (mut value, lines) = format(&header, value);
+            let epoch = Some(self.session.client.get_verifier().get_epoch());
+            // A failed read must not end the stream. Until one succeeds, the lines have integers without symbols.
+            if self.needs_units && units_epoch != epoch {
+                let result = self.session.get_output_units().await;
+                (units, units_epoch) = result.map(|units| (units, epoch)).unwrap_or_default();
+            }
+            let (mut value, lines) = format(&units, &header, value);
             if !lines.is_empty() {
                 let height = header.get_height();
                 (value["height"], value["time"]) = (json!(height), json!(header.header.time));
@@ -164,26 +193,32 @@ fn format_block(VerifiedHeader { header, block_id, .. }: &VerifiedHeader) -> Out
     (json!({"blockId": block_id, "proposer": proposer, "transactionCount": count}), vec![line])
 }
 
-fn format_fees(fees: Vec<FeeIncome>) -> Output {
-    let format_income =
-        |FeeIncome { account, asset, amount }: &FeeIncome| format!("{amount} of asset {asset} to {account}");
+fn format_fees(units: &Units, fees: Vec<FeeIncome>) -> Output {
+    let format_income = |FeeIncome { account, asset, amount }: &FeeIncome| {
+        format!("{} to {account}", units.describe_amount(*asset, *amount))
+    };
     (json!({"fees": fees}), fees.iter().map(format_income).collect())
 }
 
-fn format_fills(fills: Vec<AccountFill>) -> Output {
+fn format_fills(units: &Units, fills: Vec<AccountFill>) -> Output {
     let format_fill = |AccountFill { market, trade }: &AccountFill| {
         let Trade { quantity, price, taker, taker_order_id, maker, maker_order_id, .. } = trade;
         let side = trade.maker_side.get_opposite();
-        format!(
-            "market {market}  {side} {quantity} at {price}  \
-             taker {taker} order {taker_order_id}  maker {maker} order {maker_order_id}"
-        )
+        let terms = format_terms(units, *market, *price, *quantity);
+        let fees = format_fill_fees(units, Some(*market), trade.maker_side, trade.fees);
+        let line = format!(
+            "market {market}  {side} {terms}  \
+             taker {taker} order {taker_order_id}  maker {maker} order {maker_order_id}  {fees}"
+        );
+        line.trim_end().to_owned()
     };
     (json!({"fills": fills}), fills.iter().map(format_fill).collect())
 }
 
-fn format_book(update: BookUpdate) -> Output {
-    let format_level = |side, price, quantity, order_count| {
+fn format_book(units: &Units, market: MarketId, update: BookUpdate) -> Output {
+    let format_level = |side, price: u64, quantity: u128, order_count| {
+        let price = units.get_price_unit(market).format_amount(price);
+        let quantity = units.get_quantity_unit(market).format_amount(quantity);
         let name = if side == Side::Buy { "bid" } else { "ask" };
         format!("{name} {price}  quantity {quantity}  orders {order_count}")
     };

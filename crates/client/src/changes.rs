@@ -6,10 +6,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use humantime::format_duration;
-use jonquil_exchange::{
-    AssetDefinition, ChainParameters, MarketSizes, QUOTE_ASSET, Setting, decode_settings,
-};
+use jonquil_exchange::{ChainParameters, QUOTE_ASSET, Setting, decode_settings};
 use jonquil_types::{
     Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, ValidatorChange,
 };
@@ -17,6 +14,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Client;
+use crate::proposals::check_listings;
+use crate::setting_text::describe_settings;
+pub use crate::setting_text::format_issuer;
 
 /// The content of an approval file.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,50 +41,18 @@ pub fn approve_change(change: &ValidatorChange, key: &SigningKey) -> Approval {
     }
 }
 
-pub fn format_issuer(definition: &AssetDefinition) -> String {
-    definition.issuer.map_or("none".to_owned(), |issuer| issuer.to_string())
-}
-
-/// Returns whole lines. The change may come from anyone, so its text is escaped.
-fn describe_parameter_change(change: &ParameterChange) -> Result<String> {
-    let describe_setting = |setting| match setting {
-        Setting::Asset(asset, it) => {
-            format!(
-                "define asset {asset} as {:?} with {} decimals and issuer {}\n",
-                it.symbol,
-                it.decimals,
-                format_issuer(&it)
-            )
-        }
-        Setting::Market(MarketSizes { market, tick_size, lot_size }) => {
-            let asset = u32::from(market) + 1;
-            format!("list market {market} for asset {asset} with tick {tick_size} and lot {lot_size}\n")
-        }
-        Setting::PriceScale(market, scale) => format!("set the price scale of market {market} to {scale}\n"),
-        Setting::TradingFees { market, maker_fee_ppm, taker_fee_ppm } => {
-            format!(
-                "set the fees of market {market} to maker {maker_fee_ppm} ppm, taker {taker_fee_ppm} ppm\n"
-            )
-        }
-        Setting::MarketStatus(market, status) => format!("set the status of market {market} to {status}\n"),
-        Setting::Fee(fee) => format!("set fee to {fee}\n"),
-        Setting::Deposit(deposit) => format!("set deposit to {deposit}\n"),
-        Setting::FeeAccount(address) => format!("set fee_account to {address}\n"),
-        Setting::MaxStateEntries(count) => format!("set max_state_entries to {count}\n"),
-        Setting::MaxAccountOrders(count) => format!("set max_account_orders to {count}\n"),
-    };
-    let interval =
-        change.get_block_interval().map(|it| format!("set block_interval to {}\n", format_duration(it)));
-    Ok(decode_settings(&change.settings)?.into_iter().map(describe_setting).chain(interval).collect())
+/// Has only the integers of the settings, because their units are in the state. See [`Client::describe_change`].
+pub fn describe_change(change: &ValidatorChange) -> Result<String> {
+    describe_in_units(change, None)
 }
 
 /// The file may come from anyone, so its text is escaped.
-pub fn describe_change(change: &ValidatorChange) -> Result<String> {
+fn describe_in_units(change: &ValidatorChange, current: Option<&ChainParameters>) -> Result<String> {
     let removed = change.removed.iter().map(|key| format!("remove {key}\n"));
     let added = change.added.iter().map(|it| {
         format!("add {} as {:?} in {:?} at {:?}\n", it.public_key, it.name, it.region, it.peer_address)
     });
-    let parameters = change.parameters.as_ref().map(describe_parameter_change).transpose()?;
+    let parameters = change.parameters.as_ref().map(|it| describe_settings(it, current)).transpose()?;
     let lines: String = removed.chain(added).chain(parameters).collect();
     Ok(format!("change {} of epoch {} ({})\n{lines}", change.compute_hash(), change.epoch, change.epoch_id))
 }
@@ -122,7 +90,9 @@ impl Client {
         let history = self.get_validator_history().await?;
         let current = self.get_parameters().await?.value;
         let parameters = build_change(&current)?;
-        let supply = current.apply_change(&parameters)?.assets[usize::from(QUOTE_ASSET)].supply;
+        let next = current.clone().apply_change(&parameters)?;
+        check_listings(&current, &next)?;
+        let supply = next.assets[usize::from(QUOTE_ASSET)].supply;
         for setting in decode_settings(&parameters.settings)? {
             if let (Setting::Fee(fee), Some(supply)) = (setting, supply) {
                 ensure!(
@@ -135,6 +105,31 @@ impl Client {
         let change = ValidatorChange::from_parameters(committee, parameters);
         change.build_next_set(committee)?;
         Ok((change, committee.validators.get_quorum()))
+    }
+
+    /// Describes a change of the current epoch, with its amounts also in display units.
+    pub async fn describe_change(&self, change: &ValidatorChange) -> Result<String> {
+        let current = self.get_parameters().await?.value;
+        let epoch = self.get_verifier().get_epoch();
+        ensure!(
+            change.epoch == epoch,
+            "the change is for epoch {}, but the chain is in epoch {epoch}",
+            change.epoch
+        );
+        describe_in_units(change, Some(&current))
+    }
+
+    /// Execution ignores a whole change if it needs an empty book that has got an order since its submission.
+    async fn check_applied_change(&self, change: &ParameterChange, next: &Committee) -> Result<()> {
+        let actual = self.wait_for_parameters().await?.value;
+        // Settings are idempotent. A later change may have replaced them.
+        let is_applied = actual.clone().apply_change(change).is_ok_and(|it| it.markets == actual.markets);
+        ensure!(
+            is_applied || self.get_verifier().get_epoch() > next.epoch,
+            "the change is committed, but none of its settings apply, because a market that had to be empty got an \
+             order; close that market and propose again"
+        );
+        Ok(())
     }
 
     /// Verifies the approvals, submits the change, and returns the committee of the epoch that it began.
@@ -153,6 +148,11 @@ impl Client {
             proof.change == signed.change,
             "another change ended epoch {epoch} at height {height}; propose again"
         );
-        Ok(proof.change.build_next_committee(committee, height)?)
+        let next = proof.change.build_next_committee(committee, height)?;
+        if let Some(parameters) = &proof.change.parameters {
+            self.raise_highest_height(height);
+            self.check_applied_change(parameters, &next).await?;
+        }
+        Ok(next)
     }
 }

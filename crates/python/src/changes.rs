@@ -3,65 +3,77 @@
 use std::path::PathBuf;
 
 use jonquil_client::changes;
-use jonquil_exchange::{AssetDefinition, MarketSizes, Setting, encode_settings};
-use jonquil_types::ParameterChange;
+use jonquil_client::proposals::{AssetProposal, MarketProposal, Proposal};
+use jonquil_exchange::{AssetDefinition, AssetId, MarketId};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::conversion::{FromPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::convert_file_error;
+use crate::units::Name;
 
 fn convert_attribute<T: FromPython>(object: &Bound<'_, PyAny>, name: &str) -> PyResult<T> {
     convert_argument(name, &object.getattr(name)?)
 }
 
-fn convert_asset(asset: &Bound<'_, PyAny>) -> PyResult<Setting> {
+fn convert_asset(asset: &Bound<'_, PyAny>) -> PyResult<AssetProposal> {
     let definition = AssetDefinition {
         symbol: asset.getattr("symbol")?.extract()?,
         decimals: convert_attribute(asset, "decimals")?,
         issuer: convert_attribute(asset, "issuer")?,
     };
-    Ok(Setting::Asset(convert_attribute(asset, "asset")?, definition))
+    Ok(AssetProposal { id: Some(convert_attribute::<AssetId>(asset, "asset")?.to_string()), definition })
 }
 
-fn convert_market(market: &Bound<'_, PyAny>) -> PyResult<Setting> {
-    Ok(Setting::Market(MarketSizes {
-        market: convert_attribute(market, "market")?,
-        tick_size: convert_attribute(market, "tick_size")?,
-        lot_size: convert_attribute(market, "lot_size")?,
-    }))
+/// Converts a `MarketChange`, or the sizes in a `Market`.
+fn convert_market(market: &Bound<'_, PyAny>) -> PyResult<MarketProposal> {
+    if !market.is_instance(&market.py().import("jonquil")?.getattr("MarketChange")?)? {
+        return Ok(MarketProposal {
+            asset: (u32::from(convert_attribute::<MarketId>(market, "market")?) + 1).to_string(),
+            tick: Some(convert_attribute(market, "tick_size")?),
+            lot: Some(convert_attribute(market, "lot_size")?),
+            ..MarketProposal::default()
+        });
+    }
+    Ok(MarketProposal {
+        asset: convert_attribute::<Name>(market, "asset")?.0,
+        tick: convert_attribute(market, "tick")?,
+        lot: convert_attribute(market, "lot")?,
+        price_scale: convert_attribute(market, "price_scale")?,
+        maker_fee_ppm: convert_attribute(market, "maker_fee_ppm")?,
+        taker_fee_ppm: convert_attribute(market, "taker_fee_ppm")?,
+        status: convert_attribute(market, "status")?,
+    })
 }
 
-pub fn build_change(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<ParameterChange> {
-    let (mut settings, mut block_interval_us) = (Vec::new(), None);
+pub fn build_proposal(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Proposal> {
+    let mut proposal = Proposal::default();
     for (key, value) in arguments.into_iter().flatten() {
         let name: &str = key.extract()?;
         match name {
-            "assets" | "markets" => {
-                let convert_item = if name == "assets" { convert_asset } else { convert_market };
-                for item in value.try_iter()? {
-                    settings.push(convert_item(&item?)?);
-                }
+            "assets" => {
+                proposal.assets = value.try_iter()?.map(|it| convert_asset(&it?)).collect::<PyResult<_>>()?
             }
-            "fee" => settings.push(Setting::Fee(convert_argument(name, &value)?)),
-            "fee_account" => settings.push(Setting::FeeAccount(convert_argument(name, &value)?)),
-            "deposit" => settings.push(Setting::Deposit(convert_argument(name, &value)?)),
-            "max_state_entries" => settings.push(Setting::MaxStateEntries(convert_argument(name, &value)?)),
-            "max_account_orders" => settings.push(Setting::MaxAccountOrders(convert_argument(name, &value)?)),
+            "markets" => {
+                proposal.markets =
+                    value.try_iter()?.map(|it| convert_market(&it?)).collect::<PyResult<_>>()?
+            }
+            "fee" => proposal.fee = Some(convert_argument(name, &value)?),
+            "fee_account" => proposal.fee_account = Some(convert_argument(name, &value)?),
+            "deposit" => proposal.deposit = Some(convert_argument(name, &value)?),
+            "max_state_entries" => proposal.max_state_entries = Some(convert_argument(name, &value)?),
+            "max_account_orders" => proposal.max_account_orders = Some(convert_argument(name, &value)?),
             "block_interval" => {
-                let interval = convert_seconds(name, convert_argument(name, &value)?)?;
-                block_interval_us = Some(interval.as_micros().try_into()?);
+                proposal.block_interval = Some(convert_seconds(name, convert_argument(name, &value)?)?)
             }
             _ => return Err(PyTypeError::new_err(format!("unknown setting {name:?}"))),
         }
     }
-    if settings.is_empty() && block_interval_us.is_none() {
+    if proposal == Proposal::default() {
         return Err(build_value_error("expected at least one setting"));
     }
-    // Settings apply in order, and a market needs its asset.
-    settings.sort_by_key(|setting| !matches!(setting, Setting::Asset(..)));
-    Ok(ParameterChange { block_interval_us, settings: encode_settings(&settings) })
+    Ok(proposal)
 }
 
 /// Return the hash, the epoch and the settings of the file `change` as text, for a review before signing.

@@ -4,15 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::TryFutureExt;
-use jonquil_client::changes::describe_change;
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, Verified};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, Verified, changes};
 use jonquil_types::{Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::call::Call;
-use crate::changes::build_change;
+use crate::changes::build_proposal;
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::{ReadResult, Returned, Submitted, convert_error};
 use crate::executor::Executor;
@@ -220,6 +219,11 @@ impl NativeClient {
         self.start_read(py, async move |client| client.get_parameters().await)
     }
 
+    /// Return the converter for the verified symbols, decimals and price scales. A parameter change outdates it.
+    fn get_units(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, async move |client| client.get_units().await)
+    }
+
     /// Validate `settings` against the current parameters, write the change to `output`, and describe it.
     #[pyo3(signature = (output, **settings))]
     fn propose_parameter_change(
@@ -228,11 +232,19 @@ impl NativeClient {
         output: PathBuf,
         settings: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<Call> {
-        let parameters = build_change(settings)?;
+        let proposal = build_proposal(settings)?;
         self.start_call(py, async move |client| {
-            let (change, _) = client.propose_parameter_change(|_| Ok(parameters)).await?;
+            let (change, _) =
+                client.propose_parameter_change(|current| proposal.build_change(current)).await?;
             write_json_file(&output, &change)?;
-            describe_change(&change)
+            changes::describe_change(&change)
+        })
+    }
+
+    /// `describe_change` for a change of the current epoch, with its amounts also in verified display units.
+    fn describe_change(&self, py: Python<'_>, change: PathBuf) -> PyResult<Call> {
+        self.start_call(py, async move |client| {
+            client.describe_change(&changes::read_json_file(&change)?).await
         })
     }
 

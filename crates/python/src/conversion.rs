@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::RetryHint;
-use jonquil_exchange::{BatchMode, FailureReason, Position, Side, TimeInForce};
+use jonquil_exchange::{BatchMode, FailureReason, MarketStatus, Position, Side, TimeInForce};
 use jonquil_types::{Address, BlockId, ChainId, Hash, Height, NodePhase, Timestamp, TransactionId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
@@ -76,7 +76,7 @@ macro_rules! convert_integers {
         impl FromPython for $name {
             fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
                 object.extract().map_err(|error: PyErr| match error.is_instance_of::<PyOverflowError>(object.py()) {
-                    true => build_value_error(format!("expected 0 to {}, found {object}", Self::MAX)),
+                    true => build_value_error(format!("expected {} to {}, found {object}", Self::MIN, Self::MAX)),
                     false => error,
                 })
             }
@@ -113,10 +113,10 @@ macro_rules! convert_through {
     )*};
 }
 
-convert_integers!(u8, u16, u32, u64, usize);
+convert_integers!(i32, u8, u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
 convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
-convert_as_text!(Position, RetryHint);
+convert_as_text!(MarketStatus, Position, RetryHint);
 convert_through!(
     bool: |value| value,
     u128: |value| value,

@@ -15,6 +15,7 @@ mod record_class;
 mod records;
 mod signing;
 mod stream;
+mod units;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {
@@ -28,4 +29,6 @@ mod native {
     use crate::signing::{Session, Signer, SigningKey, Transaction};
     #[pymodule_export]
     use crate::stream::NativeStream;
+    #[pymodule_export]
+    use crate::units::NativeUnits;
 }

@@ -147,19 +147,41 @@ convert_variants! { Receipt:
 
 convert_structs! {
     AssetBalance { asset, free, held }
-    Fill { maker, maker_order_id, maker_side, price, quantity }
     FeeIncome { account, asset, amount }
     AccountFill { market, trade }
     Delegation { account, grant_id }
     TradeKey { key, grant_id }
     Market { market, tick_size, lot_size }
     LevelChange { side, price, quantity, order_count }
-    Trade { transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }
     PriceLevel { price, quantity, order_count }
 }
 
+/// A market as the dataclass `MarketRules`.
+struct Rules(Market);
+
 convert_records! {
+    Fill: Fill { maker, maker_order_id, maker_side, price, quantity, fees } => Fill {
+        maker, maker_order_id, maker_side, price, quantity,
+        taker_fee: fees.taker_fee,
+        maker_fee: fees.maker_fee,
+        maker_rebate: fees.maker_rebate,
+    }
+    Trade: Trade {
+        transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity, fees
+    } => Trade {
+        transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity,
+        taker_fee: fees.taker_fee,
+        maker_fee: fees.maker_fee,
+        maker_rebate: fees.maker_rebate,
+    }
+    Rules: Rules(Market { market, rules, .. }) => MarketRules {
+        market,
+        price_scale: rules.price_scale,
+        maker_fee_ppm: rules.maker_fee_ppm,
+        taker_fee_ppm: rules.taker_fee_ppm,
+        status: rules.status,
+    }
     Verified<Account>: Verified { header, value } => Account {
         height: header.header.height,
         time_us: header.header.time,
@@ -224,6 +246,7 @@ convert_records! {
         max_account_orders: value.limits.max_account_orders,
         block_interval_us: value.block_interval.as_micros(),
         deposit: value.deposit,
+        market_rules: Vec::from_iter(value.markets.iter().copied().map(Rules)),
     }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {
         height: header.header.height,
