@@ -49,6 +49,9 @@ Of 54 scripts of fixed bugs about order, fees and resends, 46 passed on the firs
 | `presigned-payment-after-cancel-expires` | 15 of 16 withheld payments expired, as the rule intends | It requires a true outcome for that payment, and execution for one in its own session |
 | `old-library-rejects-predecessor-missing` | It imitates an old library, but signed version 2 | It passes a nonce |
 
+Two ports needed a second attempt. `follower-loses-cancel-after-invalid-predecessor` passed only because its payment had a nonce, and so was no predecessor of the cancel.
+The first port of the withheld payment rejected `Refused`, which 1 of 32 got; it now requires a verified expiry after that.
+
 ## The upgrade
 
 A chain of da41a81 with 59,708 transactions and 905 open orders, whose load ran up to the halt height, kept every block, receipt, balance and order on five nodes.
