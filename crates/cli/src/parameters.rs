@@ -163,7 +163,7 @@ pub fn format_markets(units: &Units, markets: &[Market]) -> String {
 }
 
 pub fn format_parameters(parameters: &ChainParameters) -> String {
-    let ChainParameters { base, deposit, limits, block_interval, assets, markets } = parameters;
+    let ChainParameters { base, deposit, limits, block_interval, assets, markets, .. } = parameters;
     let units = Units::new(parameters);
     let quote = units.get_asset_unit(QUOTE_ASSET);
     let values = [

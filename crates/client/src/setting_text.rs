@@ -59,6 +59,7 @@ fn describe_setting(setting: Setting, old_units: &Units, units: &Units) -> Strin
         }
         Setting::Fee(fee) => format!("set fee to {}", format_quote(fee)),
         Setting::Deposit(deposit) => format!("set deposit to {}", format_quote(deposit)),
+        Setting::StepFee(step_fee) => format!("set step_fee to {}", format_quote(step_fee)),
         Setting::FeeAccount(address) => format!("set fee_account to {address}"),
         Setting::MaxStateEntries(count) => format!("set max_state_entries to {count}"),
         Setting::MaxAccountOrders(count) => format!("set max_account_orders to {count}"),

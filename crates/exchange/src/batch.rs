@@ -53,7 +53,8 @@ impl TransactionContext<'_, '_, '_> {
     }
 
     fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
-        let trade_count = self.ledger.trades.len();
+        let (trade_count, paid_fee) = (self.ledger.trades.len(), self.ledger.paid_fee);
+        self.ledger.budget.limit_batch_steps(self.ledger.count_affordable_steps(0));
         self.ledger.overlay.begin_savepoint();
         self.ledger.truncating_limit = None;
         let execute_item = |item_index: u32| match self.execute_item(items, item_index as usize) {
@@ -73,6 +74,8 @@ impl TransactionContext<'_, '_, '_> {
             Err((item_index, reason)) => {
                 self.ledger.overlay.roll_back_to_savepoint();
                 self.ledger.trades.truncate(trade_count);
+                let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;
+                self.ledger.pay_fee(step_fees);
                 (self.ledger.order_count_change, self.ledger.deposit_change) = (0, 0);
                 // A restored order may have a better price than the bound that was found without it.
                 let markets = items.iter().filter_map(Operation::get_market);

@@ -80,6 +80,7 @@ impl Ledger<'_, '_> {
 
     /// Matches `order`, then rests or drops the unfilled quantity.
     pub fn execute_order(&mut self, order: NewOrder) -> Receipt {
+        self.limit_order_steps(order);
         self.open_bid_balance(order.level);
         let mut taker = Taker {
             owner: order.owner,
@@ -233,6 +234,7 @@ impl Ledger<'_, '_> {
             &level_id.build_queue_key(sequence),
             &QueueEntry { owner, order_id }.encode_value(self.order_origin, &extension),
         );
+        self.update_order_index(owner, level_id.market, order_id, true);
         self.change_order_count(owner, 1);
     }
 
@@ -252,6 +254,7 @@ impl Ledger<'_, '_> {
             for alias in extension.aliases {
                 self.delete_alias(entry, alias);
             }
+            self.update_order_index(entry.owner, order.level.market, entry.order_id, false);
             self.change_order_count(entry.owner, -1);
         }
     }

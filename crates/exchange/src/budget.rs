@@ -13,7 +13,7 @@ use jonquil_types::{Address, PublicKey};
 pub const MAX_BLOCK_MATCHES: u32 = 51_200;
 /// Orders that the cancel-all operations of one block can cancel.
 pub const MAX_BLOCK_CANCELS: u32 = 16_384;
-/// Orders of other markets that the cancel-all operations of one block can skip.
+/// Orders and aliases that the operations of one block can read without effect.
 pub const MAX_BLOCK_SKIPS: u32 = 131_072;
 /// The skips that one skipped alias counts as. It takes several seeks, where an order takes one step of an iterator.
 pub const ALIAS_SKIP_COUNT: u32 = 16;
@@ -31,6 +31,10 @@ pub const TRANSACTION_STEP_ALLOWANCE: u32 = 16;
 pub const RESERVE_DIVISOR: u32 = 4;
 /// Accounts that it takes to use up a reserve.
 pub const RESERVE_SHARE_COUNT: u32 = 32;
+
+/// No transaction pays for more steps.
+pub(crate) const MAX_PAID_STEPS: u32 =
+    MAX_BLOCK_WORK + MAX_BLOCK_SKIPS + compute_reserve_share(MAX_BLOCK_SKIPS);
 
 /// Indexed by [`Step`], followed by the reversible steps and by the steps that count toward `MAX_BLOCK_WORK`.
 type StepCounts = [u32; 6];
@@ -61,6 +65,10 @@ pub(crate) struct WorkBudget {
     allowance: u32,
     /// The matches and cancels that remain of those in the cost of the current transaction.
     guaranteed_steps: u32,
+    /// The steps beyond the allowance that the current item, and the current all-or-nothing batch, can still pay for.
+    affordable_steps: [u32; 2],
+    /// The steps beyond the allowance since the last [`Self::take_unpaid_steps`].
+    unpaid_steps: u32,
 }
 
 /// Returns the steps that one account can take in a block after `limit` is reached.
@@ -90,11 +98,14 @@ impl WorkBudget {
             owner: PublicKey([0; 32]),
             allowance: 0,
             guaranteed_steps: 0,
+            affordable_steps: [u32::MAX; 2],
+            unpaid_steps: 0,
         }
     }
 
     pub fn begin_transaction(&mut self, owner: Address, guaranteed_steps: u32) {
-        self.guaranteed_steps = guaranteed_steps;
+        (self.guaranteed_steps, self.affordable_steps, self.unpaid_steps) =
+            (guaranteed_steps, [u32::MAX; 2], 0);
         (self.owner, self.allowance) = (owner, TRANSACTION_STEP_ALLOWANCE);
     }
 
@@ -112,28 +123,69 @@ impl WorkBudget {
         refunded.iter().for_each(|&kind| self.remaining_steps[kind] = start[kind]);
     }
 
-    /// Charges `step`, or returns false if a limit forbids it.
-    pub fn take_step(&mut self, step: Step) -> bool {
-        let is_write = matches!(step, Step::Match | Step::Cancel);
-        let is_in_allowance = self.allowance > 0 && !matches!(step, Step::PageRead);
-        let is_guaranteed = is_write && self.guaranteed_steps > 0;
-        let kinds = [
-            (!is_in_allowance).then_some(step as usize),
-            (!is_in_allowance && is_write && self.savepoint.is_some()).then_some(REVERSIBLE),
-            (is_write && !is_guaranteed).then_some(SHARED_WORK),
-        ];
-        let is_allowed = kinds.into_iter().flatten().all(|kind| self.has_step(kind));
-        if is_allowed {
-            self.allowance -= u32::from(is_in_allowance);
-            self.guaranteed_steps -= u32::from(is_guaranteed);
-            kinds.into_iter().flatten().for_each(|kind| self.charge_step(kind));
-        }
-        is_allowed
+    pub fn limit_item_steps(&mut self, affordable_count: u32) {
+        self.affordable_steps[0] = affordable_count;
     }
 
-    fn has_step(&self, kind: usize) -> bool {
-        let has_share = || self.reserve_shares.get(&self.owner).is_none_or(|share| share[kind] > 0);
-        self.remaining_steps[kind] > 0 || (self.reserves[kind] > 0 && has_share())
+    /// An aborted batch pays from the balance that it started with.
+    pub fn limit_batch_steps(&mut self, affordable_count: u32) {
+        self.affordable_steps[1] = affordable_count;
+    }
+
+    pub fn take_unpaid_steps(&mut self) -> u32 {
+        std::mem::take(&mut self.unpaid_steps)
+    }
+
+    /// Returns how often in a row [`Self::take_step`] would allow `step`.
+    pub fn count_available_steps(&self, step: Step) -> u32 {
+        let (is_write, is_reversible) =
+            (matches!(step, Step::Match | Step::Cancel), self.savepoint.is_some());
+        let mut count = self.count_remaining(step as usize);
+        if is_write && is_reversible {
+            count = count.min(self.count_remaining(REVERSIBLE));
+        }
+        count = match step {
+            Step::PageRead => count,
+            Step::Cancel if !is_reversible => self.allowance + count,
+            _ => self.allowance + self.affordable_steps.into_iter().fold(count, u32::min),
+        };
+        if is_write {
+            count.min(self.count_remaining(SHARED_WORK).saturating_add(self.guaranteed_steps))
+        } else {
+            count
+        }
+    }
+
+    /// Charges `step`, or returns false if a limit forbids it.
+    pub fn take_step(&mut self, step: Step) -> bool {
+        if self.count_available_steps(step) == 0 {
+            return false;
+        }
+        let is_write = matches!(step, Step::Match | Step::Cancel);
+        if matches!(step, Step::PageRead) {
+            self.charge_step(step as usize);
+        } else if self.allowance > 0 {
+            self.allowance -= 1;
+        } else {
+            self.affordable_steps = self.affordable_steps.map(|count| count.saturating_sub(1));
+            self.unpaid_steps += 1;
+            self.charge_step(step as usize);
+            if is_write && self.savepoint.is_some() {
+                self.charge_step(REVERSIBLE);
+            }
+        }
+        if is_write && self.guaranteed_steps > 0 {
+            self.guaranteed_steps -= 1;
+        } else if is_write {
+            self.charge_step(SHARED_WORK);
+        }
+        true
+    }
+
+    fn count_remaining(&self, kind: usize) -> u32 {
+        let share = self.reserve_shares.get(&self.owner).map(|share| share[kind]);
+        self.remaining_steps[kind]
+            + self.reserves[kind].min(share.unwrap_or(compute_reserve_share(self.limits[kind])))
     }
 
     fn charge_step(&mut self, kind: usize) {

@@ -1,13 +1,15 @@
-//! Cancels an account's orders by ascending ID. There is no index by market, which would cost every order a
-//! third entry, so the orders of other markets are read and skipped.
+//! Cancels an account's orders by ascending ID.
 
 use jonquil_types::Address;
 
 use crate::budget::{ALIAS_SKIP_COUNT, Step};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::order_index::list_orders;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{Order, build_order_key, build_order_prefix, decode_value, get_key_suffix};
+use crate::schema::{Order, build_order_key};
 use crate::{MarketId, Operation, OrderId, Receipt};
+
+const MIN_CANDIDATE_COUNT: usize = 8;
 
 /// The next orders to cancel.
 #[derive(Default)]
@@ -27,6 +29,7 @@ impl Ledger<'_, '_> {
         from_order_id: OrderId,
         later_items: &[Operation],
     ) -> Receipt {
+        self.budget.limit_item_steps(self.count_affordable_steps(0));
         let (mut order_count, mut start_id) = (0, from_order_id);
         // From 0 on, the IDs alone match every order.
         let mut alias_start_id = (from_order_id > 0 && self.has_version_4()).then_some(from_order_id);
@@ -78,6 +81,24 @@ impl Ledger<'_, '_> {
         (order_count, next_order_id)
     }
 
+    /// Returns up to `count` orders from `start_id` on, which omit none of `market`.
+    fn list_candidates(
+        &mut self,
+        owner: Address,
+        market: Option<MarketId>,
+        start_id: OrderId,
+        count: usize,
+    ) -> Vec<(OrderId, Order)> {
+        let Some(market) = market.filter(|_| self.read_order_count(owner).has_index) else {
+            return list_orders(self.overlay, owner, start_id, count);
+        };
+        let ids = self.list_indexed_ids(owner, market, start_id, count);
+        self.overlay.prefetch_keys(ids.iter().map(|id| build_order_key(owner, *id)));
+        ids.into_iter()
+            .map(|id| (id, self.get_entry(&build_order_key(owner, id)).expect(SCHEMA_INVARIANT)))
+            .collect()
+    }
+
     fn select_orders(
         &mut self,
         owner: Address,
@@ -85,16 +106,21 @@ impl Ledger<'_, '_> {
         start_id: OrderId,
         end_id: Option<OrderId>,
     ) -> Selection {
-        let (prefix, mut selection) = (build_order_prefix(owner), Selection::default());
-        for (key, value) in self.overlay.iter_prefix(&prefix, &build_order_key(owner, start_id)) {
-            let order_id = OrderId::from_be_bytes(get_key_suffix(key).expect(SCHEMA_INVARIANT));
+        let mut selection = Selection::default();
+        // An item without steps must not read a whole batch.
+        let count = (self.budget.count_available_steps(Step::Cancel) as usize)
+            .clamp(MIN_CANDIDATE_COUNT, PREFETCH_BATCH_LENGTH);
+        let candidates = self.list_candidates(owner, market, start_id, count + 1);
+        for (index, (order_id, order)) in candidates.into_iter().enumerate() {
             if end_id.is_some_and(|end_id| order_id >= end_id) {
                 break;
             }
-            let order: Order = decode_value(value).expect(SCHEMA_INVARIANT);
             let is_selected = market.is_none_or(|market| market == order.level.market);
-            let is_full = selection.orders.len() == PREFETCH_BATCH_LENGTH;
-            if is_full || !self.budget.take_step(if is_selected { Step::Cancel } else { Step::Skip }) {
+            let is_full = index == count;
+            // Earlier rules have no index that bounds the orders of other markets.
+            let step =
+                if is_selected { Some(Step::Cancel) } else { (!self.has_version_5()).then_some(Step::Skip) };
+            if is_full || step.is_some_and(|step| !self.budget.take_step(step)) {
                 return Selection {
                     next_order_id: Some(order_id),
                     is_budget_exhausted: !is_full,

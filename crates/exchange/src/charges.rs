@@ -124,9 +124,9 @@ impl ChargeList {
 }
 
 impl Ledger<'_, '_> {
-    /// Credits the trading fees of the block to `account`, once per asset. Returns its whole income by ascending asset.
-    pub(crate) fn collect_fees(&mut self, account: Address, charges: &ChargeList) -> Vec<FeeIncome> {
-        let mut sums = BTreeMap::<AssetId, u128>::new();
+    /// Credits the trading fees of the block to the fee account, once per asset. Returns its whole income by ascending asset.
+    pub(crate) fn collect_fees(&mut self, charges: &ChargeList) -> Vec<FeeIncome> {
+        let (account, mut sums) = (self.fee_account, BTreeMap::<AssetId, u128>::new());
         for (market, Trade { maker_side, fees, .. }) in &self.trades {
             if *fees != FillFees::default() {
                 *sums.entry(maker_side.get_paid_asset(*market)).or_default() +=

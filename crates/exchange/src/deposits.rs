@@ -16,7 +16,7 @@ use crate::{AssetId, FailureReason, MAX_ORDER_ALIASES, Operation, QUOTE_ASSET, S
 
 /// The default deposit of a new network is its fee times this.
 pub const DEFAULT_DEPOSIT_FEE_COUNT: u64 = 100;
-/// An order prepays its two entries, a price level, its account's count of orders, and its aliases.
+/// An order prepays its two entries, a price level, its account's count of orders or its index entry, and its aliases.
 pub const ORDER_DEPOSIT_COUNT: u64 = 4 + MAX_ORDER_ALIASES as u64;
 /// The grant and the record of its deposit.
 pub const TRADE_KEY_DEPOSIT_COUNT: u64 = 2;
@@ -128,6 +128,18 @@ impl Ledger<'_, '_> {
         level.side == Side::Buy && self.needs_balance_deposit(self.account, level.market + 1)
     }
 
+    /// Returns what an order holds of the funds that also pay fees and deposits.
+    fn compute_payer_hold(&self, level: LevelId, quantity: u64) -> u128 {
+        if level.side == Side::Buy { self.compute_hold(level, quantity).1 } else { 0 }
+    }
+
+    /// Returns the most of those funds that `order` takes, without fees.
+    pub(crate) fn compute_order_funds(&self, order: NewOrder) -> u128 {
+        self.compute_payer_hold(order.level, order.quantity)
+            + u128::from(self.compute_deposit(if order.can_rest() { ORDER_DEPOSIT_COUNT } else { 0 }))
+            + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()))
+    }
+
     pub(crate) fn read_order_refund(&self, order: Order) -> u128 {
         let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
         QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit.into()
@@ -142,16 +154,9 @@ impl Ledger<'_, '_> {
         if self.deposit == 0 {
             return Ok(());
         }
-        let compute_quote_hold = |level: LevelId, quantity| match self.compute_hold(level, quantity) {
-            (QUOTE_ASSET, amount) => amount,
-            _ => 0,
-        };
-        let required = compute_quote_hold(order.level, order.quantity)
-            + u128::from(self.compute_deposit(if order.can_rest() { ORDER_DEPOSIT_COUNT } else { 0 }))
-            + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()));
-        let shortfall = required.saturating_sub(self.get_balance(self.account, QUOTE_ASSET).free);
+        let shortfall = self.compute_order_funds(order).saturating_sub(self.get_payer_funds());
         let covers_shortfall = |old: Order| {
-            compute_quote_hold(old.level, old.quantity) + self.read_order_refund(old) >= shortfall
+            self.compute_payer_hold(old.level, old.quantity) + self.read_order_refund(old) >= shortfall
         };
         require_condition(
             shortfall == 0 || replaced.is_some_and(covers_shortfall),

@@ -1,6 +1,6 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
-use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, ScanCounts, State};
+use jonquil_state::{Application, BlockDebits, DebitRates, FeeVerdict, OverlayBuilder, State};
 use jonquil_types::{
     Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
 };
@@ -14,7 +14,7 @@ use crate::ledger::Ledger;
 use crate::payload::has_version_2_operation;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key,
+    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY, build_order_key,
 };
 use crate::{
     AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderId, Parameters, PayloadView,
@@ -40,16 +40,16 @@ impl Application for Exchange {
         crate::funding::get_fee(state)
     }
 
-    fn read_funding(
-        state: &State,
-        transactions: &[VerifiedTransaction],
-        scan_counts: &mut ScanCounts,
-    ) -> Vec<Funding> {
-        crate::funding::read_funding(state, transactions, scan_counts)
+    fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
+        crate::funding::read_funding(state, transactions)
     }
 
-    fn sum_debits(block: &Block, fee: u64) -> BlockDebits {
-        crate::funding::sum_debits(block, fee)
+    fn read_debit_rates(state: &State) -> DebitRates {
+        crate::funding::read_debit_rates(state)
+    }
+
+    fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
+        crate::funding::sum_debits(block, rates)
     }
 
     fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
@@ -83,6 +83,9 @@ impl Exchange {
             begin_version_2_block(&mut ledger, block);
         }
         let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
+        if let Some(Parameters { fee, fee_account, .. }) = parameters {
+            (ledger.fee, ledger.fee_account) = (fee, fee_account);
+        }
         let (mut receipts, mut charges) = (ReceiptList::new(block), ChargeList::default());
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
         while let Some(batch) = batches.next() {
@@ -104,7 +107,7 @@ impl Exchange {
                     let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
                     let missing_accounts = ledger.list_missing_accounts(list_addresses);
                     let result = execute_request(&mut ledger, parameters, request);
-                    let is_paid = result.is_ok() || ledger.paid_fee == parameters.fee;
+                    let is_paid = result.is_ok() || ledger.has_paid_fee();
                     let receipt = result
                         .unwrap_or_else(|reason| reason.convert_to_version(ledger.rules_version).into());
                     charges.push_charges(ledger.take_charges());
@@ -115,8 +118,7 @@ impl Exchange {
                 ledger.transaction_index += 1;
             }
         }
-        let fee_account = parameters.filter(|_| ledger.has_version_5()).map(|it| it.fee_account);
-        let incomes = fee_account.map(|account| ledger.collect_fees(account, &charges));
+        let incomes = ledger.has_version_5().then(|| ledger.collect_fees(&charges));
         if !ledger.is_version_1() {
             ledger.close_cancel_log();
             if let Some(change) = block.get_metadata().get_parameter_change() {
@@ -143,6 +145,8 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
     if ledger.has_version_5() {
         ledger.deposit = ledger.get_entry(DEPOSIT_KEY).unwrap_or(0);
+        ledger.step_fee = ledger.get_entry(STEP_FEE_KEY).unwrap_or(0);
+        ledger.initialize_order_indexes();
     }
     ledger.block_time = block.get_header().time;
     ledger.open_cancel_log(ledger.block_time);
@@ -191,7 +195,8 @@ fn execute_request(
 ) -> Result<Receipt, FailureReason> {
     ledger.was_state_full = ledger.is_account_limit_reached();
     let (owner, is_authorized) = ledger.find_payer(request);
-    let is_fee_paid = ledger.charge_fee(owner, parameters);
+    ledger.account = owner;
+    let is_fee_paid = ledger.pay_fee(parameters.fee);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
     let is_removal = || request.payload.as_ref().is_ok_and(|payload| payload.operation.is_removal());
     require_condition(
@@ -202,7 +207,6 @@ fn execute_request(
     if ledger.has_version_5() && parameters.fee == 0 {
         require_condition(ledger.can_have_history(owner, false), FailureReason::NoAccount)?;
     }
-    ledger.account = owner;
     ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
     let mut voided_orders = VoidedOrders::default();
     if !ledger.is_version_1() {
@@ -220,7 +224,8 @@ fn execute_request(
             FailureReason::InsufficientFee,
         )?;
         // The released holds and deposits pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
-        ledger.charge_fee(owner, parameters);
+        ledger.pay_fee(parameters.fee);
+        ledger.pay_step_fees();
     }
     if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));
@@ -249,6 +254,7 @@ impl TransactionContext<'_, '_, '_> {
     ) -> Result<Receipt, FailureReason> {
         let inherited_alias = self.find_inherited_alias(operation);
         let result = self.apply_operation(operation, later_items);
+        self.ledger.pay_step_fees();
         self.update_aliases(operation, result.is_err(), inherited_alias);
         result.map_err(|reason| reason.convert_to_version(self.ledger.rules_version))
     }

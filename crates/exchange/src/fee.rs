@@ -3,9 +3,22 @@
 use jonquil_types::Address;
 
 use crate::execution::Request;
-use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key, build_order_prefix, decode_value};
-use crate::{ALIAS_SKIP_COUNT, BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET, Receipt};
+use crate::ledger::Ledger;
+use crate::order_index::list_orders;
+use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key};
+use crate::{
+    BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET, Receipt,
+};
+
+/// Aliases that the search for one transaction's removal reads. Nobody pays for that search.
+const MAX_SEARCHED_ALIASES: u32 = 64;
+
+/// What the items of one transaction share in the search for its removal.
+#[derive(Default)]
+struct RemovalSearch {
+    unindexed_orders: Option<Vec<(OrderId, Order)>>,
+    alias_count: u32,
+}
 
 impl Operation {
     /// Whether the operation can only remove orders or a trade key.
@@ -42,40 +55,41 @@ impl Ledger<'_, '_> {
         }
     }
 
-    /// Returns false, and writes nothing, if the free balance of `payer` is below the fee.
-    pub fn charge_fee(&mut self, payer: Address, &Parameters { fee, fee_account, .. }: &Parameters) -> bool {
-        let is_paid = fee == 0 || self.transfer_amount(payer, fee_account, QUOTE_ASSET, fee).is_ok();
-        self.paid_fee = if is_paid { fee } else { 0 };
+    /// Returns what the payer of the current transaction can spend on fees and deposits.
+    pub fn get_payer_funds(&self) -> u128 {
+        self.get_balance(self.account, QUOTE_ASSET).free
+    }
+
+    /// Returns false, and writes nothing, if the payer's funds are below `amount`.
+    pub fn pay_fee(&mut self, amount: u64) -> bool {
+        let is_paid =
+            amount == 0 || self.transfer_amount(self.account, self.fee_account, QUOTE_ASSET, amount).is_ok();
+        self.paid_fee += if is_paid { amount } else { 0 };
         is_paid
     }
 
-    /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
-    /// removal. It writes nothing. What it skips is subtracted from `skip_limit`, and the
-    /// search for a cancel-all fails at 0.
-    pub fn find_removed_key(
-        &mut self,
-        owner: Address,
-        operation: &Operation,
-        skip_limit: &mut u32,
-    ) -> Option<InlineBytes> {
+    pub fn has_paid_fee(&self) -> bool {
+        self.paid_fee >= self.fee
+    }
+
+    /// Returns the state key of the first entry of the current account that `operation` removes, if it is a removal.
+    /// It writes nothing.
+    pub fn find_removed_key(&mut self, operation: &Operation) -> Option<InlineBytes> {
         let items = operation.is_removal().then(|| operation.get_items())?;
+        let mut search = RemovalSearch::default();
         let is_missing = |item| {
-            matches!(item, &Operation::Cancel { .. }) && self.find_item_key(owner, item, &mut 0).is_none()
+            matches!(item, &Operation::Cancel { .. }) && self.find_item_key(item, &mut search).is_none()
         };
         if matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
             && items.iter().any(is_missing)
         {
             return None;
         }
-        items.iter().find_map(|item| self.find_item_key(owner, item, skip_limit))
+        items.iter().find_map(|item| self.find_item_key(item, &mut search))
     }
 
-    fn find_item_key(
-        &mut self,
-        owner: Address,
-        item: &Operation,
-        skip_limit: &mut u32,
-    ) -> Option<InlineBytes> {
+    fn find_item_key(&mut self, item: &Operation, search: &mut RemovalSearch) -> Option<InlineBytes> {
+        let owner = self.account;
         match *item {
             Operation::Cancel { market, order_id } => {
                 let named = self.find_order(market, order_id).map(|order| (order_id, order));
@@ -84,29 +98,53 @@ impl Ledger<'_, '_> {
                 Some(build_order_key(owner, order_id))
             }
             Operation::CancelAll { market, from_order_id } => {
-                let prefix = build_order_prefix(owner);
-                for (key, value) in self.overlay.iter_prefix(&prefix, &build_order_key(owner, from_order_id))
-                {
-                    let order: Order = decode_value(value).expect(SCHEMA_INVARIANT);
-                    if market.is_none_or(|market| market == order.level.market) {
-                        return key.try_into().ok();
-                    }
-                    *skip_limit = skip_limit.checked_sub(1)?;
-                }
-                let mut start_id = (from_order_id > 0).then_some(from_order_id)?;
-                loop {
-                    let alias = self.find_next_alias(start_id)?;
-                    if let Some((order_id, _)) = self.find_aliased_orders(market, alias).pop() {
-                        return Some(build_order_key(owner, order_id));
-                    }
-                    (*skip_limit, start_id) =
-                        (skip_limit.checked_sub(ALIAS_SKIP_COUNT)?, alias.checked_add(1)?);
-                }
+                let order_id = self.find_first_order(market, from_order_id, search);
+                Some(build_order_key(
+                    owner,
+                    order_id.or_else(|| self.find_first_aliased(market, from_order_id, search))?,
+                ))
             }
             Operation::RevokeKey { key } => {
                 self.get_grant_id(owner, key).map(|_| build_grant_key(owner, key))
             }
             _ => None,
         }
+    }
+
+    fn find_first_order(
+        &mut self,
+        market: Option<MarketId>,
+        start_id: OrderId,
+        search: &mut RemovalSearch,
+    ) -> Option<OrderId> {
+        match market {
+            None => list_orders(self.overlay, self.account, start_id, 1).pop().map(|(order_id, _)| order_id),
+            Some(market) if self.read_order_count(self.account).has_index => {
+                self.list_indexed_ids(self.account, market, start_id, 1).pop()
+            }
+            Some(market) => {
+                let read_orders =
+                    || list_orders(self.overlay, self.account, 0, MAX_UNINDEXED_ORDERS as usize);
+                let mut orders = search.unindexed_orders.get_or_insert_with(read_orders).iter();
+                orders.find(|(id, order)| *id >= start_id && order.level.market == market).map(|(id, _)| *id)
+            }
+        }
+    }
+
+    fn find_first_aliased(
+        &mut self,
+        market: Option<MarketId>,
+        from_order_id: OrderId,
+        search: &mut RemovalSearch,
+    ) -> Option<OrderId> {
+        let mut start_id = (from_order_id > 0).then_some(from_order_id)?;
+        while search.alias_count < MAX_SEARCHED_ALIASES {
+            let alias = self.find_next_alias(start_id)?;
+            if let Some((order_id, _)) = self.find_aliased_orders(market, alias).pop() {
+                return Some(order_id);
+            }
+            (search.alias_count, start_id) = (search.alias_count + 1, alias.checked_add(1)?);
+        }
+        None
     }
 }

@@ -45,7 +45,10 @@ pub struct Ledger<'a, 'state> {
     pub truncating_limit: Option<FailureReason>,
     /// The deposit for one new entry.
     pub deposit: u64,
-    /// The fee that the current transaction has paid.
+    pub fee: u64,
+    pub step_fee: u64,
+    pub fee_account: Address,
+    /// The fee that the current transaction has paid, with that for its steps.
     pub paid_fee: u64,
     /// The deposits that `account` has paid in the current transaction, less those refunded to it.
     pub deposit_change: i128,
@@ -74,6 +77,9 @@ impl<'a, 'state> Ledger<'a, 'state> {
             was_state_full: false,
             truncating_limit: None,
             deposit: 0,
+            fee: 0,
+            step_fee: 0,
+            fee_account: PublicKey([0; 32]),
             paid_fee: 0,
             deposit_change: 0,
             emptied_balances: Vec::new(),

@@ -12,7 +12,7 @@ use serde_with::{DisplayFromStr, DurationMicroSeconds, serde_as};
 use crate::query::decode_entries;
 use crate::schema::{
     ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_TAG, PARAMETERS_KEY, QUEUE_TAG, STATE_LIMITS_KEY,
-    SUPPLY_TAG, build_numbered_key, decode_value, get_key_suffix,
+    STEP_FEE_KEY, SUPPLY_TAG, build_numbered_key, decode_value, get_key_suffix,
 };
 use crate::{
     AssetId, DecodeError, MAX_ASSET_COUNT, Market, MarketId, Parameters, ParametersQuery, Query,
@@ -28,6 +28,10 @@ pub struct ChainParameters {
     #[serde_as(as = "DisplayFromStr")]
     #[serde(default)]
     pub deposit: u64,
+    /// Paid in asset 0 for each step beyond the allowance of a transaction.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default, rename = "stepFee")]
+    pub step_fee: u64,
     #[serde(flatten)]
     pub limits: StateLimits,
     #[serde_as(as = "DurationMicroSeconds")]
@@ -121,10 +125,14 @@ impl Query for ChainParametersQuery {
         let build_market =
             |market| Market::from_entries(market, markets.remove(&market), rules.remove(&market));
         let interval_us = decode_entries(&ranges[5], |_, value| decode_value(value))?.pop();
-        let deposit_entry = ranges[0].entries.iter().find(|(key, _)| key == DEPOSIT_KEY);
+        let decode_amount = |expected_key| {
+            let entry = ranges[0].entries.iter().find(|(key, _)| key == expected_key);
+            entry.map_or(Ok(0), |(_, value)| decode_value(value))
+        };
         Ok(ChainParameters {
             base,
-            deposit: deposit_entry.map_or(Ok(0), |(_, value)| decode_value(value))?,
+            deposit: decode_amount(DEPOSIT_KEY)?,
+            step_fee: decode_amount(STEP_FEE_KEY)?,
             limits: StateLimitsQuery.decode_ranges(&ranges[1..])?,
             block_interval: interval_us.map_or(self.genesis_interval, Duration::from_micros),
             assets: (0..base.asset_count).map(build_asset).collect(),

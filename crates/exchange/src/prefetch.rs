@@ -50,7 +50,7 @@ fn list_named_keys(
 fn uses_order_count(item: &Operation) -> bool {
     match *item {
         Operation::Place { time_in_force, .. } => time_in_force != TimeInForce::Ioc,
-        _ => matches!(item, Operation::Cancel { .. }),
+        _ => matches!(item, Operation::Cancel { .. } | Operation::Replace { .. }),
     }
 }
 

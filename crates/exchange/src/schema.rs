@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `0` | [`Parameters`](crate::Parameters) |
 //! | `0 ‖ 1` | The deposit per entry as a `u64`, unless it is 0. Released clients ignore it in the range of key `0` |
+//! | `0 ‖ 2` | The fee per step, in the same way |
 //! | `1 ‖ address ‖ asset` | [`Balance`], and the [`ListHeads`](crate::ListHeads) for asset 0 or a [`BalanceDeposit`], without trailing zeros |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
@@ -12,7 +13,7 @@
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
 //! | `7 ‖ market` | [`MarketRules`](crate::MarketRules), unless they are the default. Released clients ignore them in the range of key `7` |
-//! | `8 ‖ address` | The number of open orders as a `u32`, unless it is 0 |
+//! | `8 ‖ address` | [`OrderCount`], unless it is 0 |
 //! | `9` | [`CancelLog`](crate::cancel_log::CancelLog) |
 //! | `10 ‖ address ‖ grant ID` | The head page of a signer's cancel log; the account's own key has grant ID 0 |
 //! | `11 ‖ page number` | A full page of the cancel log |
@@ -28,6 +29,7 @@
 //! | `21 ‖ key` | The deposit of the trade key or the deadline with that key as a `u64`, which its account has paid |
 //! | `22` | The accounts that signers have got in a row without room for one, as a `u64` |
 //! | `23 ‖ market` | Nothing. It exists until the orders of a closed market are cancelled |
+//! | `24 ‖ address ‖ market ‖ order_id` | Nothing. An account with an index has one for each open order |
 //! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
@@ -46,6 +48,7 @@ use crate::{AssetId, DecodeError, GrantId, MAX_ORDER_ALIASES, MarketId, OrderId,
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const DEPOSIT_KEY: &[u8] = &[0, 1];
+pub const STEP_FEE_KEY: &[u8] = &[0, 2];
 pub const BALANCE_TAG: u8 = 1;
 pub const ORDER_TAG: u8 = 2;
 pub const LEVEL_TAG: u8 = 3;
@@ -70,6 +73,7 @@ pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
 pub const ENTRY_DEPOSIT_TAG: u8 = 21;
 pub const RESERVE_ACCOUNT_COUNT_KEY: &[u8] = &[22];
 pub const CLOSING_MARKET_TAG: u8 = 23;
+const ORDER_INDEX_TAG: u8 = 24;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -156,6 +160,13 @@ pub struct OrderExtension {
     pub deposit: u64,
 }
 
+/// The open orders of an account. `has_index` is encoded only if it is set.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OrderCount {
+    pub count: u32,
+    pub has_index: bool,
+}
+
 /// The counters are never deleted, so that an account does not reuse a grant ID.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct GrantCounters {
@@ -234,6 +245,14 @@ pub fn build_grant_counters_key(account: Address) -> InlineBytes {
 
 pub fn build_order_count_key(owner: Address) -> InlineBytes {
     concatenate_parts(&[&[ORDER_COUNT_TAG], &owner.0])
+}
+
+pub fn build_index_prefix(owner: Address, market: MarketId) -> InlineBytes {
+    concatenate_parts(&[&[ORDER_INDEX_TAG], &owner.0, &market.to_be_bytes()])
+}
+
+pub fn build_index_key(owner: Address, market: MarketId, order_id: OrderId) -> InlineBytes {
+    concatenate_parts(&[&build_index_prefix(owner, market), &order_id.to_be_bytes()])
 }
 
 pub fn build_head_page_key(account: Address, grant_id: GrantId) -> InlineBytes {
@@ -342,6 +361,18 @@ impl QueueEntry {
         let aliases =
             (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect();
         OrderExtension { aliases, deposit: u64::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT) }
+    }
+}
+
+impl OrderCount {
+    pub fn encode_value(self) -> InlineBytes {
+        if self.has_index { encode_inline(&(self.count, true)) } else { encode_inline(&self.count) }
+    }
+
+    pub fn decode_stored(bytes: Option<&[u8]>) -> Self {
+        let Some(bytes) = bytes else { return Self::default() };
+        let (count, flag) = bytes.split_first_chunk().expect(SCHEMA_INVARIANT);
+        Self { count: u32::from_le_bytes(*count), has_index: !flag.is_empty() }
     }
 }
 

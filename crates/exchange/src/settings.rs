@@ -4,13 +4,13 @@
 //! epoch are still valid when they execute, unless they require an empty book that has since got an order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_state::VerifiedRange;
+use jonquil_state::{OverlayBuilder, State, VerifiedRange};
 use jonquil_types::{Address, ParameterChange};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     ASSET_TAG, BLOCK_INTERVAL_KEY, DEPOSIT_KEY, MARKET_RULES_TAG, MARKET_TAG, PARAMETERS_KEY,
-    STATE_LIMITS_KEY, SUPPLY_TAG, build_numbered_key, encode_inline,
+    STATE_LIMITS_KEY, STEP_FEE_KEY, SUPPLY_TAG, build_numbered_key, encode_inline,
 };
 use crate::{
     Asset, AssetDefinition, AssetId, ChainParameters, ChainParametersQuery, MAX_ASSET_COUNT, MAX_FEE_PPM,
@@ -41,6 +41,7 @@ pub enum Setting {
         taker_fee_ppm: u32,
     },
     MarketStatus(MarketId, MarketStatus),
+    StepFee(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,7 +87,11 @@ impl Setting {
     pub fn needs_version_5(&self) -> bool {
         matches!(
             self,
-            Self::Deposit(_) | Self::PriceScale(..) | Self::TradingFees { .. } | Self::MarketStatus(..)
+            Self::Deposit(_)
+                | Self::PriceScale(..)
+                | Self::TradingFees { .. }
+                | Self::MarketStatus(..)
+                | Self::StepFee(_)
         )
     }
 }
@@ -129,6 +134,7 @@ impl ChainParameters {
                 }
                 Setting::MarketStatus(market, status) => self.get_rules_mut(market)?.status = status,
                 Setting::Fee(fee) => self.base.fee = fee,
+                Setting::StepFee(step_fee) => self.step_fee = step_fee,
                 Setting::Deposit(deposit) => self.deposit = deposit,
                 Setting::FeeAccount(address) => self.base.fee_account = address,
                 Setting::MaxStateEntries(0) => return Err(SettingError::ZeroValue("max_state_entries")),
@@ -138,7 +144,9 @@ impl ChainParameters {
             }
         }
         self.markets.iter().try_for_each(check_market)?;
-        let has_fees = self.base.fee > 0 || self.markets.iter().any(|market| market.rules.has_fees());
+        let has_fees = self.base.fee > 0
+            || self.step_fee > 0
+            || self.markets.iter().any(|market| market.rules.has_fees());
         if has_fees && self.base.fee_account.is_small_order() {
             return Err(SettingError::SmallOrderAddress("fee account", self.base.fee_account));
         }
@@ -207,6 +215,24 @@ impl ChainParameters {
     }
 }
 
+/// Returns the genesis `state` with `settings`. Without any, its root stays the same.
+pub fn apply_genesis_settings(state: State, settings: &[Setting]) -> Result<State, SettingError> {
+    if settings.is_empty() {
+        return Ok(state);
+    }
+    let mut overlay = OverlayBuilder::new(&state);
+    let mut ledger = Ledger::new(&mut overlay);
+    let old = ledger.read_chain_parameters();
+    let change = ParameterChange { block_interval_us: None, settings: encode_settings(settings) };
+    ledger.write_parameters(&old, &old.clone().apply_change(&change)?);
+    let mut entries = Vec::new();
+    for tag in 0..=MARKET_TAG {
+        entries
+            .extend(overlay.iter_prefix(&[tag], &[tag]).map(|(key, value)| (key.to_vec(), value.to_vec())));
+    }
+    Ok(State::from_entries(entries).expect(SCHEMA_INVARIANT))
+}
+
 impl Ledger<'_, '_> {
     /// Invalid settings, which only a quorum can have approved, are ignored as a whole. The block interval applies
     /// regardless, because consensus follows it.
@@ -222,15 +248,20 @@ impl Ledger<'_, '_> {
         {
             return;
         }
-        self.overlay.update_value(DEPOSIT_KEY, |_| (new.deposit > 0).then(|| new.deposit.to_le_bytes()));
+        self.write_parameters(&old, &new);
+    }
+
+    fn write_parameters(&mut self, old: &ChainParameters, new: &ChainParameters) {
+        for (key, amount) in [(DEPOSIT_KEY, new.deposit), (STEP_FEE_KEY, new.step_fee)] {
+            self.overlay.update_value(key, |_| (amount > 0).then(|| amount.to_le_bytes()));
+        }
         self.put_entry(PARAMETERS_KEY, &new.base);
         self.put_entry(STATE_LIMITS_KEY, &new.limits);
         for asset in new.assets.iter().filter(|it| old.assets.get(usize::from(it.asset)) != Some(it)) {
             self.put_entry(&build_numbered_key(ASSET_TAG, asset.asset), &asset.definition);
-            self.put_entry(
-                &build_numbered_key(SUPPLY_TAG, asset.asset),
-                &asset.supply.expect(SCHEMA_INVARIANT),
-            );
+            if let Some(supply) = asset.supply {
+                self.put_entry(&build_numbered_key(SUPPLY_TAG, asset.asset), &supply);
+            }
         }
         // The listed markets overwrite their numbers among the new ones.
         for market in old.base.market_count..new.base.market_count {

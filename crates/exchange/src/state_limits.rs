@@ -9,7 +9,7 @@ use crate::cancel_log::CancelLog;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, RESERVE_ACCOUNT_COUNT_KEY, STATE_LIMITS_KEY,
-    build_balance_key, build_balance_prefix, build_order_count_key, decode_value,
+    build_balance_key, build_balance_prefix, decode_value,
 };
 use crate::{AssetId, DecodeError, FailureReason, QUOTE_ASSET, Query, RangeRequest};
 
@@ -118,8 +118,7 @@ impl Ledger<'_, '_> {
 
     /// Returns the number of open orders of the current transaction's account.
     pub(crate) fn count_account_orders(&self) -> u32 {
-        let stored_count: u32 = self.get_entry(&build_order_count_key(self.account)).unwrap_or(0);
-        stored_count.saturating_add_signed(self.order_count_change)
+        self.read_order_count(self.account).count.saturating_add_signed(self.order_count_change)
     }
 
     /// Returns the limit that forbids one more open order of the current transaction's account.
@@ -132,6 +131,9 @@ impl Ledger<'_, '_> {
 
     /// The changes of the current account are summed until its transaction ends, so a requote writes no count.
     pub(crate) fn change_order_count(&mut self, owner: Address, change: i32) {
+        if self.is_version_1() {
+            return;
+        }
         if owner == self.account {
             self.order_count_change += change;
         } else {
@@ -141,18 +143,9 @@ impl Ledger<'_, '_> {
 
     pub(crate) fn flush_order_count(&mut self) {
         let change = std::mem::take(&mut self.order_count_change);
-        self.write_order_count_change(self.account, change);
-    }
-
-    fn write_order_count_change(&mut self, owner: Address, change: i32) {
-        if change == 0 || self.is_version_1() {
-            return;
+        if change != 0 {
+            self.write_order_count_change(self.account, change);
         }
-        self.overlay.update_value(&build_order_count_key(owner), |bytes| {
-            let count: u32 = bytes.map_or(0, |bytes| decode_value(bytes).expect(SCHEMA_INVARIANT));
-            let count = count.checked_add_signed(change).expect("every open order is counted");
-            (count > 0).then(|| count.to_le_bytes())
-        });
     }
 
     /// Counts the orders that blocks of rules version 1 left open. Afterwards a state without a count has no

@@ -95,7 +95,7 @@ fn fee_check_counts_the_deposits_of_earlier_transactions() {
         let draft = chain.build_block([(1, operation.clone()), payment.clone()]);
         assert_eq!(chain.find_omitted(&draft), [false, true], "{operation:?}");
         let parent = chain.build_block([(1, operation)]);
-        let ancestors = [(&parent, &Exchange::sum_debits(&parent, FEE))];
+        let ancestors = [(&parent, &chain.sum_debits(&parent))];
         assert_eq!(Exchange::find_uncertain(&chain.state, &ancestors, &chain.build_block([payment])), [true]);
     }
 }

@@ -68,7 +68,7 @@ fn transaction_is_uncertain_once_the_debits_of_ancestors_and_predecessors_can_le
     let draft = build_draft(&chain, 1, [1, 1, 2].map(|account| (account, build_transfer(3, 1))).into());
     for (quantity, expected) in [(69, [false; 3]), (70, [false, true, false]), (81, [true, true, false])] {
         let parent = build_draft(&chain, 0, vec![(1, build_order(7, Side::Buy, 1, quantity))]);
-        let debits = Exchange::sum_debits(&parent, FEE);
+        let debits = chain.sum_debits(&parent);
         assert_eq!(Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft), expected);
     }
 }

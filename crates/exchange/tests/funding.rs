@@ -3,8 +3,8 @@
 mod support;
 
 use jonquil_exchange::*;
+use jonquil_state::Application;
 use jonquil_state::FeeVerdict::Paid;
-use jonquil_state::{Application, ScanCounts};
 use jonquil_types::testing::{derive_account_key, sign_transaction};
 use jonquil_types::{Block, ChainId, Timestamp, verify_transactions};
 use rand::{RngExt, SeedableRng};
@@ -23,7 +23,7 @@ fn funding_names_the_payer_and_an_existing_removal() {
         let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
         let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
-        Exchange::read_funding(&chain.state, &[verified], &mut ScanCounts::default())[0]
+        Exchange::read_funding(&chain.state, &[verified])[0]
     };
     let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
     for (grant_id, operation, expected) in [
@@ -41,40 +41,6 @@ fn funding_names_the_payer_and_an_existing_removal() {
     let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
     assert_eq!(read_funding(Some(1), cancel_all).removal, read_funding(Some(1), build_cancel(7)).removal);
     assert_eq!(Exchange::get_fee(&chain.state), FEE);
-}
-
-#[test]
-fn searches_for_removals_share_one_limit_per_height_and_spare_funded_payers() {
-    const ORDER_COUNT: u64 = 20_000;
-    let (owner, key) = (get_address(1), derive_account_key(0, 0).get_public_key());
-    let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]);
-    chain.commit_operations([(1, Operation::GrantKey { key })]);
-    for first_id in (0..ORDER_COUNT).step_by(5000) {
-        chain.commit_operations((first_id..first_id + 5000).map(|id| (1, build_order(id, Side::Buy, 1, 1))));
-    }
-    let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
-    let last_order =
-        Operation::Place { market: 1, order_id: ORDER_COUNT, side, price: 1, quantity: 1, time_in_force };
-    chain.commit_operations([(1, last_order)]);
-    let has_removal = |chain: &Chain, from_order_id, scanned_count: &mut ScanCounts| {
-        let delegation = Some(Delegation { account: owner, grant_id: 1 });
-        let operation = Operation::CancelAll { market: Some(1), from_order_id };
-        let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
-        let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
-        let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
-        Exchange::read_funding(&chain.state, &[verified], scanned_count)[0].removal.is_some()
-    };
-    assert!(!has_removal(&chain, 0, &mut ScanCounts::default()), "the orders of a funded payer were scanned");
-
-    let balance = chain.run_query(AccountQuery { address: owner }).get_balance(0).free as u64;
-    chain.commit_operations([(
-        1,
-        Operation::Transfer { to: get_address(2), asset: 0, amount: balance - FEE },
-    )]);
-    let mut scanned_count = ScanCounts::default();
-    let found_count = (0..20).filter(|_| has_removal(&chain, 0, &mut scanned_count)).count();
-    assert_eq!(found_count as u64, u64::from(MAX_BLOCK_SKIPS) / ORDER_COUNT);
-    assert!(has_removal(&chain, ORDER_COUNT - 10, &mut scanned_count));
 }
 
 fn build_small_chain(deposit: u64) -> Chain {
@@ -121,8 +87,7 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
         let draft = chain.build_block(draw_requests());
-        let verdicts =
-            Exchange::find_unpaid(&state, &[(&parent, &Exchange::sum_debits(&parent, FEE))], &draft);
+        let verdicts = Exchange::find_unpaid(&state, &[(&parent, &chain.sum_debits(&parent))], &draft);
         for (transaction, verdict) in draft.get_transactions().iter().zip(verdicts) {
             let is_dropped = verdict != Paid;
             let previous_fees = read_fees(&chain);
@@ -156,16 +121,11 @@ fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
 }
 
 /// Reads the funding of `operation`, which the test key `key_index` signs for its own account.
-fn has_own_removal(
-    chain: &Chain,
-    key_index: u64,
-    operation: Operation,
-    scan_counts: &mut ScanCounts,
-) -> bool {
+fn has_own_removal(chain: &Chain, key_index: u64, operation: Operation) -> bool {
     let payload = Payload::from(operation).to_bytes();
     let transaction = sign_transaction(ChainId::default(), key_index, 0, Timestamp(1), &payload);
     let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
-    Exchange::read_funding(&chain.state, &[verified], scan_counts)[0].removal.is_some()
+    Exchange::read_funding(&chain.state, &[verified])[0].removal.is_some()
 }
 
 /// Funds the test key `key_index` with exactly what `operations` take, which are bids at price 1 or failing replacements.
@@ -194,42 +154,41 @@ fn spend_whole_balance(chain: &mut Chain, key_index: u64, operations: Vec<Operat
 fn cancel_of_an_alias_is_a_removal() {
     let mut chain = Chain::new(FEE, [(1, 0, 1000)]);
     spend_whole_balance(&mut chain, 0, vec![build_order(1, Side::Buy, 1, 1), build_replacement(1, 2, 0)]);
-    let has_removal =
-        |order_id| has_own_removal(&chain, 0, build_cancel(order_id), &mut ScanCounts::default());
+    let has_removal = |order_id| has_own_removal(&chain, 0, build_cancel(order_id));
     assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
     let has_removal = |from_order_id| {
         let cancel_all = Operation::CancelAll { market: None, from_order_id };
-        has_own_removal(&chain, 0, cancel_all, &mut ScanCounts::default())
+        has_own_removal(&chain, 0, cancel_all)
     };
     assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
 }
 
 #[test]
-fn search_for_a_removal_charges_an_alias_by_its_cost() {
-    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 1_000_000)]), ScanCounts::default());
-    let build_aliased = |id| [build_order(id, Side::Buy, 1, 1), build_replacement(id, 1000 + id, 0)];
-    spend_whole_balance(&mut chain, 0, (0..100).flat_map(build_aliased).collect());
-    let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 1000 };
-    assert!(!has_own_removal(&chain, 0, cancel_all, &mut scan_counts));
-    // The allowance of a transaction covers 64 skips.
-    assert_eq!(scan_counts.total, 100 * ALIAS_SKIP_COUNT - 64);
+fn search_for_a_removal_reads_at_most_64_aliases() {
+    let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]);
+    let build_aliased = |order_id| {
+        let (market, side, time_in_force) = (u16::from(order_id == 64), Side::Buy, TimeInForce::Gtc);
+        let new_order_id = 1000 + order_id;
+        [
+            Operation::Place { market, order_id, side, price: 1, quantity: 1, time_in_force },
+            Operation::Replace { market, order_id, new_order_id, price: 0, quantity: 1, post_only: false },
+        ]
+    };
+    spend_whole_balance(&mut chain, 0, (0..=64).flat_map(build_aliased).collect());
+    let has_removal =
+        |from_order_id| has_own_removal(&chain, 0, Operation::CancelAll { market: Some(1), from_order_id });
+    assert_eq!([0, 1000, 1001].map(has_removal), [true, false, true]);
 }
 
 #[test]
-fn searches_of_one_payer_leave_a_share_to_the_others() {
-    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 1_000_000)]), ScanCounts::default());
-    let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
-    let last_order =
-        Operation::Place { market: 1, order_id: u64::MAX, side, price: 1, quantity: 1, time_in_force };
-    for (key_index, order_count) in [(0, 5000), (1, 1000)] {
-        let orders = (0..order_count).map(|order_id| build_order(order_id, Side::Buy, 1, 1));
-        spend_whole_balance(&mut chain, key_index, orders.chain([last_order.clone()]).collect());
-    }
-    let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 0 };
-    let mut has_removal =
-        |key_index| has_own_removal(&chain, key_index, cancel_all.clone(), &mut scan_counts);
-    assert_eq!((0..100).filter(|_| has_removal(0)).count(), MAX_BLOCK_SKIPS as usize / 5000);
-    assert!(has_removal(1));
+fn bounds_of_the_fee_check_follow_the_price_scale() {
+    let mut chain = Chain::new(FEE, [(1, 0, 100)]);
+    chain.commit_settings(&[
+        Setting::Market(MarketSizes { market: 0, tick_size: 1, lot_size: 1000 }),
+        Setting::PriceScale(0, 1000),
+    ]);
+    let draft = chain.build_block((0..3).map(|order_id| (1, build_order(order_id, Side::Buy, 36, 1000))));
+    assert_eq!(Exchange::find_uncertain(&chain.state, &[], &draft), [false, false, true]);
 }
 
 #[test]
@@ -265,29 +224,24 @@ fn grant_counts_as_changed_in_an_ancestor_and_anywhere_in_the_block() {
     let delegated = [2, 3, 4].map(|key| (key, Payload { delegation, ..build_cancel(1).into() }));
     let block = chain
         .build_block(delegated.into_iter().chain([(1, Operation::RevokeKey { key: get_address(3) }.into())]));
-    let verdicts = Exchange::find_changed_grants(&[(&parent, &Exchange::sum_debits(&parent, FEE))], &block);
+    let verdicts = Exchange::find_changed_grants(&[(&parent, &chain.sum_debits(&parent))], &block);
     assert_eq!(verdicts, [true, true, false, false]);
 }
 
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "the searches of other payers hid the order")]
-fn searches_of_many_payers_leave_a_share_to_the_others() {
-    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 10_000_000)]), ScanCounts::default());
+fn cancel_all_is_a_removal_behind_any_number_of_orders_of_other_markets() {
+    let mut chain = Chain::new(FEE, [(1, 0, 10_000_000)]);
     let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
     let last_order =
         Operation::Place { market: 1, order_id: u64::MAX, side, price: 1, quantity: 1, time_in_force };
     let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 0 };
-    for key_index in 0..40 {
-        let orders = (0..1000).map(|order_id| build_order(order_id, Side::Buy, 1, 1));
+    for (key_index, order_count) in (0..).zip([63, 64, 20_000].into_iter().chain([1000; 37])) {
+        let orders = (0..order_count).map(|order_id| build_order(order_id, Side::Buy, 1, 1));
         spend_whole_balance(&mut chain, key_index, orders.chain([last_order.clone()]).collect());
     }
-    assert!(has_own_removal(&chain, 0, cancel_all.clone(), &mut ScanCounts::default()));
-    for key_index in [1; 150].into_iter().chain(2..40) {
-        has_own_removal(&chain, key_index, cancel_all.clone(), &mut scan_counts);
+    for key_index in [2; 150].into_iter().chain((0..40).rev()) {
+        assert!(has_own_removal(&chain, key_index, cancel_all.clone()), "payer {key_index}");
     }
-    let has_removal = has_own_removal(&chain, 0, cancel_all, &mut scan_counts);
-    assert!(has_removal, "the searches of other payers hid the order");
 }
 
 #[test]

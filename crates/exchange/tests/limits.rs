@@ -4,7 +4,7 @@ mod support;
 
 use jonquil_exchange::*;
 use jonquil_types::limits::MAX_BLOCK_COST;
-use jonquil_types::{Priority, PublicKey};
+use jonquil_types::{Priority, PublicKey, RulesVersion};
 use support::{Chain, build_batch, build_order, get_address};
 
 const ALLOWANCE: u32 = TRANSACTION_STEP_ALLOWANCE;
@@ -70,7 +70,13 @@ fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
 
 #[test]
 fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
-    let mut chain = build_book(MAX_BLOCK_CANCELS + CANCEL_SHARE + 100);
+    [RulesVersion::V4, RulesVersion::V5].into_iter().for_each(check_cancel_all_limits);
+}
+
+fn check_cancel_all_limits(rules_version: RulesVersion) {
+    let mut chain = Chain::new(0, [(1, 1, u64::MAX), (1, 0, 1000)]);
+    chain.rules_version = rules_version;
+    place_orders(&mut chain, 1, Side::Sell, 10, MAX_BLOCK_CANCELS + CANCEL_SHARE + 100);
     let cancel_all = |market, from_order_id| (1, Operation::CancelAll { market, from_order_id });
     let scan_count = MAX_BLOCK_SKIPS / MAX_BLOCK_CANCELS;
     let mut operations = vec![cancel_all(Some(1), 0); scan_count as usize];
@@ -78,7 +84,7 @@ fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
     let receipts = chain.commit_operations(operations);
     let [first_scan, .., last_scan, cancellation] = &receipts[..] else { unreachable!() };
     assert_eq!(*first_scan, Receipt::CancelledAll { order_count: 0, next_order_id: None });
-    assert!(last_scan.is_incomplete());
+    assert_eq!(last_scan.is_incomplete(), rules_version == RulesVersion::V4);
     let order_count = MAX_BLOCK_CANCELS + CANCEL_SHARE + ALLOWANCE;
     assert_eq!(*cancellation, Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) });
     assert_eq!(
@@ -90,11 +96,16 @@ fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
 
 #[test]
 fn an_account_that_uses_up_every_limit_leaves_a_share_to_each_other_account() {
+    [RulesVersion::V4, RulesVersion::V5].into_iter().for_each(check_reserve_shares);
+}
+
+fn check_reserve_shares(rules_version: RulesVersion) {
     const ORDER_COUNT: u32 = 60;
     const FIRST_ACCOUNT: u64 = 3;
     let accounts = FIRST_ACCOUNT..FIRST_ACCOUNT + u64::from(RESERVE_SHARE_COUNT) + 1;
     let funds = accounts.clone().map(|account| (account, 0, u64::MAX));
     let mut chain = Chain::new(0, funds.chain([(1, 1, u64::MAX), (1, 0, u64::MAX)]));
+    chain.rules_version = rules_version;
     place_orders(&mut chain, 1, Side::Sell, 10, 90_000);
     place_orders(&mut chain, FIRST_ACCOUNT, Side::Buy, 1, ORDER_COUNT);
     let cancel_all = |market| Operation::CancelAll { market: Some(market), from_order_id: 0 };
@@ -111,7 +122,10 @@ fn an_account_that_uses_up_every_limit_leaves_a_share_to_each_other_account() {
 
     let is_limited = |receipt: &Receipt| receipt.is_incomplete() || receipt.get_failure_reason().is_some();
     let limited: Vec<_> = receipts.iter().map(is_limited).collect();
-    assert_eq!(limited[..8], [false, true, true, true, true, false, false, false]);
+    assert_eq!(
+        limited[..8],
+        [false, rules_version == RulesVersion::V4, true, true, true, false, false, false]
+    );
     // The first two accounts have drawn on the reserve of matches too.
     assert_eq!(limited[8..], [vec![false; RESERVE_SHARE_COUNT as usize - 2], vec![true; 2]].concat());
 }

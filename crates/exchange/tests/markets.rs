@@ -14,11 +14,6 @@ const BTC_LISTING: [Setting; 2] = [
     Setting::PriceScale(0, BTC),
 ];
 
-fn commit_settings(chain: &mut Chain, settings: &[Setting]) {
-    chain.settings = Some(settings.to_vec());
-    chain.commit_block(&chain.build_raw_block(Vec::new()));
-}
-
 fn build_fees(maker_fee_ppm: i32, taker_fee_ppm: u32) -> Setting {
     Setting::TradingFees { market: 0, maker_fee_ppm, taker_fee_ppm }
 }
@@ -36,7 +31,7 @@ fn read_market(chain: &Chain) -> Market {
 #[test]
 fn scaled_trade_pays_the_fee_and_the_rebate_in_the_asset_that_the_taker_receives() {
     let mut chain = Chain::new(0, [(1, 0, 1_000_000 * USDC), (2, 1, 10 * BTC)]);
-    commit_settings(&mut chain, &[&BTC_LISTING[..], &[build_fees(-100, 500)]].concat());
+    chain.commit_settings(&[&BTC_LISTING[..], &[build_fees(-100, 500)]].concat());
     // The product of the price and the quantity exceeds 64 bits.
     let price = 50_000 * USDC + USDC / 10;
     let receipts = chain.commit_operations([
@@ -56,7 +51,7 @@ fn splitting_a_fill_gains_neither_side_anything() {
     for maker_fee_ppm in [-700, -1, 0, 333] {
         let trade_parts = |part_count: u64| {
             let mut chain = Chain::new(0, [(1, 0, 1_000_000), (2, 1, 5040)]);
-            commit_settings(&mut chain, &[build_fees(maker_fee_ppm, 700)]);
+            chain.commit_settings(&[build_fees(maker_fee_ppm, 700)]);
             chain.commit_operations([(1, build_order(0, Side::Buy, 13, 5040))]);
             chain.commit_operations(
                 (0..part_count).map(|id| (2, build_order(id, Side::Sell, 13, 5040 / part_count))),
@@ -85,7 +80,7 @@ fn invalid_market_setting_names_its_value_and_changes_nothing() {
         let settings = [setting];
         let error = parameters.clone().apply_change(&build_parameter_change(&settings)).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
-        commit_settings(&mut chain, &settings);
+        chain.commit_settings(&settings);
         assert_eq!(read_market(&chain), parameters.markets[0]);
     }
 }
@@ -94,13 +89,13 @@ fn invalid_market_setting_names_its_value_and_changes_nothing() {
 fn scale_needs_rules_version_5_and_an_empty_book() {
     let mut chain = Chain::new(0, [(1, 0, 100)]);
     chain.rules_version = RulesVersion::V4;
-    commit_settings(&mut chain, &BTC_LISTING);
+    chain.commit_settings(&BTC_LISTING);
     chain.rules_version = RulesVersion::V5;
     chain.commit_operations([(1, build_order(1, Side::Buy, 1, 1))]);
-    commit_settings(&mut chain, &BTC_LISTING);
+    chain.commit_settings(&BTC_LISTING);
     assert_eq!((read_market(&chain).rules.price_scale, has_open_orders(&chain.state, 0)), (1, true));
     chain.commit_operations([(1, build_cancel(1))]);
-    commit_settings(&mut chain, &BTC_LISTING);
+    chain.commit_settings(&BTC_LISTING);
     assert_eq!((read_market(&chain).rules.price_scale, has_open_orders(&chain.state, 0)), (BTC, false));
 }
 
@@ -109,7 +104,7 @@ fn closing_releases_every_hold_over_several_blocks_before_the_market_can_reopen(
     let order_count = 2 * MAX_BLOCK_CLOSED_ORDERS + 5;
     let mut chain = Chain::with_deposit(0, StateLimits::DEFAULT, 1, [(1, 0, USDC)]);
     chain.commit_operations((0..order_count).map(|id| (1, build_order(id.into(), Side::Buy, 3, 1))));
-    commit_settings(&mut chain, &[Setting::MarketStatus(0, MarketStatus::Closed)]);
+    chain.commit_settings(&[Setting::MarketStatus(0, MarketStatus::Closed)]);
     for expected in [
         (MAX_BLOCK_CLOSED_ORDERS + 5, MarketStatus::Closed),
         (5, MarketStatus::Closed),
@@ -124,4 +119,16 @@ fn closing_releases_every_hold_over_several_blocks_before_the_market_can_reopen(
         );
     }
     assert_eq!(read_balances(&chain, 1), [(USDC, 0), (0, 0)]);
+}
+
+#[test]
+fn genesis_settings_equal_the_same_parameter_change() {
+    let definition = AssetDefinition { symbol: "BTC".into(), decimals: 8, issuer: None };
+    let settings = [&BTC_LISTING[..], &[Setting::Asset(1, definition), Setting::StepFee(2)]].concat();
+    let [mut changed, mut initialized] = [(); 2].map(|()| Chain::new(0, [(1, 0, 100), (1, 1, 7)]));
+    changed.commit_settings(&settings);
+    initialized.state = apply_genesis_settings(initialized.state, &settings).unwrap();
+    initialized.commit_block(&initialized.build_raw_block(Vec::new()));
+    let query = ChainParametersQuery::default();
+    assert_eq!(initialized.run_query(query), changed.run_query(query));
 }

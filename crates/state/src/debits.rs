@@ -6,8 +6,6 @@ use jonquil_types::{Address, Block, PublicKey};
 pub struct BlockDebits {
     /// The most that the block can take from the balance with which each address pays fees.
     pub amounts: HashMap<Address, u128>,
-    /// The most state entries for which the block can also take a deposit from that balance.
-    pub deposit_counts: HashMap<Address, u64>,
     /// Each account with a key whose right to spend from it the block may change.
     pub changed_grants: HashSet<(Address, PublicKey)>,
 }
@@ -17,7 +15,6 @@ impl BlockDebits {
     pub fn for_block(block: &Block) -> Self {
         Self {
             amounts: HashMap::with_capacity(block.get_transactions().len()),
-            deposit_counts: HashMap::new(),
             changed_grants: HashSet::new(),
         }
     }
@@ -27,9 +24,12 @@ impl BlockDebits {
     }
 }
 
-/// The entries that the fee checks of one height have scanned.
-#[derive(Default)]
-pub struct ScanCounts {
-    pub total: u32,
-    pub by_payer: HashMap<Address, u32>,
+/// The parameters on which the debits of a block depend.
+#[derive(Default, PartialEq, Eq)]
+pub struct DebitRates {
+    pub fee: u64,
+    pub step_fee: u64,
+    pub deposit: u64,
+    /// By market. The default is 1.
+    pub price_scales: HashMap<u16, u64>,
 }

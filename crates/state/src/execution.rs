@@ -9,10 +9,9 @@ use jonquil_types::{
     VerifiedTransaction,
 };
 
-use crate::ScanCounts;
 use crate::accumulator::append_parent;
 use crate::builder::OverlayBuilder;
-use crate::debits::BlockDebits;
+use crate::debits::{BlockDebits, DebitRates};
 use crate::delta::Delta;
 use crate::parallel::{run_both, set_work_size};
 use crate::state::State;
@@ -55,18 +54,16 @@ pub trait Application {
     }
 
     /// Returns the funding of each transaction by itself.
-    ///
-    /// The application limits `scan_counts`, and the caller resets it at each height.
-    fn read_funding(
-        _state: &State,
-        _transactions: &[VerifiedTransaction],
-        _scan_counts: &mut ScanCounts,
-    ) -> Vec<Funding> {
+    fn read_funding(_state: &State, _transactions: &[VerifiedTransaction]) -> Vec<Funding> {
         Vec::new()
     }
 
+    fn read_debit_rates(_state: &State) -> DebitRates {
+        DebitRates::default()
+    }
+
     /// Does the part of [`Self::find_unpaid`] for one ancestor that needs no state, so that it can run early.
-    fn sum_debits(block: &Block, _fee: u64) -> BlockDebits {
+    fn sum_debits(block: &Block, _rates: &DebitRates) -> BlockDebits {
         BlockDebits::for_block(block)
     }
 

@@ -34,7 +34,7 @@ mod tree;
 pub use accumulator::ACCUMULATOR_KEY;
 pub use block_proof::{BlockProof, MAX_PROVEN_HEIGHTS, ProvenLeaves};
 pub use builder::{OverlayBuilder, Write};
-pub use debits::{BlockDebits, ScanCounts};
+pub use debits::{BlockDebits, DebitRates};
 pub use draft_verdicts::DraftVerdicts;
 pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};

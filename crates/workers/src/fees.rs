@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, DraftVerdicts, FeeVerdict, ScanCounts, State};
+use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, State};
 use jonquil_types::{Block, BlockId, Height, TransactionId};
 
 use crate::SharedState;
@@ -18,42 +18,32 @@ const MAX_CHECK_COUNT: usize = 3;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
-    /// The debits of the ancestors of the last job that had any, by block and fee.
-    debits: HashMap<(BlockId, u64), BlockDebits>,
-    /// Those of the state at `scanned_height`.
-    scan_counts: ScanCounts,
-    scanned_height: Height,
+    /// The debits of the ancestors of the last job that had any.
+    debits: HashMap<BlockId, BlockDebits>,
+    /// Those of `debits`.
+    rates: DebitRates,
     application: PhantomData<fn() -> A>,
 }
 
 impl<A: Application> FeeWorker<A> {
     pub(crate) fn new(committed: SharedState) -> Self {
-        Self {
-            committed,
-            debits: HashMap::new(),
-            scan_counts: ScanCounts::default(),
-            scanned_height: Height(0),
-            application: PhantomData,
-        }
+        Self { committed, debits: HashMap::new(), rates: DebitRates::default(), application: PhantomData }
     }
 
     pub fn handle_job(&mut self, job: FeeJob) -> Event {
         if let FeeJob::Preparation(ancestors) = &job {
             // The lock is released first, so that no commit waits for the sums.
-            let (height, fee) = {
+            let (height, rates) = {
                 let state = &self.committed.read_committed().state;
-                (state.get_height(), A::get_fee(state))
+                (state.get_height(), A::read_debit_rates(state))
             };
-            self.sum_debits(ancestors, height, fee);
+            self.sum_debits(ancestors, height, rates);
         }
         let committed = self.committed.clone();
         let state = &committed.read_committed().state;
-        if std::mem::replace(&mut self.scanned_height, state.get_height()) != state.get_height() {
-            self.scan_counts = ScanCounts::default();
-        }
-        let mut read_funding = |transactions: &[_]| FundingList {
+        let read_funding = |transactions: &[_]| FundingList {
             height: state.get_height(),
-            items: A::read_funding(state, transactions, &mut self.scan_counts),
+            items: A::read_funding(state, transactions),
         };
         Event::FeesChecked(match job {
             FeeJob::Submission(transactions) => {
@@ -66,20 +56,21 @@ impl<A: Application> FeeWorker<A> {
     }
 
     /// Makes `debits` hold exactly those of `ancestors` that are above `height`.
-    fn sum_debits(&mut self, ancestors: &[Arc<Block>], height: Height, fee: u64) {
+    fn sum_debits(&mut self, ancestors: &[Arc<Block>], height: Height, rates: DebitRates) {
         let mut cached = std::mem::take(&mut self.debits);
+        if std::mem::replace(&mut self.rates, rates) != self.rates {
+            cached.clear();
+        }
         for block in ancestors.iter().filter(|block| block.get_height() > height) {
-            let key = (block.get_id(), fee);
-            self.debits.insert(key, cached.remove(&key).unwrap_or_else(|| A::sum_debits(block, fee)));
+            let key = block.get_id();
+            self.debits.insert(key, cached.remove(&key).unwrap_or_else(|| A::sum_debits(block, &self.rates)));
         }
     }
 
     fn check_draft(&mut self, state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
-        let fee = A::get_fee(state);
-        self.sum_debits(ancestors, state.get_height(), fee);
+        self.sum_debits(ancestors, state.get_height(), A::read_debit_rates(state));
         let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
-        let ancestors =
-            Vec::from_iter(ancestors.map(|block| (&**block, &self.debits[&(block.get_id(), fee)])));
+        let ancestors = Vec::from_iter(ancestors.map(|block| (&**block, &self.debits[&block.get_id()])));
         let (draft_id, mut block, mut unpaid_ids) = (draft.get_id(), draft, Vec::new());
         // The state does not precede the draft while a snapshot replaces it. The block is then empty.
         if state.get_height() + ancestors.len() as u64 + 1 != block.get_height() {

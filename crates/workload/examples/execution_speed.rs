@@ -159,8 +159,8 @@ impl Pipeline {
     /// Returns the time that the proposer of `block` waits for its fee check.
     fn time_fee_check(&self, block: &Block) -> Duration {
         let blocks = self.undecided.iter().map(|certified| &*certified.block);
-        let fee = Exchange::get_fee(&self.worker.get_shared_state().read_committed().state);
-        let debits = Vec::from_iter(blocks.clone().map(|block| Exchange::sum_debits(block, fee)));
+        let rates = Exchange::read_debit_rates(&self.worker.get_shared_state().read_committed().state);
+        let debits = Vec::from_iter(blocks.clone().map(|block| Exchange::sum_debits(block, &rates)));
         let ancestors = Vec::from_iter(blocks.zip(&debits));
         self.evict_caches();
         let start = Instant::now();

@@ -6,7 +6,7 @@ mod statements;
 use std::sync::Arc;
 
 use jonquil_exchange::*;
-use jonquil_state::{Application, FeeVerdict, OverlayBuilder, State, execute_block};
+use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, State, execute_block};
 use jonquil_types::*;
 #[allow(unused_imports, reason = "each test binary uses a subset")]
 pub use statements::Statements;
@@ -171,6 +171,15 @@ impl Chain {
 
     pub fn commit_timed(&mut self, account: u64, valid_from: u64, operation: impl Into<Payload>) -> Receipt {
         self.commit_block(&self.build_timed_block([(account, valid_from, operation)])).remove(0)
+    }
+
+    pub fn commit_settings(&mut self, settings: &[Setting]) {
+        self.settings = Some(settings.to_vec());
+        self.commit_block(&self.build_raw_block(Vec::new()));
+    }
+
+    pub fn sum_debits(&self, block: &Block) -> BlockDebits {
+        Exchange::sum_debits(block, &Exchange::read_debit_rates(&self.state))
     }
 
     /// Checks a child of the last block.

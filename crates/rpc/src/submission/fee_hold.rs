@@ -4,16 +4,14 @@
 //!
 //! The hold is here and not in the engine, so that it delays no other client of a follower's feed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::Exchange;
 use jonquil_mempool::AdmissionError;
-use jonquil_state::{Application, ScanCounts};
+use jonquil_state::Application;
 use jonquil_types::{Height, Transaction, verify_transactions};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Candidate, Submissions};
@@ -32,8 +30,6 @@ const UPSTREAM_LAG_TIMEOUT: Duration = Duration::from_millis(1250);
 /// What the holds of all calls share.
 pub struct HoldCapacity {
     held_bytes: SharedLimit,
-    /// The work of a follower's fee checks at one height, which has the limits of a validator's.
-    scan_counts: Arc<Mutex<(Height, ScanCounts)>>,
 }
 
 enum Barrier {
@@ -91,7 +87,7 @@ fn build_lag_error() -> RpcError {
 
 impl Default for HoldCapacity {
     fn default() -> Self {
-        Self { held_bytes: SharedLimit::new(MAX_HELD_BYTES), scan_counts: Arc::default() }
+        Self { held_bytes: SharedLimit::new(MAX_HELD_BYTES) }
     }
 }
 
@@ -144,19 +140,15 @@ impl<'a> FeeHold<'a> {
 
     /// Returns for each of `transactions` whether the committed state proves that it cannot pay.
     async fn find_unpayable(&self, transactions: Vec<Transaction>) -> Vec<bool> {
-        let (Submissions { backend, blocks, hold_capacity, .. }, count) =
-            (self.submissions, transactions.len());
-        let (backend, scan_counts) = (backend.clone(), hold_capacity.scan_counts.clone());
+        let (Submissions { backend, blocks, .. }, count) = (self.submissions, transactions.len());
+        let backend = backend.clone();
         let check = blocks.read_with_priority(Priority::High, move |_| {
             let chain_id = backend.get_validator_history().get_latest().chain_id;
             let verified = Vec::from_iter(verify_transactions(chain_id, transactions).into_iter().flatten());
-            let ((height, scan_counts), mut verdicts) = (&mut *scan_counts.lock(), Vec::new());
+            let mut verdicts = Vec::new();
             backend.visit_state(&mut |state, _| {
-                if std::mem::replace(height, state.get_height()) != state.get_height() {
-                    *scan_counts = ScanCounts::default();
-                }
                 let fee = u128::from(Exchange::get_fee(state));
-                let items = Exchange::read_funding(state, &verified, scan_counts).into_iter();
+                let items = Exchange::read_funding(state, &verified).into_iter();
                 verdicts = items.map(|funding| funding.balance < fee && funding.removal.is_none()).collect();
             });
             Ok(verdicts)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_engine::{BootState, Event, ExecutionJob, SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_mempool::MempoolConfig;
-use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, State, execute_block};
+use jonquil_state::{Application, BlockDebits, DebitRates, FeeVerdict, OverlayBuilder, State, execute_block};
 use jonquil_storage::{Disk, SimulatedDisk};
 use jonquil_types::testing::{build_genesis, sign_certificate, sign_transaction};
 use jonquil_types::*;
@@ -38,7 +38,7 @@ impl Application for TestApplication {
     }
 
     /// A transaction takes one unit for each byte of its payload.
-    fn sum_debits(block: &Block, _fee: u64) -> BlockDebits {
+    fn sum_debits(block: &Block, _rates: &DebitRates) -> BlockDebits {
         let (mut debits, transactions) = (BlockDebits::for_block(block), block.get_transactions().iter());
         debits.amounts.extend(transactions.map(|item| (item.get_signer(), item.get_payload().len() as u128)));
         debits

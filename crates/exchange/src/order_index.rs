@@ -1,0 +1,95 @@
+//! Finds the orders of an account in one market.
+//!
+//! Only an account with more than `MAX_UNINDEXED_ORDERS` gets an index, which costs an entry per order. It keeps that
+//! until it has no order. The orders of any other account are scanned. See `journal/order-index.md`.
+
+use jonquil_state::{ACCUMULATOR_KEY, OverlayBuilder};
+use jonquil_types::{Address, PublicKey};
+
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{
+    ORDER_COUNT_TAG, Order, OrderCount, build_index_key, build_index_prefix, build_order_count_key,
+    build_order_key, build_order_prefix, decode_value, get_key_suffix,
+};
+use crate::{MarketId, OrderId};
+
+/// Open orders that an account can have between transactions without an index.
+pub const MAX_UNINDEXED_ORDERS: u32 = 64;
+
+fn decode_order_id(key: &[u8]) -> OrderId {
+    OrderId::from_be_bytes(get_key_suffix(key).expect(SCHEMA_INVARIANT))
+}
+
+/// Returns up to `count` orders of `owner` in all markets, by ascending ID from `start_id` on.
+pub(crate) fn list_orders(
+    overlay: &mut OverlayBuilder,
+    owner: Address,
+    start_id: OrderId,
+    count: usize,
+) -> Vec<(OrderId, Order)> {
+    let (prefix, start) = (build_order_prefix(owner), build_order_key(owner, start_id));
+    let entries = overlay.iter_prefix(&prefix, &start).take(count);
+    entries.map(|(key, value)| (decode_order_id(key), decode_value(value).expect(SCHEMA_INVARIANT))).collect()
+}
+
+impl Ledger<'_, '_> {
+    pub(crate) fn read_order_count(&self, owner: Address) -> OrderCount {
+        OrderCount::decode_stored(self.overlay.get_value(&build_order_count_key(owner)))
+    }
+
+    /// Builds the index of an account that exceeds `MAX_UNINDEXED_ORDERS`.
+    pub(crate) fn write_order_count_change(&mut self, owner: Address, change: i32) {
+        let (may_index, mut needs_index) = (self.has_version_5(), false);
+        self.overlay.update_value(&build_order_count_key(owner), |bytes| {
+            let OrderCount { count, has_index } = OrderCount::decode_stored(bytes);
+            let count = count.checked_add_signed(change).expect("every open order is counted");
+            needs_index = may_index && !has_index && count > MAX_UNINDEXED_ORDERS;
+            (count > 0).then(|| OrderCount { count, has_index: has_index || needs_index }.encode_value())
+        });
+        if needs_index {
+            for (order_id, order) in list_orders(self.overlay, owner, 0, usize::MAX) {
+                self.put_entry(&build_index_key(owner, order.level.market, order_id), &());
+            }
+        }
+    }
+
+    /// Indexes the accounts of earlier rules in the first block of version 5, which starts the accumulator.
+    pub(crate) fn initialize_order_indexes(&mut self) {
+        if self.overlay.get_value(ACCUMULATOR_KEY).is_some() {
+            return;
+        }
+        let counts = self.overlay.iter_prefix(&[ORDER_COUNT_TAG], &[ORDER_COUNT_TAG]);
+        let large =
+            counts.filter(|(_, value)| OrderCount::decode_stored(Some(value)).count > MAX_UNINDEXED_ORDERS);
+        for owner in
+            Vec::from_iter(large.map(|(key, _)| PublicKey(get_key_suffix(key).expect(SCHEMA_INVARIANT))))
+        {
+            self.write_order_count_change(owner, 0);
+        }
+    }
+
+    /// Follows the insertion or the deletion of an order.
+    pub(crate) fn update_order_index(
+        &mut self,
+        owner: Address,
+        market: MarketId,
+        order_id: OrderId,
+        is_open: bool,
+    ) {
+        if self.read_order_count(owner).has_index {
+            self.overlay.update_value(&build_index_key(owner, market, order_id), |_| is_open.then_some([]));
+        }
+    }
+
+    /// Returns up to `count` IDs from `start_id` on. `owner` has an index.
+    pub(crate) fn list_indexed_ids(
+        &mut self,
+        owner: Address,
+        market: MarketId,
+        start_id: OrderId,
+        count: usize,
+    ) -> Vec<OrderId> {
+        let (prefix, start) = (build_index_prefix(owner, market), build_index_key(owner, market, start_id));
+        self.overlay.iter_prefix(&prefix, &start).take(count).map(|(key, _)| decode_order_id(key)).collect()
+    }
+}
