@@ -14,6 +14,7 @@ use jonquil_types::{MonotonicTime, scale_block_count};
 use super::routes::Routes;
 use super::streams::{Attempt, Streams};
 use super::{Call, CallPurpose, EndpointIndex, Fault, Reply};
+use crate::{ClientError, ErrorKind};
 
 /// This many transactions of any size fit in one call.
 const MAX_COPY_COUNT: usize = MAX_SUBMISSION_BYTES / MAX_TRANSACTION_BYTES;
@@ -31,8 +32,8 @@ struct Record {
     accepted: VecDeque<(MonotonicTime, Attempt)>,
     is_checking: bool,
     next_check_at: MonotonicTime,
-    /// Of the previous check.
-    loss_count: usize,
+    /// The transactions that the previous check found lost or invalid.
+    found_count: usize,
     /// Checks that found no loss since nothing was overdue. It selects the node that gets the copies, because
     /// one node may cover for another.
     negative_count: usize,
@@ -81,7 +82,7 @@ impl OverdueChecks {
     ) -> Option<Call> {
         let record = &mut self.records[endpoint];
         let is_due = !record.is_checking && now >= record.next_check_at;
-        let mut remaining_count = if is_due { (record.loss_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
+        let mut remaining_count = if is_due { (record.found_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
         let (mut call, mut call_route) = (Call::new(endpoint), None);
         let mut postponed = Vec::new();
         while let Some(&(_, attempt)) = record.accepted.front().filter(|(due_at, _)| *due_at <= now) {
@@ -134,16 +135,19 @@ impl OverdueChecks {
             Reply::Failed(_) => false,
         };
         let record = &mut self.records[endpoint];
-        (record.is_checking, record.loss_count) =
-            (false, call.iter_attempts(replies).filter(is_lost).count());
+        let loss_count = call.iter_attempts(replies).filter(is_lost).count();
+        // Nodes drop an unpaid transaction silently, and its session waits until a copy is refused.
+        let is_invalid = |(_, reply): &(Attempt, &Reply<C>)| matches!(reply, Reply::Failed(ClientError::Rpc { error, .. }) if error.kind == ErrorKind::InvalidTransaction);
+        record.found_count = loss_count + call.iter_attempts(replies).filter(is_invalid).count();
+        record.is_checking = false;
         record.next_check_at = now;
-        if record.loss_count == 0 {
+        if record.found_count == 0 {
             record.next_check_at = now + self.resend_timeout / CHECKS_PER_TIMEOUT;
             record.negative_count += 1;
         }
-        record.loss_score += record.loss_count * LOSS_WEIGHT;
+        record.loss_score += loss_count * LOSS_WEIGHT;
         if record.loss_score >= SUSPENSION_SCORE {
-            (record.loss_score, record.loss_count) = (0, 0);
+            (record.loss_score, record.found_count) = (0, 0);
             routes.record_fault(endpoint, Fault::Dropping, now);
         }
     }

@@ -13,6 +13,7 @@ pub(crate) mod registry;
 mod submissions;
 
 use std::fmt;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +30,8 @@ pub(crate) use self::submissions::MAX_PREFIX_LENGTH;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 
-/// A default session ends when one of its transactions is unsubmitted for this long. If another process submits them,
-/// which cannot sign skips, a lost one would otherwise block all later ones.
+/// A default session without any submission ends after this time. Another process submits its transactions and cannot
+/// sign skips, so a lost one would otherwise block all later ones.
 const MAX_UNSUBMITTED_AGE: Duration = Duration::from_secs(1);
 
 /// [`Transaction::sign_in_session`] with the key and the chain of one signer.
@@ -65,6 +66,8 @@ struct State {
     last_expires_at: Timestamp,
     /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
     floor: Option<(Timestamp, TransactionId)>,
+    /// The highest `valid_from` that was submitted.
+    last_submitted: Timestamp,
     /// The highest `valid_from` that was abandoned.
     last_abandoned: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
@@ -169,10 +172,13 @@ impl Session {
     /// Whether a default session may sign at `valid_from`, which follows the clock. If not, a new one replaces it.
     pub fn can_continue(&self, valid_from: Timestamp) -> bool {
         let state = self.0.state.lock();
-        // The previous signing has checked the older slots.
-        let unchecked = state.last_valid_from - MAX_UNSUBMITTED_AGE..=valid_from - MAX_UNSUBMITTED_AGE;
-        valid_from > state.last_valid_from
-            && state.retained.range(unchecked).all(|(_, slot)| slot.transaction.is_some())
+        let mut unsubmitted = state.retained.range((Excluded(state.last_submitted), Unbounded));
+        // Two sessions have no order, so one that this process submits continues until an unsubmitted window has ended.
+        let end = unsubmitted.next().map(|(time, slot)| match state.last_submitted {
+            Timestamp(0) => *time + MAX_UNSUBMITTED_AGE,
+            _ => slot.expires_at,
+        });
+        valid_from > state.last_valid_from && end.is_none_or(|end| valid_from < end)
     }
 
     /// Signs `payload` as the next transaction. `window.valid_from` must exceed that of the previous one.

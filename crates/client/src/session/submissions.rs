@@ -44,7 +44,10 @@ impl State {
 
 impl Session {
     pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool) {
-        if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
+        let mut state = self.0.state.lock();
+        state.last_submitted =
+            transaction.get_window().valid_from.min(state.last_valid_from).max(state.last_submitted);
+        if let Some(slot) = state.retain_transaction(transaction) {
             slot.is_valid_removal = is_removal;
             slot.router_count += 1;
         }
@@ -104,16 +107,8 @@ impl Session {
         self.0.state.lock().abandon_slots(Timestamp(0)..valid_from, is_selected)
     }
 
-    /// Abandons the transactions in `times` that have expired at `now`, and with `includes_unsubmitted` those too.
-    pub(crate) fn abandon_missing(
-        &self,
-        times: Range<Timestamp>,
-        includes_unsubmitted: bool,
-        now: Timestamp,
-    ) {
-        let is_missing =
-            |slot: &Slot| slot.expires_at <= now || includes_unsubmitted && slot.transaction.is_none();
-        self.0.state.lock().abandon_slots(times, is_missing);
+    pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
+        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none());
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.

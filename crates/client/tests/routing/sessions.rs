@@ -495,15 +495,50 @@ fn other_route_sends_a_missing_predecessor_which_is_then_never_refused() {
 }
 
 #[test]
-fn default_session_ends_when_a_transaction_is_unsubmitted_for_1_s() {
-    let mut fixture = Fixture::with_pending_payment();
-    assert!(fixture.session.can_continue(fixture.build_window(5000).valid_from));
-    for lead in [0, 600] {
-        fixture.sign_operation(PAYMENT, fixture.build_window(lead));
+fn discarded_transaction_ends_a_default_session_after_1_s_only_if_none_was_submitted() {
+    for (mut fixture, end) in [(Fixture::new(&[0]), 1000), (Fixture::with_pending_payment(), 30_000)] {
+        for lead in [0, 600] {
+            fixture.sign_operation(PAYMENT, fixture.build_window(lead));
+        }
+        let times = [end - 1, end].map(|lead| fixture.build_window(lead).valid_from);
+        assert_eq!(times.map(|time| fixture.session.can_continue(time)), [true, false]);
+        fixture.submit_transaction(fixture.transactions.len() - 1);
+        assert!(fixture.session.can_continue(times[1]));
+    }
+}
+
+#[test]
+fn many_sessions_learn_together_that_their_first_transactions_are_unpaid() {
+    let mut fixture = Fixture::new(&[0]);
+    for session_id in 0..200 {
+        let session = create_session(SIGNER, session_id);
+        for _ in 0..2 {
+            let transaction = session.sign_payload(&PAYMENT.into(), fixture.build_window(0)).unwrap();
+            fixture.transactions.push(transaction.clone());
+            let event =
+                Event::SubmittedInSession { route: fixture.route, transaction, session: session.clone() };
+            fixture.router.handle_event(event, build_now(0));
+        }
+    }
+    fixture.advance_time(1);
+    let mut sends = fixture.accept_call();
+    while fixture.time < 2000 {
+        let build_reply = |item: &Transaction| {
+            if item.is_skip() || item.get_after().is_some() {
+                Reply::Pending { was_pending: true }
+            } else {
+                build_refusal(InvalidTransaction)
+            }
+        };
+        sends += &match fixture.calls.first() {
+            Some((_, items)) => fixture.answer_call(&Vec::from_iter(items.iter().map(build_reply))),
+            None => fixture.advance_time(1),
+        };
     }
     assert_eq!(
-        [999, 1000].map(|lead| fixture.session.can_continue(fixture.build_window(lead).valid_from)),
-        [true, false]
+        std::collections::BTreeSet::from_iter(sends.split("skip").skip(1).map(|text| text.split(')').next()))
+            .len(),
+        200
     );
 }
 

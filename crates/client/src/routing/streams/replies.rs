@@ -236,7 +236,17 @@ impl<C> Streams<C> {
     ) -> Refusal {
         let cause = get_cause(error);
         let is_verdict = is_verdict(error);
-        self.get_entry(attempt.id).history.refusal_count += usize::from(is_verdict);
+        let history = &mut self.get_entry(attempt.id).history;
+        // The nodes that lacked its predecessor have not judged the transaction itself.
+        let is_outdated = |earlier: &mut Box<_>| {
+            is_verdict
+                && cause != Cause::MissingPredecessor
+                && get_cause(earlier) == Cause::MissingPredecessor
+        };
+        if history.error.take_if(is_outdated).is_some() {
+            history.refusal_count = 0;
+        }
+        history.refusal_count += usize::from(is_verdict);
         let entry = &self.entries[&attempt.id];
         let session = self.get_session(entry).filter(|_| is_verdict);
         // A transaction can lack its fee until its predecessors have executed.

@@ -218,12 +218,13 @@ impl<C> Streams<C> {
         let (stream, valid_from) = (&self.streams[&entry.get_stream_key()], entry.get_valid_from());
         let session = stream.session.as_ref();
         if let Some(session) = session.filter(|_| stream.sends_predecessors) {
-            let age = now - entry.submitted_at.monotonic;
             let start =
                 self.iter_predecessors(entry).next_back().map(Entry::get_valid_from).unwrap_or_default();
             let gap = valid_from.min(start + Duration::from_micros(1))..valid_from;
             // Until a node lacks an unsubmitted predecessor, it may be pending through another channel.
-            session.abandon_missing(gap.clone(), age >= UNSUBMITTED_TIMEOUT, entry.submitted_at.wall + age);
+            if now - entry.submitted_at.monotonic >= UNSUBMITTED_TIMEOUT {
+                session.abandon_unsubmitted(gap.clone());
+            }
             for copy in session.copy_transactions(gap) {
                 call.push_transaction(
                     CallItem::Predecessor(session.clone(), copy.clone()),
