@@ -7,7 +7,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
-use jonquil_exchange::Allocation;
+use jonquil_client::units::{Amount, Units};
+use jonquil_exchange::{Allocation, QUOTE_ASSET};
 
 const COLUMN_NAMES: [&str; 3] = ["address", "asset", "amount"];
 /// Spreadsheets choose one by locale. No column name contains any.
@@ -16,16 +17,16 @@ const DELIMITERS: &[u8] = b",;\t";
 const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_QUOTED_CHARACTERS: usize = 40;
 
-pub fn read_allocations(path: &Path) -> Result<Vec<Allocation>> {
+pub fn read_allocations(path: &Path, units: &Units) -> Result<Vec<Allocation>> {
     let read_file = || {
         let file = File::open(path)?;
         ensure!(file.metadata()?.len() <= MAX_FILE_BYTES, "it is larger than {MAX_FILE_BYTES} bytes");
-        parse_allocations(file)
+        parse_allocations(file, units)
     };
     read_file().with_context(|| format!("allocations file {}", path.display()))
 }
 
-fn parse_allocations(input: impl Read) -> Result<Vec<Allocation>> {
+fn parse_allocations(input: impl Read, units: &Units) -> Result<Vec<Allocation>> {
     let mut input = BufReader::new(input);
     let delimiter = input.fill_buf()?.iter().copied().find(|byte| DELIMITERS.contains(byte)).unwrap_or(b',');
     let mut reader =
@@ -37,7 +38,7 @@ fn parse_allocations(input: impl Read) -> Result<Vec<Allocation>> {
         }
         let result = match &columns {
             None => find_columns(&row).map(|indexes| columns = Some(indexes)),
-            Some(indexes) => parse_row(&row, indexes).map(|allocation| allocations.push(allocation)),
+            Some(indexes) => parse_row(&row, indexes, units).map(|allocation| allocations.push(allocation)),
         };
         result.with_context(|| format!("row {}", reader.position().record()))?;
     }
@@ -60,18 +61,18 @@ fn find_columns(header: &StringRecord) -> Result<[usize; 3]> {
     Ok([address, asset, amount])
 }
 
-fn parse_row(row: &StringRecord, indexes: &[usize; 3]) -> Result<Allocation> {
+fn parse_row(row: &StringRecord, indexes: &[usize; 3], units: &Units) -> Result<Allocation> {
     // An unquoted `1,000` must not count as 1.
     let is_stray = |(index, cell): &(usize, &str)| !indexes.contains(index) && !cell.trim().is_empty();
     if let Some((index, cell)) = row.iter().enumerate().find(is_stray) {
         bail!("{} is in column {}, which has no header", quote_cell(cell), index + 1);
     }
     let [address, asset, amount] = indexes.map(|index| row.get(index).unwrap_or_default().trim());
-    Ok(Allocation {
-        address: address.parse()?,
-        asset: parse_integer("asset", asset)?,
-        amount: parse_integer("amount", amount)?,
-    })
+    let (asset, amount) = match units.get_asset_unit(QUOTE_ASSET).symbol {
+        "" => (parse_integer("asset", asset)?, parse_integer("amount", amount)?),
+        _ => units.convert_amount(Some(asset), amount.parse::<Amount>()?.require_symbol()?)?,
+    };
+    Ok(Allocation { address: address.parse()?, asset, amount })
 }
 
 /// A separator or an exponent is refused: `1.000` is ambiguous, and `1.23E+15` has lost digits.
@@ -93,7 +94,10 @@ mod tests {
 
     fn parse_text(text: &str) -> Result<Vec<Allocation>> {
         let address = derive_account_key(0, 0).get_public_key().to_string();
-        parse_allocations(text.replace("JQ", &address.to_uppercase()).replace("jq", &address).as_bytes())
+        parse_allocations(
+            text.replace("JQ", &address.to_uppercase()).replace("jq", &address).as_bytes(),
+            &Units::default(),
+        )
     }
 
     #[test]

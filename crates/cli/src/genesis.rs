@@ -4,30 +4,27 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use jonquil_exchange::{
-    Allocation, DEFAULT_DEPOSIT_FEE_COUNT, Parameters, QUOTE_ASSET, StateLimits, build_limited_genesis_state,
-    compute_asset_totals,
-};
+use jonquil_client::units::Units;
+use jonquil_exchange::{ChainParameters, QUOTE_ASSET, compute_asset_totals};
 use jonquil_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, replace_file,
     replace_json_file, write_genesis,
 };
 use jonquil_types::testing::parse_network_seed;
-use jonquil_types::{Address, ChainId, Genesis, Validator, ValidatorRecord, strip_byte_order_mark};
+use jonquil_types::{ChainId, Genesis, Validator, ValidatorRecord, strip_byte_order_mark};
 use jonquil_workers::{read_genesis_state, write_genesis_state};
-use serde::Deserialize;
 use serde_json::json;
 use toml_edit::{DocumentMut, table, value};
 
 use crate::allocations::read_allocations;
 use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
+use crate::genesis_parameters::GenesisParameters;
 use crate::output::{build_row, format_table, print_output};
+use crate::parameters::format_markets;
 use crate::record_checks::{check_new_records, check_region_list};
-use crate::testnet::DEFAULT_BLOCK_INTERVAL;
 
 pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
     jonquil genesis assemble --parameters chain.toml --allocations balances.csv --records records/*.json";
@@ -45,8 +42,8 @@ pub enum GenesisCommand {
 
 #[derive(Debug, Args)]
 pub struct AssembleArguments {
-    /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval,
-    /// deposit (by default 100 fees), max_state_entries, max_account_orders and regions
+    /// TOML with chain_name, fee, fee_account, and either [[assets]] and [[markets]] or asset_count and market_count.
+    /// Optional: block_interval, deposit (by default 100 fees), step_fee, max_state_entries, max_account_orders, regions
     #[arg(long, value_name = "FILE")]
     parameters: PathBuf,
     /// CSV with the columns address, asset and amount
@@ -82,46 +79,8 @@ pub struct InstallArguments {
     json: bool,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ChainParameters {
-    chain_name: String,
-    #[serde(default, with = "humantime_serde")]
-    block_interval: Option<Duration>,
-    asset_count: u16,
-    market_count: u16,
-    fee: u64,
-    fee_account: Address,
-    deposit: Option<u64>,
-    max_state_entries: Option<u64>,
-    max_account_orders: Option<u32>,
-    /// The order of the regions, which determines the proposer rotation. By default they are sorted by name.
-    regions: Option<Vec<String>>,
-}
-
-fn read_parameters(path: &Path) -> Result<ChainParameters> {
-    let read_file = || {
-        let parameters: ChainParameters = toml::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
-        let name = &parameters.chain_name;
-        ensure!(parse_network_seed(name).is_none(), "chain_name {name:?} is reserved for seed-derived keys");
-        Ok(parameters)
-    };
-    read_file().with_context(|| format!("parameters file {}", path.display()))
-}
-
 pub fn read_records(paths: &[PathBuf]) -> Result<Vec<ValidatorRecord>> {
     paths.iter().map(|path| Ok(ValidatorRecord::read_file(path)?)).collect()
-}
-
-/// No transaction could ever commit on a chain whose `fee` exceeds every balance of the quote asset.
-fn check_payable_fee(fee: u64, allocations: &[Allocation]) -> Result<()> {
-    let amounts = allocations.iter().filter(|it| it.asset == QUOTE_ASSET).map(|it| it.amount);
-    let max_amount = amounts.max().unwrap_or(0);
-    ensure!(
-        fee <= max_amount,
-        "no account can pay the fee of {fee}: the largest allocation of asset {QUOTE_ASSET} is {max_amount}"
-    );
-    Ok(())
 }
 
 fn get_record_path(directory: &Path, index: usize) -> PathBuf {
@@ -129,13 +88,7 @@ fn get_record_path(directory: &Path, index: usize) -> PathBuf {
 }
 
 fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
-    let chain = read_parameters(&arguments.parameters)?;
-    let limits = StateLimits {
-        max_state_entries: chain.max_state_entries.unwrap_or(StateLimits::DEFAULT.max_state_entries),
-        max_account_orders: chain.max_account_orders.unwrap_or(StateLimits::DEFAULT.max_account_orders),
-    };
-    let ChainParameters { chain_name, block_interval, asset_count, market_count, fee, fee_account, .. } =
-        chain;
+    let chain = GenesisParameters::read_file(&arguments.parameters)?;
     let mut records = read_records(&arguments.records)?;
     records.sort_by(|left, right| (&left.region, &left.name).cmp(&(&right.region, &right.name)));
     if let Some(regions) = &chain.regions {
@@ -144,13 +97,10 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     }
     let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
     check_new_records(&records, &[])?;
-    let parameters = Parameters { asset_count, market_count, fee, fee_account };
-    let allocations = read_allocations(&arguments.allocations)?;
-    check_payable_fee(fee, &allocations)?;
+    let allocations = read_allocations(&arguments.allocations, &Units::new(&chain.parameters))?;
     let allocation_count = allocations.len();
-    let deposit = chain.deposit.unwrap_or(fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT));
-    let state = build_limited_genesis_state(parameters, limits, deposit, allocations)?;
-    let block_interval = block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+    let state = chain.build_state(allocations)?;
+    let (chain_name, block_interval) = (chain.chain_name, chain.parameters.block_interval);
     let genesis = Genesis { chain_name, block_interval, state_root: state.get_root(), validators };
     genesis.check_parameters().map_err(anyhow::Error::msg)?;
 
@@ -167,7 +117,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
         &records,
         allocation_count,
         &compute_asset_totals(&state)?,
-        deposit,
+        &chain.parameters,
         arguments.json,
     )
 }
@@ -177,19 +127,26 @@ fn print_summary(
     records: &[ValidatorRecord],
     allocation_count: usize,
     totals: &[u128],
-    deposit: u64,
+    parameters: &ChainParameters,
     is_json: bool,
 ) -> Result<()> {
     let (chain_id, fault_tolerance) = (genesis.compute_chain_id(), genesis.validators.get_fault_tolerance());
     let validator_rows = records.iter().enumerate().map(|(index, record)| {
         build_row![index, record.public_key, record.peer_address, record.region, record.name]
     });
-    let total_rows = totals.iter().enumerate().map(|(asset, total)| build_row![asset, total]);
-    let text = format!(
-        "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations; deposit per state entry: {deposit}",
+    let (units, deposit) = (Units::new(parameters), parameters.deposit);
+    let deposit_text = units.get_asset_unit(QUOTE_ASSET).format_amount(deposit);
+    let total_rows = (0..)
+        .zip(totals)
+        .map(|(asset, total)| build_row![asset, units.get_asset_unit(asset).format_amount(*total)]);
+    let mut text = format!(
+        "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations; deposit per state entry: {deposit_text}",
         format_table(["validator", "public key", "peer address", "region", "name"], validator_rows),
         format_table(["asset", "total"], total_rows),
     );
+    if !units.get_asset_unit(QUOTE_ASSET).symbol.is_empty() {
+        text += &format!("\n\n{}", format_markets(&units, &parameters.markets));
+    }
     let result = json!({"chainId": chain_id, "faultTolerance": fault_tolerance, "allocationCount": allocation_count,
         "deposit": deposit.to_string(), "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
     print_output(is_json, &result, text)

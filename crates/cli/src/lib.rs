@@ -7,6 +7,7 @@ mod approvals;
 mod change_store;
 mod files;
 mod genesis;
+mod genesis_parameters;
 mod init;
 mod keys;
 mod launcher;

@@ -68,6 +68,9 @@ pub struct ProposeArguments {
     /// Deposit for each new state entry, in asset 0
     #[arg(long, value_name = "AMOUNT", group = "settings")]
     deposit: Option<Amount>,
+    /// Fee for each step of a transaction beyond its own, in asset 0
+    #[arg(long, value_name = "AMOUNT", group = "settings")]
+    step_fee: Option<Amount>,
     /// Limit on the entries of the state, for which every node needs the memory
     #[arg(long, value_name = "COUNT", group = "settings")]
     max_state_entries: Option<u64>,
@@ -144,6 +147,7 @@ fn build_proposal(arguments: &ProposeArguments, session: &Session) -> Result<Pro
         fee: arguments.fee.clone(),
         fee_account: arguments.fee_account.map(|name| session.resolve_address(name)).transpose()?,
         deposit: arguments.deposit.clone(),
+        step_fee: arguments.step_fee.clone(),
         max_state_entries: arguments.max_state_entries,
         max_account_orders: arguments.max_account_orders,
         block_interval: arguments.block_interval,
@@ -163,7 +167,7 @@ pub fn format_markets(units: &Units, markets: &[Market]) -> String {
 }
 
 pub fn format_parameters(parameters: &ChainParameters) -> String {
-    let ChainParameters { base, deposit, limits, block_interval, assets, markets, .. } = parameters;
+    let ChainParameters { base, deposit, step_fee, limits, block_interval, assets, markets } = parameters;
     let units = Units::new(parameters);
     let quote = units.get_asset_unit(QUOTE_ASSET);
     let values = [
@@ -171,6 +175,7 @@ pub fn format_parameters(parameters: &ChainParameters) -> String {
         build_row!["fee", quote.format_amount(base.fee)],
         build_row!["fee_account", base.fee_account],
         build_row!["deposit", quote.format_amount(*deposit)],
+        build_row!["step_fee", quote.format_amount(*step_fee)],
         build_row!["max_state_entries", limits.max_state_entries],
         build_row!["max_account_orders", limits.max_account_orders],
     ];

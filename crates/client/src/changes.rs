@@ -126,7 +126,7 @@ impl Client {
         let is_applied = actual.clone().apply_change(change).is_ok_and(|it| it.markets == actual.markets);
         ensure!(
             is_applied || self.get_verifier().get_epoch() > next.epoch,
-            "the change is committed, but none of its settings apply, because a market that had to be empty got an \
+            "the change is committed, but only its block interval applies, because a market that had to be empty got an \
              order; close that market and propose again"
         );
         Ok(())

@@ -29,6 +29,7 @@ pub struct Proposal {
     pub fee: Option<Amount>,
     pub fee_account: Option<Address>,
     pub deposit: Option<Amount>,
+    pub step_fee: Option<Amount>,
     pub max_state_entries: Option<u64>,
     pub max_account_orders: Option<u32>,
     pub block_interval: Option<Duration>,
@@ -88,6 +89,7 @@ impl Proposal {
         settings.extend(convert_amount("fee", &self.fee)?.map(Setting::Fee));
         settings.extend(self.fee_account.map(Setting::FeeAccount));
         settings.extend(convert_amount("deposit", &self.deposit)?.map(Setting::Deposit));
+        settings.extend(convert_amount("step_fee", &self.step_fee)?.map(Setting::StepFee));
         settings.extend(self.max_state_entries.map(Setting::MaxStateEntries));
         settings.extend(self.max_account_orders.map(Setting::MaxAccountOrders));
         Ok(to_change(&settings))

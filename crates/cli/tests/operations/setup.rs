@@ -257,3 +257,34 @@ fn unknown_peer_cannot_join_the_mesh() {
     network.send_payment();
     assert_eq!(events.try_iter().count(), 0);
 }
+
+#[test]
+fn genesis_with_symbols_requires_display_units() {
+    let Network { workspace, alice, .. } = &Network::create_homes();
+    let parameters = format!(
+        "chain_name = 'a'\nfee = '0.001 USDC'\nfee_account = '{alice}'\n\
+         [[assets]]\nsymbol = 'USDC'\ndecimals = 6\n[[assets]]\nsymbol = 'BTC'\ndecimals = 8\n\
+         [[markets]]\nasset = 'BTC'\ntick = '0.10 USDC'\nlot = '0.00001 BTC'"
+    );
+    let allocations = format!("address,asset,amount\n{alice},usdc,1000 USDC\n{alice},1,0.29 BTC");
+    let write_inputs = |old: &str, new: &str| {
+        fs::write(workspace.get_path("chain.toml"), parameters.replace(old, new)).unwrap();
+        fs::write(workspace.get_path("units.csv"), allocations.replace(old, new)).unwrap();
+        format_assemble_command("units.csv", "v0", "units")
+    };
+    for (old, new, expected) in [
+        ("1000 USDC", "1000", "row 2: expected a number with a symbol"),
+        ("0.29 BTC", "0.29 USDC", "row 3: expected a number of BTC"),
+        ("'0.001 USDC'", "1", "fee: expected a number with a symbol"),
+        ("'0.10 USDC'", "0.1", "found \"0.1\""),
+        ("decimals = 8", "decimals = 18", "give BTC at most 10 decimals"),
+        ("decimals = 8", "decimals = 8\nisuer = 1", "unknown field `isuer`"),
+        ("chain_name", "market_count = 1\nchain_name", "expected either [[assets]]"),
+    ] {
+        workspace.assert_failure(&write_inputs(old, new), expected);
+    }
+    assert!(!workspace.get_path("units").exists());
+    let summary = workspace.run_json(&write_inputs("", ""));
+    assert_eq!(summary["assetTotals"], serde_json::json!(["1000000000", "29000000"]));
+    assert_eq!(summary["deposit"], "100000");
+}
