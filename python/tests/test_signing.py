@@ -96,7 +96,7 @@ def test_limits_are_checked_before_sending() -> None:
     with pytest.raises(ValueError, match="expires_at"):
         SIGNER.sign_operation(ORDER, lifetime=1000)
     with pytest.raises(ValueError, match="100"):
-        SIGNER.sign_operation(Batch([ORDER] * 101))
+        SIGNER.sign_operation(Batch([ORDER] * 222))
     cycle: list[Any] = []
     cycle.append(Batch(cycle))
     with pytest.raises(ValueError, match="cannot contain a batch"):

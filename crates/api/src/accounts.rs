@@ -36,17 +36,17 @@ pub struct DecodedTransaction {
     pub charges: Option<Charges>,
 }
 
-/// The result of `getAccountHistory`.
+/// The result of `getAccountHistory`, and with event batches that of `getOrderHistory`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct HistoryResult {
+pub struct HistoryResult<B = AccountBatch> {
     /// The committed height of the node.
     pub height: Height,
     /// Proves where a page without a cursor starts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heads: Option<StateResult<ListHeads>>,
     /// The batches are in descending order of height.
-    pub batches: Vec<AccountBatch>,
+    pub batches: Vec<B>,
     /// The link of the oldest entry, for callers that trust the node. `None` at the end of the history.
     pub next_cursor: Option<Position>,
 }

@@ -34,6 +34,8 @@ pub mod methods {
     pub const GET_ACCOUNT: &str = "getAccount";
     pub const GET_ACCOUNT_HISTORY: &str = "getAccountHistory";
     pub const GET_ORDER_BOOK: &str = "getOrderBook";
+    pub const GET_ORDER: &str = "getOrder";
+    pub const GET_ORDER_HISTORY: &str = "getOrderHistory";
     pub const GET_OPEN_ORDERS: &str = "getOpenOrders";
     pub const GET_TRADE_KEYS: &str = "getTradeKeys";
     pub const GET_CANCEL_DEADLINE: &str = "getCancelDeadline";

@@ -103,6 +103,14 @@ define_read_parameters!(GetOrderBookParameters {
     pub proof_only: bool,
 });
 
+define_read_parameters!(GetOrderParameters {
+    pub address: Address,
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub order_id: OrderId,
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
 define_read_parameters!(GetOpenOrdersParameters {
     pub address: Address,
     /// Exclusive: the last order ID of the previous page.

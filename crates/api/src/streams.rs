@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use jonquil_exchange::{FeeIncome, ListHeads, MarketEvents, MarketId, OrderBook};
+use jonquil_exchange::{FeeIncome, ListHeads, MarketEvents, MarketId, OrderBook, OrderEnd};
 use jonquil_types::{Address, BlockEvents, EventProof, EventTopic, EventTree, Height};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct SubscribeAccountParameters {
 pub struct SubscribeFillsParameters {
     pub market: Option<MarketId>,
     pub address: Option<Address>,
+    /// Adds the ends of orders to the events of each market.
+    #[serde(default)]
+    pub order_ends: bool,
     pub from_height: Option<Height>,
     #[serde(default)]
     pub proof_only: bool,
@@ -93,6 +96,17 @@ pub struct ProvenEvents {
     /// `events` decoded, for callers that trust the node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub value: Option<MarketEvents>,
+    #[serde(rename = "orderEnds", skip_serializing_if = "Option::is_none")]
+    pub order_ends: Option<ProvenOrderEnds>,
+}
+
+/// The orders of all accounts that one block has ended in one market; possibly none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenOrderEnds {
+    pub ends: ProvenTopic,
+    /// `ends` decoded, for callers that trust the node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Vec<OrderEnd>>,
 }
 
 /// What one block has paid to the fee account; possibly nothing.

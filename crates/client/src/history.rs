@@ -1,17 +1,20 @@
 //! The transactions of one account. Each entry is verified, and its link shows that none is missing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
 use jonquil_exchange::{
-    Charges, Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt, get_charges_topic,
+    AccountList, Charges, Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt,
+    get_charges_topic,
 };
 use jonquil_types::{Address, CertificateError, Transaction};
+use serde::de::DeserializeOwned;
 
 use crate::connection::Purpose;
 use crate::links::check_consecutive;
 use crate::topics::verify_topic;
-use crate::{Client, ClientError, Confirmation, VerificationError, Verified, Verifier};
+use crate::{Client, ClientError, Confirmation, VerificationError, Verified, VerifiedHeader, Verifier};
 
 /// A committed transaction that the account sent, or a successful transfer to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,19 +31,55 @@ pub struct AccountEntry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HistoryPage {
+pub struct HistoryPage<E = AccountEntry> {
     /// The entries are newest first.
-    pub entries: Vec<AccountEntry>,
+    pub entries: Vec<E>,
     /// `None` on the last page. An earlier page may have fewer entries than the limit.
     pub next_cursor: Option<Position>,
+}
+
+/// A verified entry of one of the lists of an account.
+pub(crate) trait ListEntry: Sized + Send {
+    const LIST: AccountList;
+    const METHOD: &str;
+    type Batch: DeserializeOwned + Clone + Send;
+
+    /// Returns the entries in block order.
+    fn verify_batch(
+        verifier: &Verifier,
+        address: Address,
+        batch: &Self::Batch,
+    ) -> Result<Vec<Self>, VerificationError>;
+
+    fn get_header(&self) -> &Arc<VerifiedHeader>;
+
+    fn get_linked_position(&self) -> (Position, Link);
 }
 
 impl AccountEntry {
     pub fn get_position(&self) -> Position {
         Position { height: self.confirmation.get_height(), index: self.confirmation.index }
     }
+}
 
-    pub(crate) fn get_linked_position(&self) -> (Position, Link) {
+impl ListEntry for AccountEntry {
+    const LIST: AccountList = AccountList::History;
+    const METHOD: &str = methods::GET_ACCOUNT_HISTORY;
+    type Batch = AccountBatch;
+
+    fn verify_batch(
+        verifier: &Verifier,
+        address: Address,
+        batch: &AccountBatch,
+    ) -> Result<Vec<Self>, VerificationError> {
+        verifier.verify_account_batch(address, batch)
+    }
+
+    fn get_header(&self) -> &Arc<VerifiedHeader> {
+        &self.confirmation.header
+    }
+
+    fn get_linked_position(&self) -> (Position, Link) {
         (self.get_position(), self.link)
     }
 }
@@ -96,6 +135,14 @@ impl Verifier {
         request: &GetAccountHistoryParameters,
         result: &HistoryResult,
     ) -> Result<Verified<HistoryPage>, VerificationError> {
+        self.verify_page(request, result)
+    }
+
+    fn verify_page<E: ListEntry>(
+        &self,
+        request: &GetAccountHistoryParameters,
+        result: &HistoryResult<E::Batch>,
+    ) -> Result<Verified<HistoryPage<E>>, VerificationError> {
         let address = request.address;
         let (state_header, start) = match request.cursor {
             Some(cursor) => (None, cursor),
@@ -103,18 +150,18 @@ impl Verifier {
                 let heads = result.heads.as_ref().ok_or(VerificationError::MissingMember("heads"))?;
                 let Verified { header, value } =
                     self.verify_state(&ListHeadsQuery { address }, request.min_height, heads)?;
-                if value.history.to_entry().is_none() {
+                if value.get_head(E::LIST).to_entry().is_none() {
                     return Ok(Verified {
                         header,
                         value: HistoryPage { entries: Vec::new(), next_cursor: None },
                     });
                 }
-                (Some(header), value.history)
+                (Some(header), value.get_head(E::LIST))
             }
         };
         let (mut entries, mut unlinked_blocks) = (Vec::new(), Vec::new());
         for batch in &result.batches {
-            match self.verify_account_batch(address, batch) {
+            match E::verify_batch(self, address, batch) {
                 // The node does not know the checkpoint. The request for the next page reports the error.
                 Err(VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)))
                     if !entries.is_empty() || !unlinked_blocks.is_empty() =>
@@ -131,12 +178,11 @@ impl Verifier {
         } else if !unlinked_blocks.is_empty() {
             return Err(VerificationError::Unlinked(unlinked_blocks));
         }
-        let (oldest_link, (newest, _)) =
-            check_consecutive(entries.iter().rev().map(AccountEntry::get_linked_position))?;
+        let (oldest_link, (newest, _)) = check_consecutive(entries.iter().rev().map(E::get_linked_position))?;
         if newest != start {
             return Err(VerificationError::OmittedEntry(start));
         }
-        let header = state_header.unwrap_or_else(|| entries[0].confirmation.header.clone());
+        let header = state_header.unwrap_or_else(|| entries[0].get_header().clone());
         Ok(Verified { header, value: HistoryPage { entries, next_cursor: oldest_link.previous.to_entry() } })
     }
 }
@@ -150,6 +196,15 @@ impl Client {
         cursor: Option<Position>,
         limit: u32,
     ) -> Result<Verified<HistoryPage>, ClientError> {
+        self.read_page(address, cursor, limit).await
+    }
+
+    pub(crate) async fn read_page<E: ListEntry>(
+        &self,
+        address: Address,
+        cursor: Option<Position>,
+        limit: u32,
+    ) -> Result<Verified<HistoryPage<E>>, ClientError> {
         let read = |client: Self| async move {
             let verifier = client.get_verifier();
             let build_request = |min_height| GetAccountHistoryParameters {
@@ -160,13 +215,10 @@ impl Client {
                 min_height,
                 known_heights: verifier.get_known_heights(),
             };
-            let verify = |min_height, result: HistoryResult| {
-                verifier.verify_history(&build_request(min_height), &result).map(Some)
+            let verify = |min_height, result: HistoryResult<E::Batch>| {
+                verifier.verify_page(&build_request(min_height), &result).map(Some)
             };
-            client
-                .with_purpose(Purpose::Bulk)
-                .try_current_endpoints(methods::GET_ACCOUNT_HISTORY, build_request, verify)
-                .await
+            client.with_purpose(Purpose::Bulk).try_current_endpoints(E::METHOD, build_request, verify).await
         };
         let page = match cursor {
             Some(_) => read(self.clone()).await?,

@@ -24,6 +24,7 @@ mod links;
 mod markets;
 mod method_pauses;
 mod notification_queue;
+mod order_status;
 pub mod proposals;
 mod reads;
 mod recency;
@@ -48,6 +49,7 @@ pub use config::ClientConfig;
 pub use error::ClientError;
 pub use history::{AccountEntry, HistoryPage};
 pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
+pub use order_status::*;
 pub use session::SignedOrder;
 pub use session::registry::adopt_transaction;
 pub use signing::{

@@ -12,6 +12,7 @@ use jonquil_types::{Address, EventTopic, Height};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::history::ListEntry;
 use crate::links::{check_block_entries, check_idle};
 use crate::{
     AccountEntry, Client, ClientError, Stream, VerificationError, Verified, VerifiedHeader, Verifier,
@@ -76,7 +77,7 @@ pub(crate) fn verify_topic(
 ) -> Result<Vec<u8>, VerificationError> {
     let (bytes, proof) = (proven.events.decode_bytes()?, proven.proof.decode_value()?);
     let is_valid = proof.verify_events(header.result.events_root, topic, &bytes);
-    Ok(is_valid.then_some(bytes).ok_or(EventError::InvalidFeeProof(topic))?)
+    Ok(is_valid.then_some(bytes).ok_or(EventError::InvalidTopicProof(topic))?)
 }
 
 fn verify_fees(
@@ -137,7 +138,7 @@ impl Verifier {
         Ok(Verified { header, value })
     }
 
-    fn verify_idle<T>(
+    pub(crate) fn verify_idle<T>(
         &self,
         address: Address,
         list: AccountList,
@@ -172,7 +173,7 @@ fn build_market_topic<T: 'static>(
     }
 }
 
-fn build_account_topic<T: 'static>(
+pub(crate) fn build_account_topic<T: 'static>(
     methods: SubscriptionMethods,
     address: Address,
     verify: VerifyAccountNotification<T>,
@@ -191,7 +192,7 @@ fn build_account_topic<T: 'static>(
 /// `from_height` is the first height of a stream. `None` starts after the block that is the latest during
 /// the call, so the stream has every transaction that is submitted later.
 impl Client {
-    async fn open_stream<T>(
+    pub(crate) async fn open_stream<T>(
         &self,
         topic: Topic<T>,
         from_height: Option<Height>,

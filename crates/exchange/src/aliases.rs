@@ -15,7 +15,7 @@ use crate::schema::{
     AliasId, Order, OrderAliases, OrderExtension, QueueEntry, build_alias_key, build_alias_prefix,
     build_grant_prefix, build_order_key, decode_value,
 };
-use crate::{GrantId, MarketId, Operation, OrderId};
+use crate::{GrantId, MarketId, Operation, OrderEndReason, OrderId};
 
 /// Orders in the list of one [`AliasId`]. From rules version 4 on they have the same `valid_from`, so all but the last
 /// `MAX_NAMED_ORDERS` have an empty range.
@@ -248,7 +248,12 @@ impl TransactionContext<'_, '_, '_> {
                     // Without an alias, the cancel that ends the chain would not reach the order.
                     let mut can_alias = || index < MAX_NAMED_ORDERS && self.ledger.reserve_alias(order);
                     if is_voided || order_id != new_order_id && !can_alias() {
-                        self.ledger.cancel_order(self.ledger.account, order_id, order);
+                        self.ledger.cancel_order(
+                            self.ledger.account,
+                            order_id,
+                            order,
+                            OrderEndReason::Cancelled,
+                        );
                     } else {
                         let valid_from = self.ledger.order_origin.valid_from;
                         let aliased = AliasedOrder { order_id, valid_from, reused_at: Timestamp(u64::MAX) };

@@ -8,8 +8,10 @@ use borsh::de::EnumExt;
 use crate::execution::TransactionContext;
 use crate::{BatchMode, FailureReason, Operation, Receipt, Side};
 
-/// This many replacements fit in one transaction with the longest memo.
-pub const MAX_BATCH_ITEMS: usize = 100;
+/// A schedule-cancel, and a cancel-all with ten quotes for each of 20 markets. This many replacements fit in one
+/// transaction without a memo.
+pub const MAX_BATCH_ITEMS: usize = 221;
+pub(crate) const MAX_VERSION_4_BATCH_ITEMS: usize = 100;
 /// The variant index of [`Operation::Batch`].
 pub(crate) const BATCH_OPERATION_TAG: u8 = 5;
 
@@ -54,6 +56,7 @@ impl TransactionContext<'_, '_, '_> {
 
     fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
         let (trade_count, paid_fee) = (self.ledger.trades.len(), self.ledger.paid_fee);
+        let end_count = self.ledger.order_ends.len();
         self.ledger.budget.limit_batch_steps(self.ledger.count_affordable_steps(0));
         self.ledger.overlay.begin_savepoint();
         self.ledger.truncating_limit = None;
@@ -74,6 +77,7 @@ impl TransactionContext<'_, '_, '_> {
             Err((item_index, reason)) => {
                 self.ledger.overlay.roll_back_to_savepoint();
                 self.ledger.trades.truncate(trade_count);
+                self.ledger.order_ends.truncate(end_count);
                 let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;
                 self.ledger.pay_fee(step_fees);
                 (self.ledger.order_count_change, self.ledger.deposit_change) = (0, 0);

@@ -9,7 +9,7 @@ use crate::schema::{
     Balance, Level, LevelId, Order, OrderExtension, QueueEntry, build_level_prefix, build_order_key,
     convert_price_rank, decode_value, encode_inline,
 };
-use crate::{FailureReason, Fill, OrderId, Receipt, TimeInForce, Trade};
+use crate::{FailureReason, Fill, OrderEndReason, OrderId, Receipt, TimeInForce, Trade};
 
 #[derive(Clone, Copy)]
 pub struct NewOrder {
@@ -25,7 +25,7 @@ pub struct NewOrder {
 
 impl NewOrder {
     pub fn can_rest(&self) -> bool {
-        self.time_in_force != TimeInForce::Ioc && self.exceeded_limit.is_none()
+        self.time_in_force.can_rest() && self.exceeded_limit.is_none()
     }
 }
 
@@ -98,12 +98,17 @@ impl Ledger<'_, '_> {
         {
             self.match_level(&mut taker, level_id, level);
         }
-        let is_ioc = order.time_in_force == TimeInForce::Ioc;
         self.truncating_limit = order.exceeded_limit.filter(|_| taker.is_matching());
         taker.is_truncated |= self.truncating_limit.is_some();
-        let resting_quantity = if is_ioc || taker.is_truncated { 0 } else { taker.remaining_quantity };
+        let resting_quantity =
+            if !order.time_in_force.can_rest() || taker.is_truncated { 0 } else { taker.remaining_quantity };
         if resting_quantity > 0 {
             self.insert_order(NewOrder { quantity: resting_quantity, ..order });
+        } else {
+            let reason =
+                if taker.remaining_quantity == 0 { OrderEndReason::Filled } else { OrderEndReason::Dropped };
+            let entry = QueueEntry { owner: order.owner, order_id: order.order_id };
+            self.record_order_end(order.level.market, entry, taker.remaining_quantity, reason);
         }
         let (paid_asset, held) = self.compute_hold(order.level, resting_quantity);
         let debit = Balance { free: taker.paid_amount + held, held: 0 };
@@ -118,7 +123,13 @@ impl Ledger<'_, '_> {
         }
     }
 
-    pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
+    pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order, reason: OrderEndReason) {
+        self.record_order_end(order.level.market, QueueEntry { owner, order_id }, order.quantity, reason);
+        self.remove_order(owner, order_id, order);
+    }
+
+    /// As [`Self::cancel_order`], for an order that a replacement continues.
+    pub fn remove_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
         self.cancel_quantity(QueueEntry { owner, order_id }, order, order.quantity);
     }
 
@@ -167,18 +178,24 @@ impl Ledger<'_, '_> {
         let order: Order =
             self.get_entry(&build_order_key(entry.owner, entry.order_id)).expect(SCHEMA_INVARIANT);
         level.min_sequence = order.sequence;
-        let removed_quantity = if entry.owner == taker.owner {
-            self.release_hold(entry.owner, order);
+        let (filled_quantity, reason) = if entry.owner == taker.owner {
             taker.self_trade_order_ids.push(entry.order_id);
-            order.quantity
+            (0, OrderEndReason::SelfTrade)
         } else if self.is_expiring(entry.owner) {
+            (0, OrderEndReason::Deadline)
+        } else {
+            (order.quantity.min(taker.remaining_quantity), OrderEndReason::Filled)
+        };
+        let removed_quantity = if filled_quantity > 0 {
+            self.settle_fill(taker, entry, order, filled_quantity);
+            filled_quantity
+        } else {
             self.release_hold(entry.owner, order);
             order.quantity
-        } else {
-            let quantity = order.quantity.min(taker.remaining_quantity);
-            self.settle_fill(taker, entry, order, quantity);
-            quantity
         };
+        if removed_quantity == order.quantity {
+            self.record_order_end(order.level.market, entry, order.quantity - filled_quantity, reason);
+        }
         level.subtract_quantity(order, removed_quantity);
         self.reduce_order(entry, order, removed_quantity);
     }

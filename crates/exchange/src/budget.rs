@@ -22,7 +22,7 @@ pub const MAX_BLOCK_REVERSIBLE_STEPS: u32 = 8192;
 /// Pages of the cancel log that the overtaken orders of one block can read.
 pub const MAX_BLOCK_PAGE_READS: u32 = 16_384;
 /// The cost of one block, plus all of its matches and cancels that the cost does not include. A unit takes 3-5 µs,
-/// and yields at most 240 bytes of receipts and events; see `journal/block-cost.md`.
+/// and yields at most 320 bytes of receipts and events; see `journal/block-cost.md`.
 pub const MAX_BLOCK_WORK: u32 = 81_920;
 /// Steps that each transaction can take, plus one per batch item, before it counts toward the limits on matches,
 /// cancels, skips and reversible steps.

@@ -7,7 +7,7 @@ use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::order_index::list_orders;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{Order, build_order_key};
-use crate::{MarketId, Operation, OrderId, Receipt};
+use crate::{MarketId, Operation, OrderEndReason, OrderId, Receipt};
 
 const MIN_CANDIDATE_COUNT: usize = 8;
 
@@ -35,7 +35,8 @@ impl Ledger<'_, '_> {
         let mut alias_start_id = (from_order_id > 0 && self.has_version_4()).then_some(from_order_id);
         let next_order_id = loop {
             let alias = alias_start_id.and_then(|id| self.find_next_alias(id));
-            let (count, next_order_id) = self.cancel_all_orders(self.account, market, start_id, alias);
+            let (count, next_order_id) =
+                self.cancel_all_orders(self.account, market, start_id, alias, OrderEndReason::Cancelled);
             order_count += count;
             let Some(alias) = alias.filter(|_| next_order_id.is_none()) else { break next_order_id };
             let orders = self.select_aliased_orders(market, alias, later_items);
@@ -44,7 +45,7 @@ impl Ledger<'_, '_> {
             for (order_id, order) in orders {
                 has_step = has_step && self.budget.take_step(Step::Cancel);
                 if has_step {
-                    self.cancel_order(self.account, order_id, order);
+                    self.cancel_order(self.account, order_id, order, OrderEndReason::Cancelled);
                     order_count += 1;
                 }
             }
@@ -64,13 +65,14 @@ impl Ledger<'_, '_> {
         market: Option<MarketId>,
         from_order_id: OrderId,
         end_id: Option<OrderId>,
+        reason: OrderEndReason,
     ) -> (u32, Option<OrderId>) {
         let (mut order_count, mut next_order_id) = (0, Some(from_order_id));
         while let Some(start_id) = next_order_id {
             let selection = self.select_orders(owner, market, start_id, end_id);
             self.prefetch_cancels(owner, &selection.orders);
             for &(order_id, order) in &selection.orders {
-                self.cancel_order(owner, order_id, order);
+                self.cancel_order(owner, order_id, order, reason);
             }
             order_count += selection.orders.len() as u32;
             next_order_id = selection.next_order_id;

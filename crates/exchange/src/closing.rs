@@ -6,7 +6,7 @@ use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{CLOSING_MARKET_TAG, QUEUE_TAG, QueueEntry, build_numbered_key, get_key_suffix};
-use crate::{MAX_BLOCK_CANCELS, MarketId};
+use crate::{MAX_BLOCK_CANCELS, MarketId, OrderEndReason};
 
 /// Orders of closed markets that one block cancels. The rest of its cancels remains to the transactions.
 pub const MAX_BLOCK_CLOSED_ORDERS: u32 = MAX_BLOCK_CANCELS / 4;
@@ -45,7 +45,7 @@ impl Ledger<'_, '_> {
                 }
                 (self.account, order_count) = (owner, order_count + 1);
                 let order = self.find_order(market, order_id).expect(SCHEMA_INVARIANT);
-                self.cancel_order(owner, order_id, order);
+                self.cancel_order(owner, order_id, order, OrderEndReason::MarketClosed);
                 self.flush_order_count();
                 self.delete_unused_balances();
             }

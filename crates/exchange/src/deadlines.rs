@@ -14,7 +14,9 @@ use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     DEADLINE_QUEUE_TAG, LAST_PASSED_DEADLINE_KEY, build_deadline_key, build_deadline_queue_key, decode_value,
 };
-use crate::{DEADLINE_DEPOSIT_COUNT, DecodeError, FailureReason, Query, RangeRequest, Receipt};
+use crate::{
+    DEADLINE_DEPOSIT_COUNT, DecodeError, FailureReason, OrderEndReason, Query, RangeRequest, Receipt,
+};
 
 /// The client library sets `valid_from` this long before the time of signing, because the block time may be behind
 /// its clock. An order counts as signed before a deadline if its `valid_from` is more than this before it.
@@ -72,7 +74,7 @@ impl Ledger<'_, '_> {
             let Some((deadline, owner)) = self.find_passed_deadline() else { return };
             self.account = owner;
             self.budget.begin_transaction(owner, 0);
-            let (_, next_order_id) = self.cancel_all_orders(owner, None, 0, None);
+            let (_, next_order_id) = self.cancel_all_orders(owner, None, 0, None, OrderEndReason::Deadline);
             self.flush_order_count();
             self.delete_unused_balances();
             if next_order_id.is_some() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use jonquil_types::{Address, BlockEvents, EventProof, EventTopic, Hash, Height, encode_value};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -11,7 +11,10 @@ use serde_with::{DisplayFromStr, serde_as};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LEVEL_TAG, Level, LevelId, build_balance_key, convert_price_rank, decode_value};
-use crate::{AccountList, DecodeError, Link, MarketId, Position, QUOTE_ASSET, Side, Trade};
+use crate::{
+    AccountList, DecodeError, Link, MarketId, OrderEnd, Position, QUOTE_ASSET, Side, Trade,
+    get_order_ends_topic,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -20,7 +23,8 @@ pub struct MarketEvents {
     pub trades: Vec<Trade>,
     /// The net changes of the block: bids, then asks, each from the best price.
     pub level_changes: Vec<LevelChange>,
-    /// Each taker and maker of `trades` once, in order of appearance, with the link of its [`AccountList::Fills`].
+    /// Each taker and maker of `trades`, and then each owner of an [`OrderEnd`] in the market: once, in order of
+    /// appearance, with the link of its [`AccountList::Fills`].
     #[serde(skip)]
     pub traders: Vec<(Address, Link)>,
 }
@@ -42,8 +46,8 @@ pub struct LevelChange {
 pub enum EventError {
     #[error("the events of market {0} do not match the certified events root")]
     InvalidProof(MarketId),
-    #[error("the fees of topic {0} do not match the certified events root")]
-    InvalidFeeProof(EventTopic),
+    #[error("the events of topic {0} do not match the certified events root")]
+    InvalidTopicProof(EventTopic),
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }
@@ -88,12 +92,21 @@ fn decode_level_totals(bytes: Option<&[u8]>) -> (u128, u32) {
 
 impl Ledger<'_, '_> {
     /// The level changes come from the net writes of the block, so that matching does not record them.
-    pub fn build_events(mut self, height: Height) -> BlockEvents {
+    pub fn build_events(
+        mut self,
+        height: Height,
+        write_charges: impl FnOnce(&mut BlockEvents),
+    ) -> BlockEvents {
         let mut markets: BTreeMap<MarketId, MarketEvents> = BTreeMap::new();
         for (market, trade) in std::mem::take(&mut self.trades) {
             markets.entry(market).or_default().trades.push(trade);
         }
-        self.link_traders(height, &mut markets);
+        let mut ends: BTreeMap<MarketId, Vec<OrderEnd>> = BTreeMap::new();
+        for (market, end) in std::mem::take(&mut self.order_ends) {
+            ends.entry(market).or_default().push(end);
+        }
+        ends.keys().for_each(|&market| _ = markets.entry(market).or_default());
+        self.link_traders(height, &mut markets, &ends);
         for write in self.overlay.iter_writes(LEVEL_TAG) {
             let (quantity, order_count) = decode_level_totals(write.new_value);
             if (quantity, order_count) != decode_level_totals(write.old_value) {
@@ -109,24 +122,38 @@ impl Ledger<'_, '_> {
             });
             block_events.push_topic(market.into(), encode_value(&events));
         }
+        write_charges(&mut block_events);
+        ends.iter().for_each(|(&market, ends)| {
+            block_events.push_topic(get_order_ends_topic(market), encode_value(ends))
+        });
         block_events
     }
 
-    fn link_traders(&mut self, height: Height, markets: &mut BTreeMap<MarketId, MarketEvents>) {
+    fn link_traders(
+        &mut self,
+        height: Height,
+        markets: &mut BTreeMap<MarketId, MarketEvents>,
+        ends: &BTreeMap<MarketId, Vec<OrderEnd>>,
+    ) {
         let mut superseded = HashSet::default();
         for (&market, MarketEvents { trades, traders, .. }) in &mut *markets {
             let position = Position { height, index: market.into() };
-            for batch in trades.chunks(PREFETCH_BATCH_LENGTH) {
-                let mut addresses = Vec::with_capacity(2 * batch.len());
-                for trades in batch.chunk_by(|left, right| left.taker == right.taker) {
-                    addresses
-                        .extend([trades[0].taker].into_iter().chain(trades.iter().map(|trade| trade.maker)));
-                }
+            let mut addresses = Vec::new();
+            for trades in trades.chunk_by(|left, right| left.taker == right.taker) {
+                addresses.extend([trades[0].taker].into_iter().chain(trades.iter().map(|trade| trade.maker)));
+            }
+            // The owner of a filled order has a trade.
+            let unfilled = ends.get(&market).into_iter().flatten().filter(|end| end.remaining_quantity > 0);
+            addresses.extend(unfilled.map(|end| end.owner));
+            let mut linked = HashSet::with_capacity(addresses.len());
+            addresses.retain(|address| linked.insert(*address));
+            for batch in addresses.chunks(PREFETCH_BATCH_LENGTH) {
                 self.overlay
-                    .prefetch_keys(addresses.iter().map(|address| build_balance_key(*address, QUOTE_ASSET)));
-                for address in addresses {
-                    let link = self.append_entry(AccountList::Fills, address, position, true);
-                    let Some(link) = link.filter(|link| link.previous != position) else { continue };
+                    .prefetch_keys(batch.iter().map(|address| build_balance_key(*address, QUOTE_ASSET)));
+                for &address in batch {
+                    let link = self
+                        .append_entry(AccountList::Fills, address, position, true)
+                        .expect("may_create is set");
                     superseded
                         .extend((link.previous.height == height).then_some((link.previous.index, address)));
                     traders.push((address, link));

@@ -11,14 +11,14 @@ use crate::cancel_log::VoidedOrders;
 use crate::charges::ChargeList;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
-use crate::payload::has_version_2_operation;
+use crate::payload::needs_later_rules;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
     DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY, build_order_key,
 };
 use crate::{
-    AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderId, Parameters, PayloadView,
-    QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload, iter_named_accounts,
+    AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderEndReason, OrderId, Parameters,
+    PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload, iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -91,11 +91,8 @@ impl Exchange {
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
             batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let requests: Vec<Request> = if ledger.is_version_1() {
-                batch.iter().map(Request::from_version_1).collect()
-            } else {
-                batch.iter().map(Request::new).collect()
-            };
+            let requests =
+                Vec::from_iter(batch.iter().map(|item| Request::for_version(item, ledger.rules_version)));
             ledger.prefetch_requests(&requests);
             for (request, transaction) in requests.iter().zip(batch) {
                 select_transaction(transaction, &mut || {
@@ -126,19 +123,23 @@ impl Exchange {
             }
         }
         let mut receipts = receipts.encode_receipts();
-        receipts.events = ledger.build_events(block.get_height());
-        if let Some(incomes) = incomes {
-            charges.write_events(&incomes, &mut receipts.events);
-        }
+        receipts.events = ledger.build_events(block.get_height(), |events| {
+            if let Some(incomes) = incomes {
+                charges.write_events(&incomes, events);
+            }
+        });
         receipts
     }
 }
 
 fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
+    let compute_cost = |payload| {
+        if needs_later_rules(payload, block.get_rules_version()) { 1 } else { crate::compute_cost(payload) }
+    };
     let mut block_cost = 0;
     for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
         batch.iter().for_each(Transaction::prefetch_header);
-        block_cost += batch.iter().map(|item| crate::compute_cost(item.get_payload())).sum::<u32>();
+        block_cost += batch.iter().map(|item| compute_cost(item.get_payload())).sum::<u32>();
     }
     ledger.rules_version = block.get_rules_version();
     ledger.budget = WorkBudget::new(Some(block_cost));
@@ -178,10 +179,10 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Rules version 1 cannot decode the operations that were added later.
-    fn from_version_1(transaction: &'a Transaction) -> Self {
+    /// Earlier rules cannot decode what was added later.
+    fn for_version(transaction: &'a Transaction, rules_version: RulesVersion) -> Self {
         let mut request = Self::new(transaction);
-        if has_version_2_operation(transaction.get_payload()) {
+        if needs_later_rules(transaction.get_payload(), rules_version) {
             request.payload = Err(FailureReason::MalformedPayload);
         }
         request
@@ -287,7 +288,7 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Place { market, order_id, side, price, quantity, time_in_force } => {
                 let level = LevelId { market, side, price };
                 let exceeded_limit =
-                    if time_in_force == TimeInForce::Ioc { None } else { self.ledger.find_exceeded_limit() };
+                    if time_in_force.can_rest() { self.ledger.find_exceeded_limit() } else { None };
                 self.place_order(NewOrder { owner, order_id, level, quantity, time_in_force, exceeded_limit })
             }
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
@@ -308,7 +309,7 @@ impl TransactionContext<'_, '_, '_> {
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
                 require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {
-                    self.ledger.cancel_order(owner, order_id, order);
+                    self.ledger.cancel_order(owner, order_id, order, OrderEndReason::Cancelled);
                 }
                 Ok(Receipt::EMPTY_SUCCESS)
             }
@@ -354,6 +355,9 @@ impl TransactionContext<'_, '_, '_> {
         let received_asset = get_counterpart(order.level).get_held_asset();
         let can_receive = self.ledger.can_have_balance(order.owner, received_asset);
         require_condition(can_receive, FailureReason::StateFull)?;
+        if order.time_in_force == TimeInForce::Fok {
+            self.ledger.check_complete_fill(order)?;
+        }
         Ok(self.ledger.execute_order(order))
     }
 
@@ -370,7 +374,12 @@ impl TransactionContext<'_, '_, '_> {
         } else {
             self.check_order(order, Some((old_order_id, old_order)), force_post_only)?;
         }
-        self.ledger.cancel_order(order.owner, old_order_id, old_order);
+        if is_voided || old_order_id != order.order_id {
+            let reason = if is_voided { OrderEndReason::Cancelled } else { OrderEndReason::Replaced };
+            self.ledger.cancel_order(order.owner, old_order_id, old_order, reason);
+        } else {
+            self.ledger.remove_order(order.owner, old_order_id, old_order);
+        }
         Ok(if is_voided { Receipt::EMPTY_SUCCESS } else { self.ledger.execute_order(order) })
     }
 

@@ -28,7 +28,7 @@ pub enum FailureReason {
     UnknownMarket,
     #[error("amount, price and quantity must be greater than 0")]
     ZeroAmount,
-    #[error("price * quantity exceeds 2^64 - 1")]
+    #[error("price * quantity / price_scale exceeds 2^64 - 1")]
     Overflow,
     #[error("the free balance is below the amount to transfer, to burn or to hold")]
     InsufficientBalance,
@@ -82,6 +82,8 @@ pub enum FailureReason {
     MarketCancelOnly,
     #[error("the market is closed")]
     MarketClosed,
+    #[error("the book cannot fill the whole quantity of the fill-or-kill order")]
+    NotFilled,
     /// A reason of a later release, with its code. That is 255 if only its name was received.
     #[error("reason {0}, which this release does not know")]
     Unknown(u8),
@@ -119,6 +121,7 @@ const KNOWN_REASONS: &[(FailureReason, &str)] = &[
     (FailureReason::MarketPostOnly, "market_post_only"),
     (FailureReason::MarketCancelOnly, "market_cancel_only"),
     (FailureReason::MarketClosed, "market_closed"),
+    (FailureReason::NotFilled, "not_filled"),
 ];
 
 impl FailureReason {

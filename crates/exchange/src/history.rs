@@ -1,7 +1,7 @@
 //! Which accounts have a transaction in their history, and the links that its receipt carries for them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, Block, Height, Receipts, Transaction};
+use jonquil_types::{Address, Block, Height, Receipts, RulesVersion, Transaction};
 
 use crate::execution::Request;
 use crate::ledger::Ledger;
@@ -30,9 +30,9 @@ impl Request<'_> {
         let Ok(payload) = &self.payload else { return (self.signer, None) };
         let is_rejected = match failure {
             Some(FailureReason::UnauthorizedKey) => true,
-            // Rules version 1 gives either receipt to an operation that it cannot decode, and a reader does not know the version.
+            // Earlier rules give either receipt to an operation that they cannot decode, and a reader does not know the version.
             Some(FailureReason::MalformedPayload | FailureReason::InsufficientFee) => {
-                payload.operation.needs_version_2()
+                payload.operation.get_min_rules_version() > RulesVersion::V1
             }
             _ => false,
         };

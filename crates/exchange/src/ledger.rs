@@ -12,7 +12,7 @@ use crate::schema::{
     Balance, LevelId, MARKET_RULES_TAG, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key,
     decode_value, encode_inline,
 };
-use crate::{AssetId, FailureReason, Market, MarketId, QUOTE_ASSET, Side, StateLimits, Trade};
+use crate::{AssetId, FailureReason, Market, MarketId, OrderEnd, QUOTE_ASSET, Side, StateLimits, Trade};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -26,6 +26,7 @@ pub struct Ledger<'a, 'state> {
     /// The index in the block of the transaction that is executing.
     pub transaction_index: u32,
     pub trades: Vec<(MarketId, Trade)>,
+    pub order_ends: Vec<(MarketId, OrderEnd)>,
     pub budget: WorkBudget,
     pub rules_version: RulesVersion,
     pub limits: StateLimits,
@@ -64,6 +65,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             markets: Vec::new(),
             transaction_index: 0,
             trades: Vec::new(),
+            order_ends: Vec::new(),
             budget: WorkBudget::new(None),
             rules_version: RulesVersion::V1,
             limits: StateLimits::UNLIMITED,

@@ -20,7 +20,7 @@ use crate::{DecodeError, QUOTE_ASSET, Query, RangeRequest};
 pub enum AccountList {
     /// One entry per transaction, whose position has the index in the block.
     History,
-    /// One entry per block and market with a trade of the account, whose position has the market as its index.
+    /// One entry per block and market with a trade or an order end of the account, whose position has the market as its index.
     Fills,
 }
 

@@ -6,12 +6,12 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, Priority, PublicKey, Timestamp, Transaction};
+use jonquil_types::{Address, Priority, PublicKey, RulesVersion, Timestamp, Transaction};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::batch::{BATCH_OPERATION_TAG, read_batch_list};
+use crate::batch::{BATCH_OPERATION_TAG, MAX_VERSION_4_BATCH_ITEMS, read_batch_list};
 
 pub const MAX_MEMO_BYTES: usize = 4096;
 /// The first byte of a payload that starts with a [`Delegation`]. No operation has this index.
@@ -45,6 +45,8 @@ pub enum TimeInForce {
     Ioc,
     /// Rests in the book, and fails if it crosses.
     PostOnly,
+    /// Fill or kill: fails unless the whole quantity fills at once.
+    Fok,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -200,6 +202,12 @@ impl Side {
     }
 }
 
+impl TimeInForce {
+    pub fn can_rest(self) -> bool {
+        matches!(self, Self::Gtc | Self::PostOnly)
+    }
+}
+
 impl Operation {
     /// Returns a replacement that keeps `order_id`. Whichever such replacements fail or expire, a final cancel of
     /// `order_id` leaves nothing open.
@@ -246,13 +254,18 @@ impl Operation {
         )
     }
 
-    pub(crate) fn needs_version_2(&self) -> bool {
-        self.get_items().iter().any(|item| {
-            matches!(
-                item,
-                Self::Reduce { .. } | Self::ScheduleCancel { .. } | Self::Mint { .. } | Self::Burn { .. }
-            )
-        })
+    /// Returns the first rules that decode the operation.
+    pub(crate) fn get_min_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Batch { items, .. } if items.len() <= MAX_VERSION_4_BATCH_ITEMS => {
+                items.iter().map(Self::get_min_rules_version).fold(RulesVersion::V1, Ord::max)
+            }
+            Self::Batch { .. } | Self::Place { time_in_force: TimeInForce::Fok, .. } => RulesVersion::V5,
+            Self::Reduce { .. } | Self::ScheduleCancel { .. } | Self::Mint { .. } | Self::Burn { .. } => {
+                RulesVersion::V2
+            }
+            _ => RulesVersion::V1,
+        }
     }
 
     fn has_high_priority(&self) -> bool {
@@ -314,9 +327,13 @@ fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
     Ok(PayloadView { delegation, operation, memo: bytes })
 }
 
-/// Whether the untrusted `bytes` have an operation that rules version 1 lacks.
-pub(crate) fn has_version_2_operation(bytes: &[u8]) -> bool {
-    read_payload(bytes).is_ok_and(|payload| payload.operation.needs_version_2())
+/// Whether the untrusted `bytes` start with an operation that `rules_version` cannot decode, whatever follows it.
+pub(crate) fn needs_later_rules(mut bytes: &[u8], rules_version: RulesVersion) -> bool {
+    let is_later = |operation: Operation| operation.get_min_rules_version() > rules_version;
+    rules_version < RulesVersion::V5
+        && read_delegation(&mut bytes)
+            .and_then(|_| BorshDeserialize::deserialize(&mut bytes))
+            .is_ok_and(is_later)
 }
 
 /// Decodes and checks a payload without copying its memo.
@@ -378,4 +395,4 @@ macro_rules! implement_text_form {
     )*};
 }
 
-implement_text_form!(Side, TimeInForce, BatchMode, crate::MarketStatus);
+implement_text_form!(Side, TimeInForce, BatchMode, crate::MarketStatus, crate::OrderEndReason);

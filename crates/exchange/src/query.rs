@@ -300,12 +300,15 @@ impl Query for OpenOrdersQuery {
     }
 
     fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<OpenOrders, DecodeError> {
-        let orders = decode_entries(&ranges[0], |key, value| {
-            let Order { level, quantity, time_in_force, .. } = decode_value(value)?;
-            let LevelId { market, side, price } = level;
-            let order_id = OrderId::from_be_bytes(get_key_suffix(key)?);
-            Ok(OpenOrder { order_id, market, side, price, quantity, time_in_force })
-        })?;
-        Ok(OpenOrders { orders, has_more: !ranges[0].is_complete })
+        Ok(OpenOrders {
+            orders: decode_entries(&ranges[0], decode_open_order)?,
+            has_more: !ranges[0].is_complete,
+        })
     }
+}
+
+pub(crate) fn decode_open_order(key: &[u8], value: &[u8]) -> Result<OpenOrder, DecodeError> {
+    let Order { level: LevelId { market, side, price }, quantity, time_in_force, .. } = decode_value(value)?;
+    let order_id = OrderId::from_be_bytes(get_key_suffix(key)?);
+    Ok(OpenOrder { order_id, market, side, price, quantity, time_in_force })
 }

@@ -295,6 +295,10 @@ pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {
     concatenate_parts(&[&[LEVEL_TAG], &market.to_be_bytes(), &[side as u8]])
 }
 
+pub fn build_queue_prefix(market: MarketId, side: Side) -> InlineBytes {
+    concatenate_parts(&[&[QUEUE_TAG], &market.to_be_bytes(), &[side as u8]])
+}
+
 /// Converts a price to its rank, and a rank to its price.
 pub fn convert_price_rank(side: Side, value: u64) -> u64 {
     match side {

@@ -21,8 +21,7 @@ fn build_book(order_count: u32) -> Chain {
 
 fn place_orders(chain: &mut Chain, account: u64, side: Side, price: u64, order_count: u32) {
     let orders: Vec<_> = (0..order_count).map(|id| build_order(id.into(), side, price, 1)).collect();
-    let batches =
-        orders.chunks(MAX_BATCH_ITEMS).map(|items| (account, build_batch(BatchMode::PerItem, items)));
+    let batches = orders.chunks(100).map(|items| (account, build_batch(BatchMode::PerItem, items)));
     chain.commit_operations(batches);
 }
 
@@ -147,7 +146,7 @@ fn cost_counts_the_items_and_their_guaranteed_steps() {
         build_batch(BatchMode::PerItem, &vec![build_bid(1); MAX_BATCH_ITEMS]),
         build_batch(BatchMode::PerItem, &vec![build_bid(1); MAX_BATCH_ITEMS + 1]),
     ];
-    assert_eq!(operations.map(compute_operation_cost), [1, 5, 5, 100, 6, 200, 1]);
+    assert_eq!(operations.map(compute_operation_cost), [1, 5, 5, 221, 6, 442, 1]);
     assert_eq!(compute_cost(&[]), 1);
 }
 
@@ -157,6 +156,7 @@ fn full_block_stays_within_the_work_limit_and_every_transaction_gets_its_guarant
     let makers = (0..MAKER_COUNT).map(|maker| (maker, 1, 1));
     let takers = (0..u64::from(MAX_BLOCK_COST / 5)).map(|index| MAKER_COUNT + index);
     let mut chain = Chain::new(0, makers.chain(takers.clone().map(|taker| (taker, 0, u64::MAX))));
+    chain.settings = Some(vec![Setting::TradingFees { market: 0, maker_fee_ppm: 1, taker_fee_ppm: 1 }]);
     chain.commit_operations((0..MAKER_COUNT).map(|maker| (maker, build_order(0, Side::Sell, 1 + maker, 1))));
 
     let sweep = build_order(0, Side::Buy, MAKER_COUNT, MAKER_COUNT);
@@ -168,7 +168,7 @@ fn full_block_stays_within_the_work_limit_and_every_transaction_gets_its_guarant
     assert!((MAX_BLOCK_WORK - 5..=MAX_BLOCK_WORK).contains(&work), "{work}");
     assert_eq!(fill_counts.iter().min(), Some(&MIN_GUARANTEED_STEPS));
     assert!(fill_counts[0] > 13_000, "{}", fill_counts[0]);
-    assert!(output.receipts.get_size() <= 240 * MAX_BLOCK_WORK as usize);
+    assert!(output.receipts.get_size() <= 320 * MAX_BLOCK_WORK as usize);
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn invalid_batches_and_keys_are_refused_at_admission() {
     let get_error = |operation| check_payload(&Payload::from(operation).to_bytes()).unwrap_err().to_string();
     let get_batch_error = |items: &[_]| get_error(build_batch(BatchMode::PerItem, items));
     assert!(get_batch_error(&[]).contains("found 0"));
-    assert!(get_batch_error(&vec![CANCEL; MAX_BATCH_ITEMS + 1]).contains("found 101"));
+    assert!(get_batch_error(&vec![CANCEL; MAX_BATCH_ITEMS + 1]).contains("found 222"));
     assert!(get_batch_error(&[CANCEL, build_batch(BatchMode::PerItem, &[CANCEL])]).contains("item 1"));
     assert!(
         get_batch_error(&[Operation::Transfer { to: get_address(1), asset: 0, amount: 1 }])
@@ -227,4 +227,35 @@ fn batch_and_delegation_encodings_are_pinned() {
     assert_eq!(hex::encode(payload.to_bytes()), expected.replace(' ', ""));
     assert_eq!(Payload::from_bytes(&payload.to_bytes()).as_ref(), Ok(&payload));
     assert_eq!(serde_json::from_value::<Payload>(serde_json::json!(payload)).unwrap(), payload);
+}
+
+fn build_fill_or_kill(quantity: u32) -> Operation {
+    let (side, quantity, time_in_force) = (Side::Buy, quantity.into(), TimeInForce::Fok);
+    Operation::Place { market: 0, order_id: 0, side, price: 10, quantity, time_in_force }
+}
+
+#[test]
+fn fill_or_kill_is_never_truncated_and_its_failure_uses_no_match() {
+    let max_fill_count = MAX_BLOCK_MATCHES + MATCH_SHARE + ALLOWANCE;
+    let mut chain = build_book(max_fill_count + 1);
+    let receipts = chain
+        .commit_operations([max_fill_count + 1, max_fill_count, 2].map(|it| (2, build_fill_or_kill(it))));
+    let outcomes = receipts.iter().map(|it| (it.get_failure_reason(), it.get_fills().len() as u32));
+    let expected =
+        [(Some(FailureReason::WorkLimit), 0), (None, max_fill_count), (Some(FailureReason::NotFilled), 0)];
+    assert_eq!(Vec::from_iter(outcomes), expected);
+}
+
+#[test]
+fn rules_version_4_decodes_neither_fill_or_kill_nor_a_batch_above_100_items() {
+    let mut chain = build_book(1);
+    let build_cancels = |item_count| build_batch(BatchMode::PerItem, &vec![CANCEL; item_count]);
+    let operations = [build_cancels(100), build_cancels(101), build_fill_or_kill(1)].map(|item| (2, item));
+    for (rules_version, reason) in
+        [(RulesVersion::V4, Some(FailureReason::MalformedPayload)), (RulesVersion::V5, None)]
+    {
+        chain.rules_version = rules_version;
+        let receipts = chain.commit_operations(operations.clone());
+        assert_eq!(Vec::from_iter(receipts.iter().map(Receipt::get_failure_reason)), [None, reason, reason]);
+    }
 }

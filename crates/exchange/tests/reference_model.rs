@@ -17,6 +17,7 @@ const ACCOUNT_COUNT: u64 = 5;
 const MAX_ASSET: AssetId = 4;
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
+const IMMEDIATE: [TimeInForce; 2] = [TimeInForce::Ioc, TimeInForce::Fok];
 /// Holds the trading fees until the end of the block.
 const COLLECTOR: Address = jonquil_types::PublicKey([0; 32]);
 
@@ -55,6 +56,7 @@ struct Model {
     transaction_index: u32,
     /// Those of the current block.
     trades: Vec<(MarketId, Trade)>,
+    ends: Vec<(MarketId, OrderEnd)>,
     /// Every entry of every list, oldest first.
     entries: Vec<(AccountList, Address, Position)>,
     is_version_2: bool,
@@ -128,6 +130,36 @@ impl Model {
             self.move_amount(COLLECTOR, recipient, asset, amount);
         }
         FillFees { taker_fee: taker_fee as u64, maker_fee: maker_fee as u64, maker_rebate: rebate as u64 }
+    }
+
+    fn record_end(&mut self, owner: Address, order: OpenOrder, reason: OrderEndReason) {
+        self.ends.push((
+            order.market,
+            OrderEnd { owner, order_id: order.order_id, remaining_quantity: order.quantity, reason },
+        ));
+    }
+
+    /// Returns the number of orders.
+    fn end_orders(
+        &mut self,
+        reason: OrderEndReason,
+        is_selected: impl Fn(Address, &OpenOrder) -> bool,
+    ) -> usize {
+        let mut orders =
+            Vec::from_iter(self.orders.extract_if(.., |(owner, order)| is_selected(*owner, order)));
+        orders.sort_by_key(|(_, it)| if it.side == Side::Buy { (0, !it.price) } else { (1, it.price) });
+        orders.iter().for_each(|&(owner, order)| self.record_end(owner, order, reason));
+        orders.len()
+    }
+
+    /// Ignores the order within one cancel-all, which depends on the aliases.
+    fn assert_equal_ends(&self, chain: &Chain, market: MarketId) {
+        let mut lists = [
+            chain.list_order_ends(market),
+            self.ends.iter().filter(|it| it.0 == market).map(|it| it.1).collect(),
+        ];
+        lists.iter_mut().for_each(|ends| ends.sort_by_key(|end| end.order_id));
+        assert_eq!(lists[0], lists[1]);
     }
 
     fn collect_fees(&mut self) {
@@ -242,13 +274,17 @@ impl Model {
 
     fn execute_transaction(&mut self, signer: Address, fee: u64, payload: Payload) -> Receipt {
         use Operation::{Burn, GrantKey, Mint, RevokeKey, Transfer};
-        let is_new = |item: &Operation| {
-            matches!(
-                item,
-                Operation::ScheduleCancel { .. } | Operation::Reduce { .. } | Mint { .. } | Burn { .. }
-            )
-        };
-        let is_malformed = !self.is_version_2 && payload.operation.get_items().iter().any(is_new);
+        let is_fill_or_kill =
+            |item: &Operation| matches!(item, Operation::Place { time_in_force: TimeInForce::Fok, .. });
+        let needs_version_5 = payload.operation.get_items().iter().any(is_fill_or_kill);
+        let is_new = needs_version_5
+            || payload.operation.get_items().iter().any(|item| {
+                matches!(
+                    item,
+                    Operation::ScheduleCancel { .. } | Operation::Reduce { .. } | Mint { .. } | Burn { .. }
+                )
+            });
+        let is_malformed = !self.is_version_2 && is_new || !self.is_version_5 && needs_version_5;
         let is_forbidden = is_malformed
             || payload.delegation.is_some()
                 && matches!(
@@ -279,7 +315,10 @@ impl Model {
         let (change, charges) = (self.sum_deposits(payer) - old_deposits, self.charges.last_mut().unwrap());
         *(if change > 0 { &mut charges.deposit } else { &mut charges.refund }) = change.unsigned_abs();
         if self.is_version_2
-            && !matches!(receipt.get_failure_reason(), Some(InsufficientFee | UnauthorizedKey | NoAccount))
+            && !matches!(
+                receipt.get_failure_reason(),
+                Some(InsufficientFee | UnauthorizedKey | NoAccount | MalformedPayload)
+            )
         {
             for (index, item) in payload.operation.get_items().iter().enumerate() {
                 let has_failed = receipt.get_failure_reason().is_some()
@@ -290,8 +329,7 @@ impl Model {
             }
         }
         let is_success = receipt.get_failure_reason().is_none();
-        let is_unpaid_new =
-            receipt == InsufficientFee.into() && payload.operation.get_items().iter().any(is_new);
+        let is_unpaid_new = receipt == InsufficientFee.into() && is_new;
         // Version 3 lists such a transaction for the key's account too, as it does a transfer for its recipient.
         let recipient =
             if is_unpaid_new && self.is_version_3 { Some(payer) } else { recipient.filter(|_| is_success) };
@@ -415,13 +453,16 @@ impl Model {
     }
 
     fn apply_deadlines(&mut self) {
-        for (account, (deadline, is_applied)) in &mut self.deadlines {
-            if *deadline <= self.time && !std::mem::replace(is_applied, true) {
-                self.orders.retain(|(owner, _)| owner != account);
+        for (_, account) in BTreeSet::from_iter(self.deadlines.iter().map(|(account, it)| (it.0, *account))) {
+            if self.is_expiring(account) {
+                self.deadlines.get_mut(&account).unwrap().1 = true;
+                self.end_orders(OrderEndReason::Deadline, |owner, _| owner == account);
             }
         }
-        for (market, _) in self.rules.iter().filter(|(_, rules)| rules.status == MarketStatus::Closed) {
-            self.orders.retain(|(_, order)| order.market != *market);
+        for market in 0..MAX_ASSET {
+            if self.get_rules(market).status == MarketStatus::Closed {
+                self.end_orders(OrderEndReason::MarketClosed, |_, order| order.market == market);
+            }
         }
         self.delete_unused_balances();
     }
@@ -468,7 +509,9 @@ impl Model {
         let height = self.height;
         let traders =
             self.trades.iter().flat_map(|&(market, trade)| [(market, trade.taker), (market, trade.maker)]);
-        for (market, address) in BTreeSet::from_iter(traders) {
+        for (market, address) in
+            BTreeSet::from_iter(traders.chain(self.ends.iter().map(|(market, end)| (*market, end.owner))))
+        {
             self.entries.push((AccountList::Fills, address, Position { height, index: market.into() }));
         }
     }
@@ -615,7 +658,7 @@ impl Model {
         for (index, order_id) in remaining_ids.into_iter().enumerate() {
             self.find_own_alias(owner, order_id).map(|index| self.aliases.remove(index));
             if self.is_voided(owner, market, new_id) || index >= 2 && order_id != new_id {
-                self.remove_order(owner, market, order_id).unwrap();
+                self.cancel_order(owner, market, order_id).unwrap();
             } else if order_id != new_id {
                 let valid_from_range = valid_from..u64::MAX;
                 let (name, is_version_4) = ((delegation, new_id), self.is_version_4);
@@ -699,7 +742,7 @@ impl Model {
             Operation::Replace { market, order_id, new_order_id, .. }
                 if self.is_voided(signer, market, new_order_id) =>
             {
-                self.remove_order(signer, market, order_id)?;
+                self.cancel_order(signer, market, order_id)?;
                 let is_later =
                     self.order_origins.get(&(signer, order_id)).is_some_and(|origin| self.is_later(*origin));
                 if is_later {
@@ -709,7 +752,7 @@ impl Model {
                 }
             }
             Operation::Place { market, order_id, side, price, quantity, time_in_force }
-                if time_in_force != TimeInForce::Ioc && self.is_account_full(signer) =>
+                if !IMMEDIATE.contains(&time_in_force) && self.is_account_full(signer) =>
             {
                 self.place_without_resting(
                     signer,
@@ -720,10 +763,13 @@ impl Model {
                 signer,
                 OpenOrder { order_id, market, side, price, quantity, time_in_force },
                 false,
-                time_in_force != TimeInForce::Ioc,
+                !IMMEDIATE.contains(&time_in_force),
             ),
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old = self.remove_order(signer, market, order_id)?;
+                if new_order_id != order_id {
+                    self.record_end(signer, old, OrderEndReason::Replaced);
+                }
                 self.place_order(
                     signer,
                     OpenOrder { order_id: new_order_id, price, quantity, ..old },
@@ -733,17 +779,17 @@ impl Model {
             }
             Operation::Cancel { market, order_id } => {
                 let ids = self.select_aliased_ids(signer, &operation).into_iter().chain([order_id]);
-                let removed_count = ids.filter(|id| self.remove_order(signer, market, *id).is_ok()).count();
+                let removed_count = ids.filter(|id| self.cancel_order(signer, market, *id).is_ok()).count();
                 (removed_count > 0).then_some(Receipt::EMPTY_SUCCESS).ok_or(OrderNotFound)
             }
             Operation::CancelAll { market, from_order_id } => {
                 let aliased_ids = self.select_aliased_ids(signer, &operation);
-                let cancelled = self.orders.extract_if(.., |(owner, order)| {
-                    *owner == signer
+                let order_count = self.end_orders(OrderEndReason::Cancelled, |owner, order| {
+                    owner == signer
                         && (order.order_id >= from_order_id || aliased_ids.contains(&order.order_id))
                         && market.unwrap_or(order.market) == order.market
                 });
-                Ok(Receipt::CancelledAll { order_count: cancelled.count() as u32, next_order_id: None })
+                Ok(Receipt::CancelledAll { order_count: order_count as u32, next_order_id: None })
             }
             Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
             Operation::GrantKey { key } => self.change_grant(signer, key, true),
@@ -770,6 +816,11 @@ impl Model {
             }
             receipt => Ok(receipt),
         }
+    }
+
+    fn cancel_order(&mut self, owner: Address, market: MarketId, id: u64) -> Result<(), FailureReason> {
+        self.remove_order(owner, market, id)
+            .map(|order| self.record_end(owner, order, OrderEndReason::Cancelled))
     }
 
     fn remove_order(
@@ -852,10 +903,12 @@ impl Model {
             let (maker, resting) = self.orders[index];
             if maker == signer {
                 self_trade_order_ids.push(self.orders.remove(index).1.order_id);
+                self.record_end(maker, resting, OrderEndReason::SelfTrade);
                 continue;
             }
             if self.is_expiring(maker) {
                 self.orders.remove(index);
+                self.record_end(maker, resting, OrderEndReason::Deadline);
                 continue;
             }
             let (price, quantity) = (resting.price, resting.quantity.min(order.quantity));
@@ -883,7 +936,13 @@ impl Model {
             self.trades.push((order.market, trade));
             order.quantity -= quantity;
             self.orders[index].1.quantity -= quantity;
-            self.orders.retain(|(_, open)| open.quantity > 0);
+            self.end_orders(OrderEndReason::Filled, |_, open| open.quantity == 0);
+        }
+        match order.time_in_force {
+            _ if order.quantity == 0 => self.record_end(signer, order, OrderEndReason::Filled),
+            TimeInForce::Fok => return Err(NotFilled),
+            _ if !may_rest => self.record_end(signer, order, OrderEndReason::Dropped),
+            _ => {}
         }
         let resting_quantity = if order.time_in_force == TimeInForce::Ioc { 0 } else { order.quantity };
         self.orders.extend((resting_quantity > 0).then_some((signer, order)));
@@ -928,6 +987,7 @@ impl Model {
         let traders = trades
             .iter()
             .flat_map(|trade| [trade.taker, trade.maker])
+            .chain(self.ends.iter().filter(|it| it.0 == market).map(|it| it.1.owner))
             .filter(|address| seen.insert(*address));
         let link_trader = |address| (address, self.find_link(AccountList::Fills, address, position).unwrap());
         MarketEvents { traders: traders.map(link_trader).collect(), trades, level_changes }
@@ -979,7 +1039,9 @@ fn generate_order_operation() -> impl Strategy<Value = Operation> {
     let time_in_force = prop::sample::select(vec![
         TimeInForce::Gtc,
         TimeInForce::Gtc,
+        TimeInForce::Gtc,
         TimeInForce::Ioc,
+        TimeInForce::Fok,
         TimeInForce::PostOnly,
     ]);
     let order = (market, order_id.clone(), generate_amount(8..13), generate_amount(1..12));
@@ -1128,6 +1190,7 @@ fn receipts_and_state_match_the_reference_model() {
             chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
+            model.ends.clear();
             model.apply_deadlines();
             for (receipt, (account, valid_from, payload)) in chain.commit_block(&block).iter().zip(operations)
             {
@@ -1145,6 +1208,11 @@ fn receipts_and_state_match_the_reference_model() {
                 statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
             }
             model.collect_fees();
+            model.ends.retain(|_| model.is_version_5);
+            (0..MAX_ASSET).for_each(|market| model.assert_equal_ends(&chain, market));
+            covered_cases
+                .borrow_mut()
+                .extend(model.ends.iter().map(|(_, end)| format!("end {:?}", end.reason)));
             model.add_fill_entries();
             model.assert_equal_links(&chain, &block);
             model.assert_equal_state(&chain);
@@ -1168,6 +1236,7 @@ fn receipts_and_state_match_the_reference_model() {
     });
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
-    // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction.
-    assert_eq!(covered_cases.borrow().len(), 26 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
+    // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction;
+    // the reasons for the end of an order.
+    assert_eq!(covered_cases.borrow().len(), 27 + 4 + 2 + 4 + 1 + 2 + 3 + 7, "{covered_cases:?}");
 }

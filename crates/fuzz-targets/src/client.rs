@@ -185,6 +185,7 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
         events: Base64::from_bytes(receipts.events.get_events(market.into())),
         proof: Encoded::from_value(&receipts.events.build_tree().build_proof(market.into())),
         value: None,
+        order_ends: None,
     });
     let events = EventBatch { height, certified_header: certified_header.clone(), markets: markets.into() };
     let transaction = TransactionResult {

@@ -4,9 +4,13 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use jonquil_api::{
-    Base64, BlockFees, BlockResult, Encoded, EventBatch, OptionalHeader, ProvenEvents, ProvenTopic,
+    Base64, BlockFees, BlockResult, Encoded, EventBatch, OptionalHeader, ProvenEvents, ProvenOrderEnds,
+    ProvenTopic,
 };
-use jonquil_exchange::{FEE_INCOME_TOPIC, FeeIncome, Link, MarketEvents, MarketId, iter_market_topics};
+use jonquil_exchange::{
+    FEE_INCOME_TOPIC, FeeIncome, Link, MarketEvents, MarketId, OrderEnd, get_order_ends_topic,
+    iter_market_topics,
+};
 use jonquil_types::{Address, EventTopic, EventTree, ExecutionOutput, Height};
 use smallvec::SmallVec;
 
@@ -35,7 +39,7 @@ impl EventProver {
         Self { height, certified_header, output, tree: OnceLock::new(), fills: OnceLock::new() }
     }
 
-    /// Returns the markets in which `address` is the taker or the maker of a trade, in ascending order.
+    /// Returns the markets in which `address` has a trade or an ended order, in ascending order.
     pub fn list_fill_entries(&self, address: Address) -> &[(MarketId, Link)] {
         let build_table = || {
             let mut table = FillTable::default();
@@ -47,8 +51,10 @@ impl EventProver {
         self.fills.get_or_init(build_table).get(&address).map_or(&[], SmallVec::as_slice)
     }
 
-    pub fn get_event_size(&self, market: MarketId) -> usize {
-        self.output.receipts.events.get_events(market.into()).len()
+    pub fn get_event_size(&self, market: MarketId, order_ends: bool) -> usize {
+        let events = &self.output.receipts.events;
+        events.get_events(market.into()).len()
+            + if order_ends { events.get_events(get_order_ends_topic(market)).len() } else { 0 }
     }
 
     fn get_tree(&self) -> &EventTree {
@@ -69,7 +75,14 @@ impl EventProver {
         }
     }
 
-    pub fn build_event_batch(&self, markets: &[MarketId], proof_only: bool) -> EventBatch {
+    fn prove_order_ends(&self, market: MarketId, proof_only: bool) -> ProvenOrderEnds {
+        let topic = get_order_ends_topic(market);
+        let bytes = self.output.receipts.events.get_events(topic);
+        let value = if proof_only { None } else { OrderEnd::decode_list(bytes).ok() };
+        ProvenOrderEnds { ends: self.prove_topic(topic), value }
+    }
+
+    pub fn build_event_batch(&self, markets: &[MarketId], order_ends: bool, proof_only: bool) -> EventBatch {
         let events = &self.output.receipts.events;
         let prove_market = |&market: &MarketId| {
             let bytes = events.get_events(market.into());
@@ -78,6 +91,7 @@ impl EventProver {
                 events: Base64::from_bytes(bytes),
                 proof: Encoded::from_value(&self.get_tree().build_proof(market.into())),
                 value: if proof_only { None } else { MarketEvents::from_bytes(bytes).ok() },
+                order_ends: order_ends.then(|| self.prove_order_ends(market, proof_only)),
             }
         };
         EventBatch {

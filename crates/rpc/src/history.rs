@@ -1,15 +1,16 @@
-//! `getBlock`, and `getAccountHistory`, which follows the account's links from block to block and needs no index.
+//! `getBlock`, and the histories, which follow an account's links from block to block and need no index.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jonquil_api::limits::MAX_HISTORY_LIMIT;
 use jonquil_api::{
-    BlockDetail, BlockResult, ErrorKind, GetAccountHistoryParameters, GetBlockParameters, HistoryResult,
-    RpcError,
+    AccountBatch, BlockDetail, BlockResult, ErrorKind, EventBatch, GetAccountHistoryParameters,
+    GetBlockParameters, HistoryResult, RpcError,
 };
-use jonquil_exchange::Position;
-use jonquil_types::Height;
+use jonquil_exchange::{AccountList, Link, Position};
+use jonquil_types::{Address, Height};
+use serde::Serialize;
 
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::connection::Connection;
@@ -52,7 +53,80 @@ pub async fn get_block(
     }
 }
 
-pub async fn get_account_history(
+pub struct PagePart<B> {
+    batch: B,
+    oldest_link: Link,
+    entry_count: usize,
+    size: usize,
+}
+
+/// Consecutive entries of one list in one block.
+pub trait HistoryBatch: Serialize + Clone + Send + Sync + 'static {
+    const LIST: AccountList;
+
+    /// Reads up to `limit` entries that end at `cursor`.
+    fn read_batch(
+        blocks: &BlockStore,
+        parameters: &GetAccountHistoryParameters,
+        cursor: Position,
+        limit: usize,
+    ) -> Result<PagePart<Self>, RpcError>;
+}
+
+/// Returns the indexes of up to `limit` of `entries` that end at `cursor`, and the link of the oldest.
+fn select_entries<I: Copy + Into<usize>>(
+    entries: &[(I, Link)],
+    address: Address,
+    cursor: Position,
+    limit: usize,
+) -> Result<(Vec<I>, Link), RpcError> {
+    let last =
+        entries.binary_search_by_key(&(cursor.index as usize), |entry| entry.0.into()).map_err(|_| {
+            ErrorKind::InvalidParams.with_message(format!("cursor {cursor} is not an entry of {address}"))
+        })?;
+    let selected = &entries[(last + 1).saturating_sub(limit)..=last];
+    Ok((selected.iter().map(|(index, _)| *index).collect(), selected[0].1))
+}
+
+impl HistoryBatch for AccountBatch {
+    const LIST: AccountList = AccountList::History;
+
+    fn read_batch(
+        blocks: &BlockStore,
+        parameters: &GetAccountHistoryParameters,
+        cursor: Position,
+        limit: usize,
+    ) -> Result<PagePart<Self>, RpcError> {
+        let (address, block) = (parameters.address, blocks.load_block(cursor.height)?);
+        let (indexes, oldest_link) =
+            select_entries(&block.list_history_entries(address), address, cursor, limit)?;
+        let mut batch = block.build_account_batch(address, &indexes, parameters.proof_only);
+        batch.confirmations.certified_header.take_if(|_| parameters.known_heights.contains(&cursor.height));
+        let size = indexes.iter().map(|&index| block.get_entry_size(index)).sum();
+        Ok(PagePart { batch, oldest_link, entry_count: indexes.len(), size })
+    }
+}
+
+impl HistoryBatch for EventBatch {
+    const LIST: AccountList = AccountList::Fills;
+
+    fn read_batch(
+        blocks: &BlockStore,
+        parameters: &GetAccountHistoryParameters,
+        cursor: Position,
+        limit: usize,
+    ) -> Result<PagePart<Self>, RpcError> {
+        let (address, events) = (parameters.address, blocks.load_events(cursor.height)?);
+        let (markets, oldest_link) =
+            select_entries(events.list_fill_entries(address), address, cursor, limit)?;
+        let mut batch = events.build_event_batch(&markets, true, parameters.proof_only);
+        batch.certified_header.take_if(|_| parameters.known_heights.contains(&cursor.height));
+        let size = markets.iter().map(|&market| events.get_event_size(market, true)).sum();
+        Ok(PagePart { batch, oldest_link, entry_count: markets.len(), size })
+    }
+}
+
+pub async fn get_history<B: HistoryBatch>(
     service: Arc<Service>,
     parameters: GetAccountHistoryParameters,
     connection: Arc<Connection>,
@@ -72,10 +146,10 @@ pub async fn get_account_history(
             service.state.begin_read(min_height, known_heights).await?;
             service.tip.check_recency()?;
             let (heads, result) = service.state.prove_heads(address, known_heights, proof_only)?;
-            (result.height, Some(result), heads.history.to_entry())
+            (result.height, Some(result), heads.get_head(B::LIST).to_entry())
         }
     };
-    let page = HistoryResult { height, heads, batches: Vec::new(), next_cursor };
+    let page = HistoryResult::<B> { height, heads, batches: Vec::new(), next_cursor };
     if next_cursor.is_none() {
         return service.memory.encode_json(&page);
     }
@@ -95,34 +169,25 @@ pub async fn get_account_history(
 }
 
 /// Adds the entries from `page.next_cursor` on: at least one. Blocks the thread.
-fn fill_page(
+fn fill_page<B: HistoryBatch>(
     blocks: &BlockStore,
     parameters: &GetAccountHistoryParameters,
-    mut page: HistoryResult,
+    mut page: HistoryResult<B>,
     max_batch_count: usize,
     timeout: Duration,
-) -> Result<HistoryResult, RpcError> {
-    let GetAccountHistoryParameters { address, proof_only, ref known_heights, .. } = *parameters;
+) -> Result<HistoryResult<B>, RpcError> {
     let (started_at, mut byte_count) = (Instant::now(), 0);
     let mut remaining_count = parameters.limit.min(MAX_HISTORY_LIMIT) as usize;
-    while let Some(cursor @ Position { height, index }) = page.next_cursor {
-        let block = match blocks.load_block(height) {
+    while let Some(cursor) = page.next_cursor {
+        let part = match B::read_batch(blocks, parameters, cursor, remaining_count) {
             // The request for the next page reports the error.
             Err(_) if !page.batches.is_empty() => break,
             result => result?,
         };
-        let entries = block.list_history_entries(address);
-        let last = entries.binary_search_by_key(&(index as usize), |(index, _)| *index).map_err(|_| {
-            ErrorKind::InvalidParams.with_message(format!("cursor {cursor} is not an entry of {address}"))
-        })?;
-        let selected = &entries[(last + 1).saturating_sub(remaining_count)..=last];
-        let indexes: Vec<_> = selected.iter().map(|(index, _)| *index).collect();
-        let mut batch = block.build_account_batch(address, &indexes, proof_only);
-        batch.confirmations.certified_header.take_if(|_| known_heights.contains(&height));
-        page.batches.push(batch);
-        page.next_cursor = selected[0].1.previous.to_entry();
-        remaining_count -= indexes.len();
-        byte_count += indexes.iter().map(|&index| block.get_entry_size(index)).sum::<usize>();
+        page.batches.push(part.batch);
+        page.next_cursor = part.oldest_link.previous.to_entry();
+        remaining_count -= part.entry_count;
+        byte_count += part.size;
         if remaining_count == 0
             || byte_count > MAX_HISTORY_PAGE_BYTES
             || page.batches.len() == max_batch_count

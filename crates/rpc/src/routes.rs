@@ -177,8 +177,10 @@ fn build_table() -> RouteTable {
         service.submissions.get_transaction(parameters, connection.get_options().has_outcomes).await
     });
     table.add_method(GET_ACCOUNT, async |service, query, _| service.state.get_account(query).await);
-    table.add_method(GET_ACCOUNT_HISTORY, history::get_account_history);
+    table.add_method(GET_ACCOUNT_HISTORY, history::get_history::<jonquil_api::AccountBatch>);
+    table.add_method(GET_ORDER_HISTORY, history::get_history::<jonquil_api::EventBatch>);
     table.add_method(GET_ORDER_BOOK, async |service, query, _| service.state.get_order_book(query).await);
+    table.add_method(GET_ORDER, async |service, query, _| service.state.get_order(query).await);
     table.add_method(GET_OPEN_ORDERS, async |service, query, _| service.state.get_open_orders(query).await);
     table.add_method(GET_TRADE_KEYS, async |service, query, _| service.state.get_trade_keys(query).await);
     table.add_method(GET_CANCEL_DEADLINE, async |service, query, _| {

@@ -6,12 +6,13 @@ use std::time::Duration;
 use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
 use jonquil_api::{
     Encoded, ErrorKind, GetAccountParameters, GetOpenOrdersParameters, GetOrderBookParameters,
-    GetParametersParameters, RpcError, StateResult,
+    GetOrderParameters, GetParametersParameters, RpcError, StateResult,
 };
 use jonquil_exchange::{
     Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, ChainParameters,
     ChainParametersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook,
-    OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery, has_market,
+    OrderBookQuery, OrderLookup, OrderQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery,
+    has_market,
 };
 use jonquil_state::SnapshotError;
 use jonquil_types::{Address, Height};
@@ -151,6 +152,14 @@ impl StateReader {
             .answer_query(OrderBookQuery { market, depth }, min_height, &known_heights, proof_only)
             .await?;
         self.check_market(market).map(|()| result)
+    }
+
+    pub async fn get_order(
+        &self,
+        parameters: GetOrderParameters,
+    ) -> Result<StateResult<OrderLookup>, RpcError> {
+        let GetOrderParameters { address, order_id, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(OrderQuery { address, order_id }, min_height, &known_heights, proof_only).await
     }
 
     pub async fn get_open_orders(

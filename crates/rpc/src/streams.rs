@@ -48,7 +48,8 @@ impl Stream {
             service.state.check_market(market)?;
         }
         let (mut next_height, mut snapshot) = (from_height.unwrap_or(latest_height + 1), None);
-        if needs_snapshot && let Topic::Events { filter: EventFilter::Market(market), proof_only } = topic {
+        if needs_snapshot && let Topic::Events { filter: EventFilter::Market(market), proof_only, .. } = topic
+        {
             let (depth, min_height, known_heights) = (MAX_QUERY_LIMIT, latest_height, Vec::new());
             let parameters = GetOrderBookParameters { market, depth, proof_only, min_height, known_heights };
             let book = service.state.get_order_book(parameters).await?;

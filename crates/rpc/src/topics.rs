@@ -15,7 +15,7 @@ use crate::receipts::BlockReceipts;
 pub enum Topic {
     Blocks,
     Account { address: Address, proof_only: bool },
-    Events { filter: EventFilter, proof_only: bool },
+    Events { filter: EventFilter, order_ends: bool, proof_only: bool },
     Fees { proof_only: bool },
 }
 
@@ -51,16 +51,17 @@ impl StreamRequest {
     }
 
     pub fn for_fills(parameters: SubscribeFillsParameters) -> Result<Self, RpcError> {
-        let SubscribeFillsParameters { market, address, from_height, proof_only } = parameters;
-        match (market, address) {
-            (Some(market), None) => {
-                Self::new(Topic::Events { filter: EventFilter::Market(market), proof_only }, from_height)
+        let SubscribeFillsParameters { market, address, order_ends, from_height, proof_only } = parameters;
+        let filter = match (market, address) {
+            (Some(market), None) => EventFilter::Market(market),
+            (None, Some(address)) => EventFilter::Trader(address),
+            _ => {
+                return Err(
+                    ErrorKind::InvalidParams.with_message("expected exactly one of market and address")
+                );
             }
-            (None, Some(address)) => {
-                Self::new(Topic::Events { filter: EventFilter::Trader(address), proof_only }, from_height)
-            }
-            _ => Err(ErrorKind::InvalidParams.with_message("expected exactly one of market and address")),
-        }
+        };
+        Self::new(Topic::Events { filter, order_ends, proof_only }, from_height)
     }
 
     pub fn for_fees(parameters: SubscribeFeesParameters) -> Result<Self, RpcError> {
@@ -69,8 +70,10 @@ impl StreamRequest {
 
     pub fn for_book(parameters: SubscribeBookParameters) -> Result<Self, RpcError> {
         let SubscribeBookParameters { market, from_height, proof_only } = parameters;
-        let request =
-            Self::new(Topic::Events { filter: EventFilter::Market(market), proof_only }, from_height)?;
+        let request = Self::new(
+            Topic::Events { filter: EventFilter::Market(market), order_ends: false, proof_only },
+            from_height,
+        )?;
         Ok(Self { needs_snapshot: from_height.is_none(), ..request })
     }
 }
@@ -111,9 +114,11 @@ impl Topic {
             Self::Account { address, .. } => {
                 block.get_accounts().iter_indexes(address).map(|index| block.get_entry_size(index)).sum()
             }
-            Self::Events { filter, .. } => {
-                filter.list_markets(&block.events).into_iter().map(|it| block.events.get_event_size(it)).sum()
-            }
+            Self::Events { filter, order_ends, .. } => filter
+                .list_markets(&block.events)
+                .into_iter()
+                .map(|it| block.events.get_event_size(it, order_ends))
+                .sum(),
         }
     }
 
@@ -127,7 +132,9 @@ impl Topic {
                 (!indexes.is_empty())
                     .then(|| Notification::Account(block.build_account_batch(address, &indexes, proof_only)))
             }
-            Self::Events { filter, proof_only } => filter.build_notification(&block.events, proof_only),
+            Self::Events { filter, order_ends, proof_only } => {
+                filter.build_notification(&block.events, order_ends, proof_only)
+            }
             Self::Fees { proof_only } => Some(Notification::Fees(block.events.build_block_fees(proof_only))),
         }
     }
@@ -147,8 +154,8 @@ impl Topic {
                 Some(Notification::Fees(blocks.load_events(height)?.build_block_fees(proof_only)))
             }
             Self::Account { .. } => self.build_notification(&*blocks.load_block(height)?),
-            Self::Events { filter, proof_only } => {
-                filter.build_notification(&*blocks.load_events(height)?, proof_only)
+            Self::Events { filter, order_ends, proof_only } => {
+                filter.build_notification(&*blocks.load_events(height)?, order_ends, proof_only)
             }
         })
     }
@@ -162,8 +169,14 @@ impl EventFilter {
         }
     }
 
-    fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
+    fn build_notification(
+        self,
+        events: &EventProver,
+        order_ends: bool,
+        proof_only: bool,
+    ) -> Option<Notification> {
         let markets = self.list_markets(events);
-        (!markets.is_empty()).then(|| Notification::Events(events.build_event_batch(&markets, proof_only)))
+        (!markets.is_empty())
+            .then(|| Notification::Events(events.build_event_batch(&markets, order_ends, proof_only)))
     }
 }

@@ -13,8 +13,8 @@ use anyhow::{Result, bail};
 use clap::Parser;
 use jonquil_engine::{Event, ExecutionJob};
 use jonquil_exchange::{
-    Allocation, BatchMode, Exchange, MAX_BATCH_ITEMS, Operation, Parameters, Payload, QUOTE_ASSET, Side,
-    StateLimits, TimeInForce, build_limited_genesis_state,
+    Allocation, BatchMode, Exchange, Operation, Parameters, Payload, QUOTE_ASSET, Side, StateLimits,
+    TimeInForce, build_limited_genesis_state,
 };
 use jonquil_state::{Application, OverlayBuilder, State};
 use jonquil_storage::{AccumulatorStore, FileSystemDisk};
@@ -129,7 +129,7 @@ fn convert_record(record: TraceRecord) -> Result<Transaction> {
 
 /// Places asks above the price of the sweeps if `step` is 0, and otherwise replaces those of the previous step.
 fn build_requote(account: u32, market: u16, step: u64) -> Result<Transaction> {
-    let item_count = MAX_BATCH_ITEMS as u64;
+    let item_count = 100;
     let build_item = |index| {
         let new_order_id = 2 * FIRST_BOOK_ORDER_ID + step * item_count + index;
         let (order_id, price, quantity) = (new_order_id - item_count, 3000 + index + step % 2, 1);

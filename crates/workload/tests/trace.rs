@@ -87,8 +87,8 @@ fn errors_name_the_line_and_the_cause() {
         (format_record(10, r#""op":"withdraw""#), "unknown variant `withdraw`"),
         (format_record(10, r#""op":"read_account","batch":{"item_count":2}"#), "batch needs the op"),
         (
-            format_record(10, r#""op":"cancel","market":3,"order_id":1,"batch":{"item_count":101}"#),
-            "item_count 101",
+            format_record(10, r#""op":"cancel","market":3,"order_id":1,"batch":{"item_count":222}"#),
+            "item_count 222",
         ),
         (r#"{"at_us":10,"#.to_owned(), "EOF"),
         ("x".repeat(10_000), "exceeds 4096 bytes"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::{ArgAction, Args};
 use jonquil_engine::{Message, SyncRequest};
-use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MAX_MEMO_BYTES, Operation, Payload};
+use jonquil_exchange::{BatchMode, MAX_MEMO_BYTES, Operation, Payload};
 use jonquil_gossip::{Batch, GossipMessage};
 use jonquil_propagation::{
     Announcement, EncodedFragment, PropagationConfig, PropagationMessage, Shard, ShardBundle, ShardSet,
@@ -49,7 +49,7 @@ pub struct FloodSizes {
     #[arg(long, env, value_name = "RATE", default_value_t = 8000)]
     flood_rate: u32,
     /// gossip-flood: cancel-alls per transaction
-    #[arg(long, env, value_name = "COUNT", default_value_t = MAX_BATCH_ITEMS)]
+    #[arg(long, env, value_name = "COUNT", default_value_t = 100)]
     flood_item_count: usize,
     /// padded-shards: one-byte shards per message. The default fills a frame
     #[arg(long, env, value_name = "COUNT", default_value_t = 2_400_000)]

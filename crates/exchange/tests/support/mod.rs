@@ -230,6 +230,11 @@ impl Chain {
         Charges::from_page(events.get_events(get_charges_topic(index)), index).unwrap()
     }
 
+    pub fn list_order_ends(&self, market: MarketId) -> Vec<OrderEnd> {
+        let events = &self.last_output.as_deref().unwrap().receipts.events;
+        OrderEnd::decode_list(events.get_events(get_order_ends_topic(market))).unwrap()
+    }
+
     pub fn list_fee_incomes(&self) -> Vec<FeeIncome> {
         let events = &self.last_output.as_deref().unwrap().receipts.events;
         FeeIncome::decode_list(events.get_events(FEE_INCOME_TOPIC)).unwrap()

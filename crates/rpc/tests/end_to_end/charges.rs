@@ -41,7 +41,7 @@ async fn omitted_or_denied_fees_are_rejected() {
         |result| result.pointer_mut("/batches/0/charges").into_iter().for_each(|it| *it = json!([])),
         |result| result.pointer_mut("/batches/0/charges/0/events").into_iter().for_each(|it| *it = json!("")),
     ];
-    for (rewrite, expected) in rewrites.into_iter().zip(["charges", "the fees of topic"]) {
+    for (rewrite, expected) in rewrites.into_iter().zip(["charges", "the events of topic"]) {
         let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), rewrite).await]);
         let error = client.get_account_history(get_address(1), None, 1).await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
@@ -51,5 +51,5 @@ async fn omitted_or_denied_fees_are_rejected() {
         |result| result.pointer_mut("/fees/income/events").into_iter().for_each(|it| *it = json!(""));
     let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), deny_income).await]);
     let error = client.subscribe_fees(Some(Height(1))).await.unwrap().receive_update().await.unwrap_err();
-    assert!(error.to_string().contains("the fees of topic"), "{error}");
+    assert!(error.to_string().contains("the events of topic"), "{error}");
 }

@@ -26,6 +26,7 @@ mod negative_answers;
 mod negative_outcomes;
 mod open_orders;
 mod openrpc;
+mod order_status;
 mod outcomes;
 mod outdated_nodes;
 mod partitioned_nodes;

@@ -101,6 +101,7 @@ impl Fixture {
             "knownHeights" => vec![json!([1])],
             "proofOnly" => vec![json!(true)],
             "cursor" => vec![json!("1:2")],
+            "orderId" => vec![json!("4"), json!("5")],
             "afterOrderId" => vec![json!("1")],
             name => panic!("the schema of the parameter {name} needs `examples`"),
         }

@@ -1,9 +1,7 @@
 //! A market crash: every maker cancels all quotes at its start, and two orders sweep a book that was filled before.
 
-use jonquil_exchange::MAX_BATCH_ITEMS;
-
-use super::Content;
 use super::sweeps::{build_sells, build_sweep};
+use super::{BATCH_ITEM_COUNT, Content};
 use crate::population::Population;
 
 const SWEEP_DEPTH: u64 = 50_000;
@@ -21,13 +19,13 @@ pub(super) fn generate_crash(
     population: &Population,
 ) -> Vec<(u64, Content)> {
     let start_us = start_s * 1_000_000;
-    let batch_count = (SWEEP_COUNT * SWEEP_DEPTH + SPARE_SELL_COUNT) / MAX_BATCH_ITEMS as u64;
+    let batch_count = (SWEEP_COUNT * SWEEP_DEPTH + SPARE_SELL_COUNT) / BATCH_ITEM_COUNT as u64;
     // These indexes are above those of the periodic sweeps, so the order IDs differ.
     let shift_index = |index: u64| index + (1 << 40);
     let sells = (0..batch_count).map(|index| {
         (
             start_us * 4 / 5 * index / batch_count,
-            build_sells(shift_index(index), MAX_BATCH_ITEMS as u8, population),
+            build_sells(shift_index(index), BATCH_ITEM_COUNT as u8, population),
         )
     });
     let sweeps = (0..SWEEP_COUNT).map(|index| {

@@ -34,6 +34,8 @@ use crate::trace::{BatchShape, TraceHeader, TraceOperation, TraceRecord};
 
 /// Shares of the transactions; the rest are transfers.
 const QUOTE_SHARE: f64 = 0.40;
+/// Items of a full batch of the generator.
+const BATCH_ITEM_COUNT: usize = 100;
 const TAKER_SHARE: f64 = 0.10;
 const LIMIT_ORDER_SHARE: f64 = 0.10;
 /// Share of the transfers that pay a merchant.

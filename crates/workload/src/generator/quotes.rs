@@ -6,18 +6,18 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jonquil_exchange::{MAX_BATCH_ITEMS, Side, TimeInForce};
+use jonquil_exchange::{Side, TimeInForce};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_resting_price};
+use super::{BATCH_ITEM_COUNT, Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_resting_price};
 use crate::population::{Population, compute_quantile};
 use crate::trace::{BatchShape, TraceOperation};
 
 /// A quote is cancelled and placed again after this many updates, which restores it after a full fill.
 const QUOTE_CYCLE_LENGTH: u64 = 50;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
-const LADDER_LENGTHS: RangeInclusive<u8> = 20..=MAX_BATCH_ITEMS as u8;
+const LADDER_LENGTHS: RangeInclusive<u8> = 20..=BATCH_ITEM_COUNT as u8;
 /// This ID is above the order IDs of the single quotes.
 const FIRST_LADDER_ORDER_ID: u64 = 1 << 32;
 
@@ -46,7 +46,7 @@ impl Quotes {
     }
 
     fn compute_order_id(&self, quote: u64) -> u64 {
-        if self.has_ladders { FIRST_LADDER_ORDER_ID + quote * MAX_BATCH_ITEMS as u64 } else { quote }
+        if self.has_ladders { FIRST_LADDER_ORDER_ID + quote * BATCH_ITEM_COUNT as u64 } else { quote }
     }
 
     fn get_batch_shape(&self, quote: u64, side: Side) -> Option<BatchShape> {

@@ -5,9 +5,9 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use anyhow::{Result, ensure};
-use jonquil_exchange::{MAX_BATCH_ITEMS, Side, TimeInForce};
+use jonquil_exchange::{Side, TimeInForce};
 
-use super::{Content, MID_PRICE};
+use super::{BATCH_ITEM_COUNT, Content, MID_PRICE};
 use crate::population::Population;
 use crate::trace::{BatchShape, TraceOperation};
 
@@ -24,7 +24,7 @@ pub struct Sweeps {
 impl Sweeps {
     /// Returns the number of transactions per interval: the batches of sells, and the sweep.
     fn get_cycle_length(&self) -> u64 {
-        u64::from(self.depth.get()).div_ceil(MAX_BATCH_ITEMS as u64) + 1
+        u64::from(self.depth.get()).div_ceil(BATCH_ITEM_COUNT as u64) + 1
     }
 
     pub(super) fn check_rate(&self, available_rate: u32) -> Result<()> {
@@ -44,11 +44,11 @@ impl Sweeps {
     /// `index` counts the transactions of all sweeps.
     pub(super) fn build_transaction(&self, index: u64, population: &Population) -> Content {
         let depth = u64::from(self.depth.get());
-        match depth.saturating_sub(index % self.get_cycle_length() * MAX_BATCH_ITEMS as u64) {
+        match depth.saturating_sub(index % self.get_cycle_length() * BATCH_ITEM_COUNT as u64) {
             // Twice the depth also takes the sells that the previous sweep overtook.
             0 => build_sweep(index, 2 * depth, population),
             remaining_count => {
-                build_sells(index, remaining_count.min(MAX_BATCH_ITEMS as u64) as u8, population)
+                build_sells(index, remaining_count.min(BATCH_ITEM_COUNT as u64) as u8, population)
             }
         }
     }
@@ -63,7 +63,7 @@ fn build_order(
     population: &Population,
 ) -> TraceOperation {
     let market = population.get_market(population.select_quiet_trader(index));
-    let order_id = FIRST_ORDER_ID + index * MAX_BATCH_ITEMS as u64;
+    let order_id = FIRST_ORDER_ID + index * BATCH_ITEM_COUNT as u64;
     TraceOperation::Place { market, order_id, side, price: MID_PRICE, quantity, time_in_force }
 }
 
