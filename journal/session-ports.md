@@ -15,8 +15,14 @@ the order scripts had to judge the new rule as strictly as the old promise. Ever
 | `tx --sign-only` | Version 2; version 1 | Version 2 was tried, and failed `bad_input_is_refused_and_changes_nothing`: a payment that reused the printed "nonce" was not refused. So version 1, like any signer that does not submit |
 | `examples/payment.mjs` | Version 2; version 1 | Version 1. Independent invoices gain no order, and would need skips |
 
-That failure is a general trap: the `nonce` of a version 2 transaction is its session ID, and a retry with it is a second payment. Raising in the getter would break
-programs that only log it, such as a released test of `fork`. So the library refuses the ID of a live session as a nonce. After a restart it cannot know, and the changelog says so.
+That failure is a general hazard: a version 1 retry with the "nonce" of a version 2 transaction is a second payment.
+
+| The `nonce` of version 2 | Result |
+|---|---|
+| Raises an error | Breaks programs that only log it |
+| Is the session ID, which the signing process refuses | A retry after a restart pays twice |
+| Is one constant that signing refuses | Safe, but a released test of `fork` failed, because it expects distinct values |
+| **Has a 40-bit prefix that signing refuses** | Safe, and distinct within 16 s of a session. One random nonce in 10^12 gets an error |
 
 ## Replacements
 

@@ -159,8 +159,8 @@ else:
     except RuntimeError as error:
         print(error)
     client = Client(*sys.argv[1:])
-session_id = signer.sign_operation(operation).session_id
-print(SigningKey.generate_random().address, session_id, client.get_status().chain_id)
+nonce = signer.sign_operation(operation).nonce
+print(SigningKey.generate_random().address, nonce, client.get_status().chain_id)
 """
     error, child, parent = run_script(localnet, script)
     assert "fork" in error

@@ -156,6 +156,16 @@ def test_nonce_or_window_of_the_caller_makes_a_transaction_independent(
     ] * 2
 
 
+def test_nonce_of_a_stored_session_transaction_signs_no_retry(signer: Signer) -> None:
+    session = signer.open_session()
+    stored = [session.sign_operation(BID, valid_from_us=100 + index).to_bytes() for index in range(100)]
+    nonces = {Transaction.from_bytes(data).nonce for data in stored}
+    assert len(nonces) == 100
+    for nonce in nonces:
+        with pytest.raises(ValueError, match="explicit nonce"):
+            signer.sign_operation(BID, nonce=nonce)
+
+
 def test_forked_process_continues_no_session_of_its_parent(
     localnet: Localnet, client: Client, recipient: str
 ) -> None:

@@ -265,7 +265,7 @@ impl Transaction {
         self.0.get_signer().to_string()
     }
 
-    /// A transaction of a session has none. It returns a constant, which `sign_operation` refuses.
+    /// A transaction of a session has none. It returns a reserved value, which `sign_operation` refuses.
     #[getter]
     fn get_nonce(&self) -> u64 {
         self.0.get_nonce()

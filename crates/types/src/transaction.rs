@@ -23,8 +23,9 @@ use crate::{
 
 const INDEPENDENT_VERSION: u8 = 1;
 const SESSION_VERSION: u8 = 2;
-/// Only signing refuses it. It is valid in a block.
-const RESERVED_NONCE: u64 = u64::from_le_bytes(*b"no nonce");
+/// The upper 40 bits of the nonces that signing refuses. They are valid in a block.
+const RESERVED_NONCE_PREFIX: u64 = u64::from_be_bytes(*b"nonce\0\0\0");
+const RESERVED_NONCE_SUFFIX_MASK: u64 = (1 << 24) - 1;
 const SIGNATURE_BYTES: usize = 64;
 const NONCE_KEY_OFFSET: usize = 32;
 const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + size_of::<NonceKey>();
@@ -155,7 +156,7 @@ impl Transaction {
         payload: &[u8],
         sign_message: impl FnOnce(&[u8]) -> Signature,
     ) -> Result<Self, TransactionError> {
-        if nonce == RESERVED_NONCE {
+        if nonce & !RESERVED_NONCE_SUFFIX_MASK == RESERVED_NONCE_PREFIX {
             return Err(TransactionError::ReservedNonce);
         }
         let fields = (INDEPENDENT_VERSION, signer, nonce, window.valid_from, window.expires_at);
@@ -302,10 +303,14 @@ impl Transaction {
     }
 
     /// Version 2 has no nonce, and returns one that cannot be signed. A caller that signed a retry with its `session_id`
-    /// would expect only one of the two to execute.
+    /// would expect only one of the two to execute. The values of a session are distinct within 16 s of `valid_from`.
     #[inline]
     pub fn get_nonce(&self) -> u64 {
-        if self.is_in_session() { RESERVED_NONCE } else { self.read_nonce_field() }
+        if !self.is_in_session() {
+            return self.read_nonce_field();
+        }
+        let suffix = self.read_nonce_field().wrapping_add(self.get_window().valid_from.0);
+        RESERVED_NONCE_PREFIX | (suffix & RESERVED_NONCE_SUFFIX_MASK)
     }
 
     #[inline]
