@@ -69,3 +69,9 @@ The cost per block, about three state writes, was not measured by itself. The st
 - The scan verifies 32 tiles a second, so it finds damage within about 3 hours per year of 80 ms blocks. Until then that node answers `HistoryPruned`, and clients ask another.
 - If no peer has a tile of tier 1 or above, its rebuild is one job of the backfill's thread, and reads all the blocks whose tiles are lost too.
 - Leaves count only as a whole known subtree. If all tiles and part of the blocks of one are lost everywhere, its remaining retired blocks cannot be imported.
+
+## A set that retires after the checkpoint
+
+A model tester had a client with a checkpoint accept a forged block from before it. The endpoint refused `getBlockProof`, which selects the fallback to the
+certificate, and that judged retirement by the checkpoint's validators. A later change can retire an earlier set without retiring the checkpoint's own.
+The fallback now judges by the newest validators, and each change evicts the cached headers below the checkpoint: `change_after_the_checkpoint_retires_a_set_before_it`.

@@ -52,7 +52,12 @@ impl ValidatorHistory {
     /// Returns the proof that ends the newest retired epoch: one whose quorum the removed keys can form together with
     /// `f` current validators. Up to its height, a certificate alone proves nothing.
     pub fn find_retired_proof(&self) -> Option<&Arc<ChangeProof>> {
-        let latest = &self.get_latest().validators;
+        self.find_proof_retired_by(self.get_latest())
+    }
+
+    /// [`Self::find_retired_proof`] with the current validators of `latest`, which may follow this history.
+    pub fn find_proof_retired_by(&self, latest: &Committee) -> Option<&Arc<ChangeProof>> {
+        let latest = &latest.validators;
         let current_keys = BTreeSet::from_iter(latest.as_slice().iter().map(|it| it.public_key));
         let is_retired = |Committee { validators, .. }: &Committee| {
             let removed = validators.as_slice().iter().filter(|it| !current_keys.contains(&it.public_key));

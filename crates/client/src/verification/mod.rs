@@ -253,8 +253,10 @@ impl Verifier {
         let (mut history, height) = (self.history.write(), proof.header.height);
         match Arc::make_mut(&mut history).add_proof(proof) {
             Ok(true) => {
+                // The change may also retire a set from before the checkpoint.
+                let heights = history.get_committees()[0].first_height..=height;
                 self.headers.write().retain(|_, cached| {
-                    cached.get_height() <= height
+                    heights.contains(&cached.get_height())
                         && history.check_epoch_end(&cached.header, cached.result.compute_hash()).is_ok()
                 });
                 *self.proven.write() = ProvenLeaves::default();
@@ -313,7 +315,7 @@ impl Verifier {
         }
         match history.verify_header(&certified) {
             Err(CertificateError::BeforeCheckpoint(_)) if self.requires_links => {
-                self.verify_before_checkpoint(&certified, &history.get_committees()[0])?
+                self.verify_before_checkpoint(&certified, &history)?
             }
             result => result?,
         }

@@ -4,8 +4,8 @@
 use jonquil_api::{BlockDetail, BlockResult};
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertificateError, CertifiedHeader, Committee, Decision, ExecutionResult, Hash, Header, Height, Timestamp,
-    TransactionId,
+    CertificateError, CertifiedHeader, Decision, ExecutionResult, Hash, Header, Height, Timestamp,
+    TransactionId, ValidatorHistory,
 };
 
 use super::{VerificationError, Verifier, check_transaction_ids, decode_header};
@@ -82,19 +82,21 @@ impl Verifier {
         }
     }
 
-    /// Without a leaf, the certificate counts if its set was not retired as of the checkpoint.
+    /// Without a leaf, the certificate counts unless its set is retired. `history` begins at the checkpoint.
     pub(super) fn verify_before_checkpoint(
         &self,
         certified: &CertifiedHeader,
-        trusted: &Committee,
+        history: &ValidatorHistory,
     ) -> Result<(), VerificationError> {
         let CertifiedHeader { header, result, .. } = certified;
         // This hash fixes the last block and result of a retired set.
-        let has_proofs_hash = trusted.proofs_hash.is_some();
+        let has_proofs_hash = history.get_committees()[0].proofs_hash.is_some();
+        let is_retired = |earlier: &ValidatorHistory| {
+            let proof = earlier.find_proof_retired_by(history.get_latest());
+            proof.is_some_and(|proof| header.height + u64::from(has_proofs_hash) <= proof.header.height)
+        };
         match self.earlier_history.get() {
-            Some(earlier) if header.height + u64::from(has_proofs_hash) > earlier.find_retired_height() => {
-                Ok(earlier.verify_header(certified)?)
-            }
+            Some(earlier) if !is_retired(earlier) => Ok(earlier.verify_header(certified)?),
             _ if header.height == Height(0) => Err(CertificateError::WrongSubject.into()),
             _ if self.check_leaf(header, result)? => Ok(()),
             Some(_) => Err(CertificateError::BeforeCheckpoint(header.height).into()),

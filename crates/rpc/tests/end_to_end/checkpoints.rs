@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_api::BlockDetail;
 use jonquil_client::{Client, ClientConfig, ClientError, Outcome, TransactionLookup, VerificationError};
 use jonquil_rpc::Backend;
 use jonquil_types::testing::{approve_change, build_added_validator};
@@ -97,4 +98,35 @@ async fn payment_before_the_checkpoint_is_found_and_an_unsent_one_expires() {
         let lookup = client.get_transaction(payments[1].get_id()).await;
         assert!(matches!(lookup, Ok(TransactionLookup::Confirmed(_))), "{lookup:?}");
     }
+}
+
+/// Three validators join the four of the genesis. After the checkpoint, three of those four are removed.
+#[tokio::test]
+async fn change_after_the_checkpoint_retires_a_set_before_it() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    *chain.rules_version.lock() = RulesVersion::V4;
+    let commit_change = |removed, added| {
+        let committee = chain.history.lock().get_latest().clone();
+        let change = ValidatorChange::new(&committee, removed, added);
+        node.backend.submit_validator_change(Arc::new(approve_change(chain.seed, &committee, change)));
+        (0..2).for_each(|_| _ = chain.commit_block(Vec::new()));
+    };
+    chain.commit_block(Vec::new());
+    let added = (4..7).map(|index| build_added_validator(chain.seed, index, "localhost:1".into()));
+    commit_change(Vec::new(), added.collect());
+    let trusted_checkpoint = Some(Committee::clone(chain.history.lock().get_latest()));
+    let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
+    let read_block = async |height| client.get_block(Some(Height(height)), BlockDetail::Header).await;
+    read_block(1).await.unwrap();
+
+    commit_change(
+        chain.genesis.validators.as_slice()[..3].iter().map(|it| it.public_key).collect(),
+        Vec::new(),
+    );
+    read_block(5).await.unwrap();
+    let result = read_block(1).await;
+    let Err(ClientError::Verification { error, .. }) = result else { panic!("{result:?}") };
+    assert_eq!(error, VerificationError::Certificate(CertificateError::BeforeCheckpoint(Height(1))));
 }
