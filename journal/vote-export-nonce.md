@@ -26,6 +26,8 @@ survive a signature:
   rebuild and an adoption in one place.
 - A backup from between the request and the rebuild would bring the nonce back. The nonce therefore hashes the inode number and the birth time of its file,
   as the [vote marker](vote-log-copies.md) does, and the revocation truncates the inode, which a backup of hard links shares.
+- A repeated request first kept its nonce, to spare the others a second export. A model tester moved a home with an open request, let the copy vote, and
+  returned to the original, whose old exports then counted. Each request now has a new nonce.
 - Exports are public, so without a signature anyone could write a new nonce into an old one. The validator key signs the whole export.
 
 A snapshot of the volume from that interval keeps the file's identity. The runbook deletes `votes.nonce` with the marker after such a restore.

@@ -19,11 +19,9 @@ pub fn read_export_nonce(disk: &dyn Disk) -> StorageResult<Option<Hash>> {
     secret.map(|secret| derive_nonce(disk, secret)).transpose()
 }
 
-/// Keeps an existing nonce, so that a repeated request invalidates no export.
-pub fn ensure_export_nonce(disk: &dyn Disk) -> StorageResult<Hash> {
-    if let Some(nonce) = read_export_nonce(disk)? {
-        return Ok(nonce);
-    }
+/// Replaces any earlier nonce, since the key may have signed in a copy of this home meanwhile.
+pub fn create_export_nonce(disk: &dyn Disk) -> StorageResult<Hash> {
+    revoke_export_nonce(disk)?;
     let secret = disk.generate_secret();
     FrameWriter::replace_file(disk, PATH, FORMAT, &secret)?;
     derive_nonce(disk, secret)

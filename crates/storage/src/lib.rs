@@ -33,7 +33,7 @@ pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, Checkpoint
 pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage, skip_file_fault};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
-pub use export_nonce::{ensure_export_nonce, read_export_nonce};
+pub use export_nonce::{create_export_nonce, read_export_nonce};
 pub use header_archive::HeaderArchive;
 pub use recovery::rewrite_small_files;
 #[cfg(feature = "simulation")]

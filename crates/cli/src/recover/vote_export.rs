@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_api::Encoded;
-use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, ensure_export_nonce};
+use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, create_export_nonce};
 use jonquil_types::{
     Block, ChainId, ChangeProof, Hash, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningState,
     ValidatorChange, ValidatorHistory, build_signed_bytes, encode_value, read_json_file,
@@ -55,7 +55,7 @@ pub struct VerifiedExport {
 pub fn request_votes(home: &Path) -> Result<()> {
     let node = StoppedNode::open_home(home)?;
     open_lost_log(home, &node)?;
-    let nonce = ensure_export_nonce(&*node.disk)?;
+    let nonce = create_export_nonce(&*node.disk)?;
     print_output(true, &ExportRequest { chain_id: node.genesis.compute_chain_id(), nonce }, "")
 }
 

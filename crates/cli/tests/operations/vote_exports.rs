@@ -58,9 +58,16 @@ fn exports_of_an_earlier_stall_are_refused() {
         workspace.assert_failure(REBUILD_COMMAND, "v2.votes: it does not answer the nonce");
         exchange_votes(workspace, &[0], &[2]);
         workspace.assert_failure(REBUILD_COMMAND, "v3.votes: it does not answer the nonce");
-        exchange_votes(workspace, &[0], &[3]);
+        save_outputs(workspace, "export-votes --requests v0.request", &[3], "votes");
         assert!(workspace.run_json(REBUILD_COMMAND)["height"].as_u64() >= Some(20));
     }
+}
+
+#[test]
+fn new_request_replaces_the_open_one() {
+    let workspace = &prepare_rebuild().workspace;
+    exchange_votes(workspace, &[0], &[]);
+    workspace.assert_failure(REBUILD_COMMAND, "does not answer");
 }
 
 #[test]
