@@ -1,10 +1,10 @@
-//! A latency histogram that merges exactly and counts infinite samples.
+//! A latency histogram that merges exactly and counts infinite samples. `peers/commonware` also compiles this file.
 
 use std::fmt;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use hdrhistogram::serialization::{Deserializer, Serializer, V2Serializer};
-use jonquil_api::Base64;
 use serde::{Deserialize, Serialize};
 
 /// A percentile is at most 1/128 too high.
@@ -23,7 +23,7 @@ pub struct Histogram {
 /// Sample counts by microseconds. A run keeps 28 of these per second, so the counters have only 32 bits. The text
 /// form is the V2 encoding of HdrHistogram in base64.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(into = "Base64", try_from = "Base64")]
+#[serde(into = "String", try_from = "String")]
 struct Buckets(hdrhistogram::Histogram<u32>);
 
 /// Percentiles in milliseconds. `None` is an infinite latency, or there is no sample.
@@ -42,20 +42,20 @@ impl Default for Buckets {
     }
 }
 
-impl From<Buckets> for Base64 {
+impl From<Buckets> for String {
     fn from(buckets: Buckets) -> Self {
         let mut bytes = Vec::new();
         V2Serializer::new().serialize(&buckets.0, &mut bytes).expect("32-bit counts are encodable");
-        Self::from_bytes(&bytes)
+        BASE64_STANDARD.encode(bytes)
     }
 }
 
-impl TryFrom<Base64> for Buckets {
+impl TryFrom<String> for Buckets {
     type Error = String;
 
-    fn try_from(text: Base64) -> Result<Self, String> {
+    fn try_from(text: String) -> Result<Self, String> {
         let decode_buckets = || -> anyhow::Result<Self> {
-            let decoded = Deserializer::new().deserialize(&mut text.decode_bytes()?.as_slice())?;
+            let decoded = Deserializer::new().deserialize(&mut BASE64_STANDARD.decode(&text)?.as_slice())?;
             // A decoded histogram has a fixed range, and the precision that the text states.
             let mut buckets = Self::default();
             buckets.0.add::<hdrhistogram::Histogram<u32>>(decoded)?;
