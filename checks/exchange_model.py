@@ -1,7 +1,8 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
 It follows the latest rules, which every block of a checked network has. It has no limit on work or state,
-because the own books stay small, and it expects a deposit only together with a fee.
+because the own books stay small, and it expects a deposit only together with a fee. It charges a step fee
+only for matches, and assumes that the payer can afford it.
 """
 
 import itertools
@@ -20,6 +21,7 @@ from links import (
     KEY_GRANTED_TAG,
     UNAUTHORIZED_KEY,
 )
+from market_model import FEES_FLAG, FillFees, MarketRules, OrderEnd, compute_quote_amount
 from settings import Settings
 from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
@@ -41,10 +43,15 @@ REASONS = {
     "order_voided": 20,
     "forbidden_operation": 24,
     "insufficient_deposit": 25,
+    "market_post_only": 27,
+    "market_cancel_only": 28,
+    "market_closed": 29,
+    "not_filled": 30,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
 DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3}
+OWN_STEP_COUNT = 16
 ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
@@ -110,10 +117,13 @@ class Order:
     aliases: tuple[Alias, ...] = ()
     """At most one for each signer."""
     deposit: int = 0
+    price_scale: int = 1
 
     def get_hold(self) -> tuple[int, int]:
         """Returns the asset and the amount."""
-        return (0, self.price * self.quantity) if self.side == "buy" else (self.market + 1, self.quantity)
+        if self.side == "buy":
+            return 0, compute_quote_amount(self.price, self.quantity, self.price_scale)
+        return self.market + 1, self.quantity
 
     def get_rank(self) -> int:
         """Ascends from the best price."""
@@ -125,6 +135,7 @@ class Trade:
     market: int
     parties: tuple[str, str]
     encoding: bytes
+    fees: FillFees
 
 
 @dataclass
@@ -143,18 +154,26 @@ class State:
     """The symbol, the decimals and the issuer of each asset that a change has defined."""
     markets: dict[int, tuple[int, int]] = field(default_factory=dict)
     """The tick size and the lot size of each market that a change has set."""
+    rules: dict[int, MarketRules] = field(default_factory=dict)
+    trading_fees: Counter[int] = field(default_factory=Counter)
+    """What the fee account receives at the end of the current block, by asset."""
     minted: Counter[int] = field(default_factory=Counter)
     """The mints less the burns, by asset."""
     fee: int = 0
     fee_account: str = ""
     """Empty until a change sets it. The test genesis has no fee."""
     deposit: int = 0
+    step_fee: int = 0
+    free_step_count: int = 0
+    """What remains of the own steps of the current transaction."""
     entries: dict[tuple[str, str, int | str], tuple[str, int]] = field(default_factory=dict)
     """The payer and the deposit of each entry but the orders, by owner, kind, and asset or trade key."""
     paid_fee: int = 0
     """Of the current transaction."""
     time: int = 0
     trades: list[Trade] = field(default_factory=list)
+    """Of the current block."""
+    order_ends: list[OrderEnd] = field(default_factory=list)
     """Of the current block."""
     transaction_index: int = 0
     origin: Origin = field(default_factory=Origin)
@@ -174,10 +193,36 @@ class State:
 
     def begin_block(self, time: int) -> None:
         accounts = self.list_expiring_accounts(time)
-        self.time, self.trades = time, []
-        self.orders = {key: order for key, order in self.orders.items() if order.owner not in accounts}
+        self.time, self.trades, self.order_ends, self.trading_fees = time, [], [], Counter()
+        for account in sorted(
+            accounts, key=lambda account: (self.deadlines[account], decode_address(account))
+        ):
+            self.end_orders([order for order in self.orders.values() if order.owner == account], "deadline")
+        closed = [order for order in self.orders.values() if self.get_rules(order.market).status == "closed"]
+        closed.sort(key=lambda order: (order.market, order.side, order.get_rank()))
+        self.end_orders(closed, "market_closed")
         self.pending_deadlines -= accounts
         self.delete_unused_balances()
+
+    def end_block(self, settings: Settings) -> None:
+        for asset, amount in (+self.trading_fees).items():
+            self.totals[self.fee_account, asset] += amount
+        self.apply_settings(settings)
+
+    def get_rules(self, market: int) -> MarketRules:
+        return self.rules.get(market, MarketRules())
+
+    def end_orders(self, orders: list[Order], reason: str) -> None:
+        for order in orders:
+            self.orders.pop((order.owner, order.order_id), None)
+            self.order_ends.append(
+                OrderEnd(order.market, order.owner, reason, order.order_id, order.quantity)
+            )
+
+    def list_traders(self) -> list[tuple[int, str]]:
+        """Returns each market and address with a trade or an order end in the current block, once."""
+        parties = [(trade.market, address) for trade in self.trades for address in trade.parties]
+        return list(dict.fromkeys(parties + [(end.market, end.owner) for end in self.order_ends]))
 
     def sum_deposits(self, address: str) -> int:
         orders = sum(order.deposit for order in self.orders.values() if order.owner == address)
@@ -200,8 +245,10 @@ class State:
     def apply_settings(self, settings: Settings) -> None:
         self.assets |= {item[0]: item[1:] for item in settings.assets}
         self.markets |= {item[0]: item[1:] for item in settings.markets}
+        self.rules |= dict(settings.rules)
         self.fee = self.fee if settings.fee is None else settings.fee
         self.deposit = self.deposit if settings.deposit is None else settings.deposit
+        self.step_fee = self.step_fee if settings.step_fee is None else settings.step_fee
         self.fee_account = settings.fee_account or self.fee_account
 
     def check_sizes(self, market: int, price: int, quantity: int) -> None:
@@ -327,8 +374,7 @@ class State:
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
         orders = self.select_aliased_orders(owner, operation) + ([named] if named else [])
         require_condition(bool(orders), "order_not_found")
-        for order in orders:
-            del self.orders[owner, order.order_id]
+        self.end_orders(orders, "cancelled")
 
     def set_alias(self, order: Order, alias: Alias) -> None:
         own = [alias] if alias.order_id != order.order_id else []
@@ -354,29 +400,50 @@ class State:
             is_full = index >= MAX_NAMED_ORDERS or len(self.list_other_aliases(order)) == MAX_ORDER_ALIASES
             is_excess = is_full and order.order_id != new_order_id
             if is_excess or self.is_voided(replace(order, order_id=new_order_id)):
-                del self.orders[owner, order.order_id]
+                self.end_orders([order], "cancelled")
             else:
                 terms = new_order_id, range(valid_from, 2**64), next(ALIAS_SEQUENCES)
                 self.set_alias(order, Alias(self.origin.grant_id, *terms))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
-        buyer, seller = (taker.owner, maker.owner) if taker.side == "buy" else (maker.owner, taker.owner)
-        self.move_funds(buyer, seller, 0, maker.price * quantity)
-        self.move_funds(seller, buyer, maker.market + 1, quantity)
-        remaining = maker.quantity - quantity
-        self.orders[maker.owner, maker.order_id] = replace(maker, quantity=remaining)
-        if remaining == 0:
-            del self.orders[maker.owner, maker.order_id]
-        fields = decode_address(maker.owner), maker.order_id, SIDES.index(maker.side), maker.price, quantity
-        fill = struct.pack("<32sQBQQ", *fields)
+        amounts = [
+            (maker.market + 1, quantity),
+            (0, compute_quote_amount(maker.price, quantity, maker.price_scale)),
+        ]
+        (taker_asset, taker_amount), (maker_asset, maker_amount) = (
+            amounts if taker.side == "buy" else amounts[::-1]
+        )
+        fees = self.get_rules(maker.market).compute_fees(taker_amount, maker_amount)
+        self.move_funds(maker.owner, taker.owner, taker_asset, taker_amount)
+        self.move_funds(taker.owner, maker.owner, maker_asset, maker_amount)
+        payers = (taker.owner, taker_asset), (maker.owner, maker_asset), (maker.owner, taker_asset)
+        for (payer, asset), fee in zip(
+            payers, (fees.taker_fee, fees.maker_fee, -fees.maker_rebate), strict=True
+        ):
+            self.totals[payer, asset] -= fee
+            self.trading_fees[asset] += fee
+        maker = self.orders[maker.owner, maker.order_id] = replace(maker, quantity=maker.quantity - quantity)
+        if maker.quantity == 0:
+            self.end_orders([maker], "filled")
+        side = SIDES.index(maker.side) + FEES_FLAG * any(fees)
+        fill = struct.pack(
+            "<32sQBQQ", decode_address(maker.owner), maker.order_id, side, maker.price, quantity
+        )
         prefix = struct.pack("<I32sQ", self.transaction_index, decode_address(taker.owner), taker.order_id)
-        encoding = prefix + fill + struct.pack("<Q", remaining)
-        self.trades.append(Trade(maker.market, (taker.owner, maker.owner), encoding))
-        return fill
+        encoding = prefix + fill + struct.pack("<Q", maker.quantity) + fees.encode_suffix()
+        self.trades.append(Trade(maker.market, (taker.owner, maker.owner), encoding, fees))
+        return fill + fees.encode_suffix()
 
     def place_order(self, order: Order, is_post_only: bool) -> bytes:
         require_condition(not self.is_voided(order), "order_voided")
+        rules = self.get_rules(order.market)
+        order, can_rest = (
+            replace(order, price_scale=rules.price_scale),
+            order.time_in_force not in ("ioc", "fok"),
+        )
+        is_admitted = rules.status == "active" or (rules.status == "post_only" and is_post_only)
+        require_condition(is_admitted, f"market_{rules.status}")
         expiring_accounts = self.list_expiring_accounts(self.time)
         signed_at = self.origin.valid_from + CLOCK_SKEW_ALLOWANCE_MICROSECONDS
         is_late = signed_at < self.deadlines.get(order.owner, 0) <= self.time
@@ -388,7 +455,7 @@ class State:
         require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
         if order.side == "buy":
             self.create_entry(order.owner, order.owner, "balance", order.market + 1)
-        deposit = 0 if order.time_in_force == "ioc" else self.deposit * DEPOSIT_COUNTS["order"]
+        deposit = self.deposit * DEPOSIT_COUNTS["order"] if can_rest else 0
         free = self.get_balance(order.owner, 0)[0] - (hold if asset == 0 else 0)
         require_condition(free >= deposit, "insufficient_deposit")
         makers = [
@@ -402,40 +469,47 @@ class State:
         for maker in sorted(makers, key=Order.get_rank):
             if remaining == 0:
                 break
+            self.charge_step()
             if maker.owner == order.owner:
-                del self.orders[maker.owner, maker.order_id]
+                self.end_orders([maker], "self_trade")
                 self_trade_ids.append(struct.pack("<Q", maker.order_id))
             elif maker.owner in expiring_accounts:
-                del self.orders[maker.owner, maker.order_id]
+                self.end_orders([maker], "deadline")
             else:
                 quantity = min(remaining, maker.quantity)
                 fills.append(self.fill_order(order, maker, quantity))
                 remaining -= quantity
-        resting = 0 if order.time_in_force == "ioc" else remaining
+        require_condition(order.time_in_force != "fok" or remaining == 0, "not_filled")
+        resting = remaining if can_rest else 0
         if resting:
             self.orders[order.owner, order.order_id] = replace(
                 order, quantity=resting, origin=self.origin, aliases=(), deposit=deposit
             )
+        else:
+            self.end_orders([replace(order, quantity=remaining)], "dropped" if remaining else "filled")
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
 
     def replace_order(self, owner: str, operation: Json) -> bytes:
         terms = {name: operation[name] for name in ("price", "quantity")}
-        order = replace(self.remove_order(owner, operation), order_id=operation["newOrderId"], **terms)
+        old = self.remove_order(owner, operation)
+        order = replace(old, order_id=operation["newOrderId"], **terms)
         if self.is_voided(order) and not order.origin.is_later_than(self.origin):
+            self.end_orders([old], "cancelled")
             return SUCCESS_RECEIPT
+        if order.order_id != old.order_id:
+            self.end_orders([old], "replaced")
         return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 
     def cancel_orders(self, owner: str, operation: Json) -> bytes:
         aliased = self.select_aliased_orders(owner, operation)
-        keys = [
-            key
-            for key, order in self.orders.items()
+        orders = [
+            order
+            for order in self.orders.values()
             if order.owner == owner
             if matches_order(operation, order.market, order.order_id) or order in aliased
         ]
-        for key in keys:
-            del self.orders[key]
-        return struct.pack("<BIB", CANCELLED_ALL_TAG, len(keys), 0)
+        self.end_orders(orders, "cancelled")
+        return struct.pack("<BIB", CANCELLED_ALL_TAG, len(orders), 0)
 
     def execute_batch(self, account: str, mode: str, items: list[Json]) -> bytes:
         require_condition(all(item["op"] in ORDER_OPERATIONS for item in items), "malformed_payload")
@@ -511,6 +585,12 @@ class State:
             self.move_funds(payer, self.fee_account, 0, self.fee)
         return is_payable
 
+    def charge_step(self) -> None:
+        self.free_step_count -= 1
+        if self.free_step_count < 0:
+            self.paid_fee += self.step_fee
+            self.move_funds(self.origin.account, self.fee_account, 0, self.step_fee)
+
     def execute_removal(self, account: str, operation: Json) -> bytes:
         """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
         names = {item["op"] for item in operation.get("items", [operation])}
@@ -532,6 +612,7 @@ class State:
         return None if is_granted else "unauthorized_key"
 
     def execute_payload(self, signer: str, payload: Json) -> bytes:
+        self.free_step_count = OWN_STEP_COUNT + len(payload["operation"].get("items", []))
         if reason := self.find_delegation_error(signer, payload):
             return encode_failure(reason if self.charge_fee(signer) else "insufficient_fee")
         if self.charge_fee(self.origin.account):
@@ -550,7 +631,8 @@ def encode_events(before: State, after: State, market: int) -> bytes:
         quantity, count = new_levels.get((side, price), (0, 0))
         changes.append(struct.pack("<BQQQI", SIDES.index(side), price, quantity, 0, count))
     trades = [trade.encoding for trade in after.trades if trade.market == market]
-    return encode_list(trades) + encode_list(changes) if trades or changes else b""
+    has_events = trades or changes or any(end.market == market for end in after.order_ends)
+    return encode_list(trades) + encode_list(changes) if has_events else b""
 
 
 def sort_levels(keys: Iterable[tuple[str, int]]) -> list[tuple[str, int]]:

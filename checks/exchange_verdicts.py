@@ -140,7 +140,9 @@ def list_expected_items(history: History, call: Call, heights: range) -> list[tu
         return [position for position in replay.entries[address] if position[0] in heights]
 
     def list_markets(height: int) -> list[int]:
-        markets = {trade.market for trade in replay.list_trades(height) if address in trade.parties}
+        markets = {
+            market for market, trader in replay.get_block_state(height).list_traders() if trader == address
+        }
         return sorted(markets) if address else [call.parameters["market"]]
 
     return [

@@ -11,6 +11,7 @@ from block_bodies import decode_session_entries
 from charges import Charges, verify_charges
 from formats import Commit, Committee, InvalidAnswerError, Json, require_valid
 from links import Heads, Link, Position
+from market_model import FIRST_ORDER_ENDS_TOPIC
 from record import Call, Record
 from replay import Replay
 from validator_sets import ChangeProof, verify_change_proof
@@ -195,7 +196,10 @@ class History:
                 self.verify_block(call, block)
             case "getAccount", _:
                 self.verify_account(call)
-            case ("getOpenOrders" | "getTradeKeys" | "getCancelDeadline" | "getParameters", answer) | (
+            case (
+                "getOpenOrders" | "getOrder" | "getTradeKeys" | "getCancelDeadline" | "getParameters",
+                answer,
+            ) | (
                 _,
                 {"snapshot": answer},
             ):
@@ -215,6 +219,9 @@ class History:
                 commit = self.verify_commit(call, events)
                 for item in events["markets"]:
                     formats.verify_events(commit, item["market"], b64decode(item["events"]), item["proof"])
+                    if call.parameters.get("orderEnds"):
+                        topic, ends = FIRST_ORDER_ENDS_TOPIC + item["market"], item["orderEnds"]["ends"]
+                        formats.verify_events(commit, topic, b64decode(ends["events"]), ends["proof"])
             case "getValidatorChanges", _:
                 self.verify_changes(call)
             case "getEvidence", items:

@@ -10,6 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from formats import InvalidAnswerError, Json, Reader, decode_address, require_valid, verify_balance_record
+from market_model import FEES_FLAG
 from transactions import DELEGATION_TAG, check_payload, decode_envelope
 
 Position = tuple[int, int]
@@ -17,7 +18,8 @@ Position = tuple[int, int]
 NO_ENTRY: Position = (0, 0)
 LINK_LAYOUT = "<QIB"
 HEADS_LAYOUT = "<IQIQ"
-FILL_BYTES, TRADE_BYTES, LEVEL_CHANGE_BYTES = 57, 109, 29
+FILL_SIDE_LAYOUT, TRADE_SIDE_LAYOUT = "<40xB16x", "<84xB24x"
+FEES_BYTES, LEVEL_CHANGE_BYTES = 24, 29
 SUCCESS_TAG, FAILURE_TAG, TRUNCATED_TAG, CANCELLED_ALL_TAG, BATCH_TAG, BATCH_ABORTED_TAG, KEY_GRANTED_TAG = (
     range(7)
 )
@@ -59,10 +61,16 @@ def skip_list(reader: Reader, item_bytes: int) -> None:
     reader.read_fields(f"{reader.read_integer() * item_bytes}x")
 
 
+def skip_fills(reader: Reader, side_layout: str) -> None:
+    for _ in range(reader.read_integer()):
+        if reader.read_integer(side_layout) >= FEES_FLAG:
+            reader.read_fields(f"{FEES_BYTES}x")
+
+
 def skip_result(reader: Reader) -> None:
     tag = reader.read_integer("B")
     if tag in (SUCCESS_TAG, TRUNCATED_TAG):
-        skip_list(reader, FILL_BYTES)
+        skip_fills(reader, FILL_SIDE_LAYOUT)
         skip_list(reader, 8)
         reader.read_fields("8x" if tag == SUCCESS_TAG else "")
     elif tag == CANCELLED_ALL_TAG:
@@ -136,7 +144,7 @@ def list_fill_entries(address: str, events: Json) -> list[Entry]:
     entries = []
     for item in events["markets"]:
         reader = Reader(b64decode(item["events"]))
-        skip_list(reader, TRADE_BYTES)
+        skip_fills(reader, TRADE_SIDE_LAYOUT)
         skip_list(reader, LEVEL_CHANGE_BYTES)
         links = {reader.read(32): read_link(reader) for _ in range(reader.read_integer())}
         reader.require_end()

@@ -20,6 +20,8 @@ from forgery import (
 from formats import HEADER_BYTES
 from history import History
 from link_mutations import generate_link_mutations
+from market_mutations import generate_market_mutations
+from market_verdicts import has_market_rules
 from record import Call, Expectation, Record, Stall
 from session_mutations import generate_session_mutations
 
@@ -130,4 +132,6 @@ def run_mutations(history: History) -> dict[str, bool]:
     ]
     if history.record.traders:
         mutations += generate_exchange_mutations(history)
+    if has_market_rules(history):
+        mutations += generate_market_mutations(history)
     return {name: any(check(history.apply_mutation(mutated))) for name, check, mutated in mutations}

@@ -5,7 +5,7 @@ from collections import defaultdict
 from itertools import groupby
 
 from charges import Charges
-from exchange_model import SUCCESS_RECEIPT, Origin, State, Trade, encode_events, encode_failure, encode_list
+from exchange_model import SUCCESS_RECEIPT, Origin, State, encode_events, encode_failure, encode_list
 from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
@@ -33,6 +33,7 @@ class Replay:
         times: dict[int, int],
         changes: dict[int, Settings],
         charged_counts: dict[int, int],
+        genesis: State | None = None,
     ) -> None:
         """`positions` is in execution order. The block `times` and the `changes` are by ascending height.
 
@@ -47,10 +48,10 @@ class Replay:
         self.entries: dict[str, list[Position]] = defaultdict(list)
         """The account history, oldest first, by address."""
         self.fills: dict[str, list[Position]] = defaultdict(list)
-        """Each height and market in which an account traded, oldest first, by address."""
+        """Each height and market with a trade or an order end of an account, oldest first, by address."""
         self.past_items: dict[str, list[tuple[Origin, Json]]] = defaultdict(list)
         """The order operations of the authorized, well-formed transactions, by signer."""
-        self.heights, self.states = [0], [State()]
+        self.heights, self.states = [0], [genesis or State()]
         self.expired_order_count = 0
         blocks = {
             height: list(items) for height, items in groupby(positions.items(), lambda item: item[1][0])
@@ -58,24 +59,22 @@ class Replay:
         for height, time in times.items():
             if (
                 height not in blocks
-                and height not in changes
+                and changes.keys().isdisjoint((height - 1, height))
                 and not self.states[-1].fee
                 and not self.states[-1].list_expiring_accounts(time)
             ):
                 continue
             state = self.states[-1].copy_state()
             state.begin_block(time)
-            self.expired_order_count += len(self.states[-1].orders) - len(state.orders)
+            self.expired_order_count += sum(end.reason == "deadline" for end in state.order_ends)
             for transaction_id, position in blocks.get(height, []):
                 self.execute_transaction(state, transactions[transaction_id], position)
             # The accounts of the background load can always pay the fee.
             own_count = sum(not transactions[key].is_skip for key, _ in blocks.get(height, []))
             background_count = charged_counts[height] - own_count
             state.totals[state.fee_account, 0] += state.fee * background_count
-            state.apply_settings(changes.get(height, Settings()))
-            for market, address in sorted(
-                {(item.market, key) for item in state.trades for key in item.parties}
-            ):
+            state.end_block(changes.get(height, Settings()))
+            for market, address in sorted(state.list_traders()):
                 self.fills[address].append((height, market))
             self.heights.append(height)
             self.states.append(state)
@@ -121,9 +120,10 @@ class Replay:
     def get_heads(self, address: str, height: int) -> Heads:
         return Heads(find_head(self.entries[address], height), find_head(self.fills[address], height))
 
-    def list_trades(self, height: int) -> list[Trade]:
+    def get_block_state(self, height: int) -> State:
+        """Returns a state with the trades and the order ends of `height`."""
         state = self.get_state(height)
-        return [] if state is self.get_state(height - 1) else state.trades
+        return self.states[0] if state is self.get_state(height - 1) else state
 
     def build_links(self, transaction_id: str, position: Position) -> list[Link | None]:
         """Returns the link of the sender and that of the recipient."""
@@ -133,9 +133,9 @@ class Replay:
     def build_events(self, height: int, market: int) -> bytes:
         before, after = self.get_state(height - 1), self.get_state(height)
         events = b"" if before is after else encode_events(before, after, market)
-        trades = (trade for trade in self.list_trades(height) if trade.market == market)
         traders = [
             decode_address(address) + encode_link(build_link(self.fills[address], (height, market)))
-            for address in dict.fromkeys(address for trade in trades for address in trade.parties)
+            for traded_market, address in self.get_block_state(height).list_traders()
+            if traded_market == market
         ]
         return events and events + encode_list(traders)

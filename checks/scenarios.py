@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from change_scenario import run_changes, run_parameter_changes
 from clients import Connection
 from cluster import Layout
+from market_scenario import run_markets
 from replacement_scenario import run_replacements
 from run import LOAD_RATE, Run
 
@@ -286,4 +287,5 @@ SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "recovery": (Layout(7), run_recovery),
     "replacements": (Layout(4), run_replacements),
     "parameters": (Layout(4, follower_count=1), run_parameter_changes),
+    "markets": (Layout(4, follower_count=1), run_markets),
 }

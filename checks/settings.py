@@ -4,9 +4,10 @@ import struct
 from dataclasses import dataclass
 
 from formats import Reader, decode_address, encode_address, encode_string, require_valid
+from market_model import STATUSES, MarketRules
 
 ASSET_TAG, MARKET_TAG, FEE_TAG, FEE_ACCOUNT_TAG = range(4)
-DEPOSIT_TAG = 6
+DEPOSIT_TAG, PRICE_SCALE_TAG, TRADING_FEES_TAG, STATUS_TAG, STEP_FEE_TAG = range(6, 11)
 
 
 @dataclass(frozen=True)
@@ -19,6 +20,9 @@ class Settings:
     fee: int | None = None
     fee_account: str | None = None
     deposit: int | None = None
+    rules: tuple[tuple[int, MarketRules], ...] = ()
+    """By market. Each is three consecutive settings."""
+    step_fee: int | None = None
 
 
 def encode_settings(settings: Settings) -> bytes:
@@ -28,6 +32,12 @@ def encode_settings(settings: Settings) -> bytes:
         items += struct.pack("<BH", ASSET_TAG, asset) + encode_string(symbol) + bytes([decimals])
         items += b"\1" + decode_address(issuer) if issuer else b"\0"
     items += b"".join(struct.pack("<BHQQ", MARKET_TAG, *market) for market in settings.markets)
+    for market, rules in settings.rules:
+        items += struct.pack("<BHQ", PRICE_SCALE_TAG, market, rules.price_scale)
+        items += struct.pack("<BHiI", TRADING_FEES_TAG, market, rules.maker_fee_ppm, rules.taker_fee_ppm)
+        items += struct.pack("<BHB", STATUS_TAG, market, STATUSES.index(rules.status))
+    if settings.step_fee is not None:
+        items += struct.pack("<BQ", STEP_FEE_TAG, settings.step_fee)
     if settings.fee is not None:
         items += struct.pack("<BQ", FEE_TAG, settings.fee)
     if settings.deposit is not None:
@@ -43,11 +53,16 @@ def encode_settings(settings: Settings) -> bytes:
 def read_settings(reader: Reader) -> Settings:
     require_valid(reader.read_integer("B") == 1, "the change has neither keys nor parameters")
     interval = reader.read_fields("<Q")[0] if reader.read_integer("B") else None
-    items, assets, markets = Reader(reader.read(reader.read_integer())), [], []
-    fee = fee_account = deposit = None
+    items, assets, markets, rules = Reader(reader.read(reader.read_integer())), [], [], []
+    fee = fee_account = deposit = step_fee = None
     while tag := items.read(1):
         if tag[0] == MARKET_TAG:
             markets.append(items.read_fields("<HQQ"))
+        elif tag[0] == PRICE_SCALE_TAG:
+            market, price_scale, maker_fee_ppm, taker_fee_ppm, status = items.read_fields("<HQ3xiI3xB")
+            rules.append((market, MarketRules(price_scale, maker_fee_ppm, taker_fee_ppm, STATUSES[status])))
+        elif tag[0] == STEP_FEE_TAG:
+            step_fee = items.read_fields("<Q")[0]
         elif tag[0] == FEE_TAG:
             fee = items.read_fields("<Q")[0]
         elif tag[0] == DEPOSIT_TAG:
@@ -59,4 +74,6 @@ def read_settings(reader: Reader) -> Settings:
             asset, symbol = items.read_fields("<H")[0], items.read(items.read_integer()).decode()
             decimals, has_issuer = items.read_fields("<BB")
             assets.append((asset, symbol, decimals, encode_address(items.read(32)) if has_issuer else None))
-    return Settings(interval, tuple(assets), tuple(markets), fee, fee_account, deposit)
+    return Settings(
+        interval, tuple(assets), tuple(markets), fee, fee_account, deposit, tuple(rules), step_fee
+    )

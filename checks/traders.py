@@ -19,6 +19,7 @@ KEYS_PER_TRADER = 2
 QUOTE_BALANCE, BASE_BALANCE = 3000, 100
 """Small enough that some orders fail for lack of funds."""
 MAX_ORDER_ID = 12
+ORDER_OPTIONS = {"side": ["buy", "sell"], "timeInForce": ["gtc", "ioc", "post_only"]}
 MAX_CANCEL_TIMEOUT_MICROSECONDS = 2_000_000
 OVERTAKING_INTERVAL_SECONDS = 0.3
 WITHHELD_COUNT = 2
@@ -33,7 +34,7 @@ def draw_order_operation(generator: random.Random) -> Json:
         ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"], [14, 3, 2, 1, 2, 0.3]
     )[0]:
         case "place":
-            options = {name: generator.choice(ENUMERATIONS[name]) for name in ("side", "timeInForce")}
+            options = {name: generator.choice(values) for name, values in ORDER_OPTIONS.items()}
             return {"op": "place"} | order | terms | options
         case "replace":
             new_order_id, is_post_only = generator.randint(1, MAX_ORDER_ID), generator.random() < 0.3

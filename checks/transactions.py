@@ -18,12 +18,12 @@ ENVELOPE_LAYOUT = "<B32sQQQ"
 DELEGATION_TAG = 255
 MAX_WINDOW_MICROSECONDS = 120_000_000
 MAX_MEMO_BYTES = 4096
-MAX_BATCH_ITEMS = 100
+MAX_BATCH_ITEMS = 221
 IDENTITY_POINT = bytes([1]) + bytes(31)
 
 ENUMERATIONS: dict[str, list[Json]] = {
     "side": ["buy", "sell"],
-    "timeInForce": ["gtc", "ioc", "post_only"],
+    "timeInForce": ["gtc", "ioc", "post_only", "fok"],
     "mode": ["per_item", "all_or_nothing"],
     "postOnly": [False, True],
 }

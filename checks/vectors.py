@@ -9,6 +9,7 @@ from nacl.signing import SigningKey
 
 import block_proofs
 import charges
+import execution_vectors
 import formats
 import links
 import transactions
@@ -121,6 +122,8 @@ def check_vectors() -> None:
         read_vectors("block_proofs.json")["blockProofs"], lambda case: verify_decisions(committee, case)
     )
     check_cases(read_vectors("history.json")["history"], lambda case: verify_page(committee, case))
+    for comparison in execution_vectors.list_comparisons(read_vectors("execution.json")["blocks"]):
+        require_equal(*comparison)
 
 
 if __name__ == "__main__":

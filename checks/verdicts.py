@@ -10,6 +10,7 @@ from exchange_verdicts import EXCHANGE_CHECKS, check_validator_sets, compare_rec
 from formats import Commit
 from history import History, describe_call
 from link_verdicts import LINK_CHECKS
+from market_verdicts import MARKET_CHECKS, has_market_rules
 from session_verdicts import SESSION_CHECKS
 
 REFUSAL_DELAY = 3.0
@@ -245,4 +246,6 @@ CHECKS: list[Check] = [
 
 
 def list_checks(history: History) -> list[Check]:
+    if has_market_rules(history):
+        return [*CHECKS, *EXCHANGE_CHECKS, *MARKET_CHECKS]
     return [*CHECKS, *EXCHANGE_CHECKS] if history.record.traders else CHECKS

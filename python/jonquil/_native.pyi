@@ -22,6 +22,9 @@ from .results import (
     NodeStatus,
     OpenOrders,
     OrderBook,
+    OrderEnd,
+    OrderHistoryPage,
+    OrderLookup,
     Parameters,
     SignedOrder,
     Trade,
@@ -52,6 +55,7 @@ class _Settings(TypedDict, total=False):
     fee: int | str
     fee_account: str
     deposit: int | str
+    step_fee: int | str
     max_state_entries: int
     max_account_orders: int
     block_interval: float
@@ -192,6 +196,7 @@ class NativeClient:
     def get_block(
         self, height: int | None = None, *, include_transaction_ids: bool = False
     ) -> Call[Block]: ...
+    def get_order(self, address: str, order_id: int) -> Call[OrderLookup]: ...
     def get_trade_keys(self, address: str) -> Call[TradeKeys]: ...
     def get_cancel_deadline(self, address: str) -> Call[CancelDeadline]: ...
     def get_parameters(self) -> Call[Parameters]: ...
@@ -208,6 +213,9 @@ class NativeClient:
     def get_account_history(
         self, address: str, *, cursor: str | None = None, limit: int = 100
     ) -> Call[HistoryPage]: ...
+    def get_order_history(
+        self, address: str, *, cursor: str | None = None, limit: int = 100
+    ) -> Call[OrderHistoryPage]: ...
     def subscribe_blocks(self, *, from_height: int | None = None) -> Call[NativeStream[Block]]: ...
     def subscribe_fees(self, *, from_height: int | None = None) -> Call[NativeStream[Update[FeeIncome]]]: ...
     def subscribe_book(self, market: int, *, depth: int = 20) -> Call[NativeStream[BookUpdate]]: ...
@@ -220,6 +228,9 @@ class NativeClient:
     def subscribe_account_fills(
         self, address: str, *, from_height: int | None = None
     ) -> Call[NativeStream[Update[AccountFill]]]: ...
+    def subscribe_order_ends(
+        self, address: str, *, from_height: int | None = None
+    ) -> Call[NativeStream[Update[OrderEnd]]]: ...
     def subscribe_confirmations(
         self, address: str, *, from_height: int | None = None
     ) -> Call[NativeStream[Update[AccountEntry]]]: ...

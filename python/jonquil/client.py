@@ -118,6 +118,7 @@ class Client(BaseClient):
     get_account = make_blocking(NativeClient.get_account)
     get_order_book = make_blocking(NativeClient.get_order_book)
     get_open_orders = make_blocking(NativeClient.get_open_orders)
+    get_order = make_blocking(NativeClient.get_order)
     get_trade_keys = make_blocking(NativeClient.get_trade_keys)
     get_cancel_deadline = make_blocking(NativeClient.get_cancel_deadline)
     get_parameters = make_blocking(NativeClient.get_parameters)
@@ -128,6 +129,7 @@ class Client(BaseClient):
     get_block = make_blocking(NativeClient.get_block)
     get_status = make_blocking(NativeClient.get_status)
     get_account_history = make_blocking(NativeClient.get_account_history)
+    get_order_history = make_blocking(NativeClient.get_order_history)
     fetch_checkpoint = make_blocking(NativeClient.fetch_checkpoint)
     subscribe_blocks = make_blocking_stream(NativeClient.subscribe_blocks)
     subscribe_fees = make_blocking_stream(NativeClient.subscribe_fees)
@@ -135,6 +137,7 @@ class Client(BaseClient):
     subscribe_book_changes = make_blocking_stream(NativeClient.subscribe_book_changes)
     subscribe_market_fills = make_blocking_stream(NativeClient.subscribe_market_fills)
     subscribe_account_fills = make_blocking_stream(NativeClient.subscribe_account_fills)
+    subscribe_order_ends = make_blocking_stream(NativeClient.subscribe_order_ends)
     subscribe_confirmations = make_blocking_stream(NativeClient.subscribe_confirmations)
 
     def __enter__(self) -> Self:
@@ -155,6 +158,7 @@ class AsyncClient(BaseClient):
     get_account = make_awaitable(NativeClient.get_account)
     get_order_book = make_awaitable(NativeClient.get_order_book)
     get_open_orders = make_awaitable(NativeClient.get_open_orders)
+    get_order = make_awaitable(NativeClient.get_order)
     get_trade_keys = make_awaitable(NativeClient.get_trade_keys)
     get_cancel_deadline = make_awaitable(NativeClient.get_cancel_deadline)
     get_parameters = make_awaitable(NativeClient.get_parameters)
@@ -165,6 +169,7 @@ class AsyncClient(BaseClient):
     get_block = make_awaitable(NativeClient.get_block)
     get_status = make_awaitable(NativeClient.get_status)
     get_account_history = make_awaitable(NativeClient.get_account_history)
+    get_order_history = make_awaitable(NativeClient.get_order_history)
     fetch_checkpoint = make_awaitable(NativeClient.fetch_checkpoint)
     subscribe_blocks = make_awaitable_stream(NativeClient.subscribe_blocks)
     subscribe_fees = make_awaitable_stream(NativeClient.subscribe_fees)
@@ -172,6 +177,7 @@ class AsyncClient(BaseClient):
     subscribe_book_changes = make_awaitable_stream(NativeClient.subscribe_book_changes)
     subscribe_market_fills = make_awaitable_stream(NativeClient.subscribe_market_fills)
     subscribe_account_fills = make_awaitable_stream(NativeClient.subscribe_account_fills)
+    subscribe_order_ends = make_awaitable_stream(NativeClient.subscribe_order_ends)
     subscribe_confirmations = make_awaitable_stream(NativeClient.subscribe_confirmations)
 
     async def __aenter__(self) -> Self:

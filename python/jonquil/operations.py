@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 Side = Literal["buy", "sell"]
-TimeInForce = Literal["gtc", "ioc", "post_only"]
+TimeInForce = Literal["gtc", "ioc", "post_only", "fok"]
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -102,7 +102,7 @@ BatchItem = Place | Replace | Cancel | CancelAll | Reduce | ScheduleCancel
 
 @dataclass(frozen=True, slots=True)
 class Batch:
-    """Executes 1 to 100 `items` in order, with no other transaction between them."""
+    """Executes 1 to 221 `items` in order, with no other transaction between them."""
 
     items: Sequence[BatchItem]
     mode: Literal["per_item", "all_or_nothing"] = "per_item"

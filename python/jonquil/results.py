@@ -177,6 +177,29 @@ class OpenOrders(Verified):
 
 
 @dataclass(frozen=True, slots=True)
+class OrderLookup(Verified):
+    order: OpenOrder | None
+    """`None` unless the order is open."""
+
+
+@dataclass(frozen=True, slots=True)
+class OrderEnd:
+    height: int
+    market: int
+    order_id: int
+    reason: Literal["filled", "cancelled", "replaced", "self_trade", "deadline", "market_closed", "dropped"]
+    remaining_quantity: int
+
+
+@dataclass(frozen=True, slots=True)
+class OrderHistoryPage(Verified):
+    entries: tuple[OrderEnd, ...]
+    """Newest first."""
+    next_cursor: str | None
+    """`None` on the last page. An earlier page may be empty."""
+
+
+@dataclass(frozen=True, slots=True)
 class TradeKey:
     key: str
     grant_id: int
@@ -261,6 +284,7 @@ class Parameters(Verified):
     block_interval_us: int
     deposit: int
     """Held in asset 0 for each new state entry."""
+    step_fee: int
     market_rules: tuple[MarketRules, ...]
     """One for each of `markets`."""
 

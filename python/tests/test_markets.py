@@ -4,7 +4,9 @@ import json
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
+from dataclasses import replace
 from decimal import Decimal
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -191,3 +193,49 @@ def test_unusable_listing_writes_no_change(exchange: Exchange) -> None:
     assert not (exchange.directory / "eth.json").exists()
     with pytest.raises(ValueError, match="at most 10 decimals"):
         exchange.list_asset("ETH", 18)
+
+
+def test_owner_learns_why_each_order_ended(exchange: Exchange) -> None:
+    exchange.list_asset("DOT")
+    client, maker, taker = exchange.client, exchange.create_trader("DOT", 9), exchange.create_trader("DOT")
+    height = client.highest_height
+    for order_id in 1, 2, 3:
+        exchange.place_order(maker, "sell", "1 DOT", f"{order_id} USDC", order_id=order_id)
+    assert exchange.place_order(taker, "buy", "1.5 DOT", "1 USDC", time_in_force="fok").reason == "not_filled"
+    assert client.get_order(maker.address, 1).order == client.get_open_orders(maker.address).orders[0]
+    assert "sell 1 USDC 1 DOT gtc" in exchange.run_command("query", "order", maker.address, "1")
+    assert len(exchange.place_order(taker, "buy", "1 DOT", "1 USDC", time_in_force="fok").fills) == 1
+    assert client.get_order(maker.address, 1).order is None
+    assert "order 1 is not open" in exchange.run_command("query", "order", maker.address, "1")
+    exchange.place_order(maker, "buy", "1 DOT", "2 USDC", order_id=4, time_in_force="ioc")
+    exchange.submit_operation(maker, jonquil.ScheduleCancel.from_timeout(0.2))
+    with client.subscribe_order_ends(maker.address, from_height=height) as stream:
+        ends = [
+            (end.order_id, end.reason) for end in islice((it for update in stream for it in update.items), 4)
+        ]
+    assert ends == [(1, "filled"), (2, "self_trade"), (4, "dropped"), (3, "deadline")]
+    output = exchange.run_command(
+        "watch", "order-ends", maker.address, f"--from-height={height}", "--count=3"
+    )
+    assert "order 3 deadline unfilled 1 DOT" in output
+    first = client.get_order_history(maker.address, limit=1)
+    second = client.get_order_history(maker.address, cursor=first.next_cursor)
+    assert [(end.order_id, end.reason) for end in first.entries + second.entries] == ends[::-1]
+    output = exchange.run_command("query", "order-history", maker.address)
+    assert output.endswith("order 1 filled unfilled 0 DOT end of the history")
+
+
+def test_largest_batch_executes_and_a_sweep_pays_for_its_steps(exchange: Exchange) -> None:
+    exchange.list_asset("ADA")
+    exchange.change_parameters(step_fee="0.0001 USDC")
+    assert exchange.client.get_parameters().step_fee == 100
+    maker, taker = exchange.create_trader("ADA", 221), exchange.create_trader("ADA")
+    place = exchange.units.build_place(
+        market="ADA", order_id=0, side="sell", price="1 USDC", quantity="1 ADA"
+    )
+    items = [replace(place, order_id=order_id) for order_id in range(222)]
+    with pytest.raises(ValueError, match="221"):
+        maker.sign_operation(jonquil.Batch(items))
+    exchange.submit_operation(maker, jonquil.Batch(items[1:]))
+    assert len(exchange.place_order(taker, "buy", "221 ADA", "1 USDC").fills) == 221
+    assert exchange.client.get_account_history(taker.address).entries[0].fee == 1000 + (221 - 16) * 100

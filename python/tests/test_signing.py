@@ -95,7 +95,7 @@ def test_limits_are_checked_before_sending() -> None:
         SIGNER.sign_operation(ORDER, memo=bytes(4097))
     with pytest.raises(ValueError, match="expires_at"):
         SIGNER.sign_operation(ORDER, lifetime=1000)
-    with pytest.raises(ValueError, match="100"):
+    with pytest.raises(ValueError, match="1 to 221 items"):
         SIGNER.sign_operation(Batch([ORDER] * 222))
     cycle: list[Any] = []
     cycle.append(Batch(cycle))

@@ -1,7 +1,7 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
-use jonquil_client::AccountEntry;
 use jonquil_client::units::Units;
+use jonquil_client::{AccountEntry, AccountOrderEnd};
 use jonquil_exchange::{Charges, MarketId, Operation, QUOTE_ASSET, Receipt};
 use serde_json::{Value, json};
 
@@ -40,6 +40,11 @@ fn format_charges(units: &Units, Charges { fee, deposit, refund }: Charges) -> S
 pub fn format_terms(units: &Units, market: MarketId, price: u64, quantity: u64) -> String {
     let quantity = units.get_quantity_unit(market).format_amount(quantity);
     format!("{quantity} at {}", units.get_price_unit(market).format_amount(price))
+}
+
+pub fn format_order_end(units: &Units, AccountOrderEnd { market, end, .. }: &AccountOrderEnd) -> String {
+    let quantity = units.get_quantity_unit(*market).format_amount(end.remaining_quantity);
+    format!("market {market}  order {}  {}  unfilled {quantity}", end.order_id, end.reason)
 }
 
 fn format_entry(

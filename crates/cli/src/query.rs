@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
 use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified, VerifiedHeader};
 use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel};
@@ -11,7 +11,7 @@ use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::account_entries::format_entries;
+use crate::account_entries::{format_entries, format_order_end};
 use crate::output::{build_row, format_table};
 use crate::parameters::format_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
@@ -34,18 +34,10 @@ pub enum QueryCommand {
     },
     /// Show the transactions that an account sent and the payments that it received, newest first
     #[command(after_help = "Example:\n  jonquil query history 1 --limit 20")]
-    History {
-        /// Address, or index of a test account
-        account: AccountName,
-        /// Continue at this entry, as printed by the previous page
-        #[arg(long, value_name = "HEIGHT:INDEX")]
-        cursor: Option<Position>,
-        /// Most entries per page
-        #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
-        limit: u32,
-        #[command(flatten)]
-        session: SessionOptions,
-    },
+    History(PageArguments),
+    /// Show how the orders of an account have ended, newest first. A page may be empty
+    #[command(after_help = "Example:\n  jonquil query order-history 1 --limit 20")]
+    OrderHistory(PageArguments),
     /// Show the best price levels of a market
     #[command(after_help = "Example:\n  jonquil query book 3 --depth 5")]
     Book {
@@ -68,6 +60,16 @@ pub enum QueryCommand {
         /// Show only this many. The pages of several commands may be of different heights [default: all]
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
         limit: Option<u32>,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show an open order. `query order-history` shows why one has ended
+    #[command(after_help = "Example:\n  jonquil query order 0 17")]
+    Order {
+        /// Address, or index of a test account
+        account: AccountName,
+        /// The ID that the account has given the order
+        order_id: OrderId,
         #[command(flatten)]
         session: SessionOptions,
     },
@@ -114,6 +116,20 @@ pub enum QueryCommand {
     },
 }
 
+#[derive(Debug, Args)]
+pub struct PageArguments {
+    /// Address, or index of a test account
+    account: AccountName,
+    /// Continue at this entry, as printed by the previous page
+    #[arg(long, value_name = "HEIGHT:INDEX")]
+    cursor: Option<Position>,
+    /// Most entries per page. For orders, an entry is one market of one block
+    #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
+    limit: u32,
+    #[command(flatten)]
+    session: SessionOptions,
+}
+
 fn build_limit_parser() -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(1..=i64::from(MAX_QUERY_LIMIT))
 }
@@ -121,9 +137,11 @@ fn build_limit_parser() -> clap::builder::RangedI64ValueParser<u32> {
 pub async fn run_query(command: QueryCommand) -> Result<()> {
     use QueryCommand::*;
     let (Account { session, .. }
-    | History { session, .. }
+    | History(PageArguments { session, .. })
+    | OrderHistory(PageArguments { session, .. })
     | Book { session, .. }
     | Orders { session, .. }
+    | Order { session, .. }
     | Keys { session, .. }
     | Parameters { session }
     | CancelDeadline { session, .. }
@@ -132,11 +150,17 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let session = &Session::new(session)?;
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
-        History { account, cursor, limit, .. } => show_history(session, account, cursor, limit).await,
+        OrderHistory(PageArguments { account, cursor, limit, .. }) => {
+            show_order_history(session, account, cursor, limit).await
+        }
+        History(PageArguments { account, cursor, limit, .. }) => {
+            show_history(session, account, cursor, limit).await
+        }
         Book { market, depth, .. } => show_book(session, &market, depth).await,
         Orders { account, after, limit, .. } => {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
         }
+        Order { account, order_id, .. } => show_order(session, account, order_id).await,
         Keys { account, .. } => show_keys(session, account).await,
         CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
         Parameters { .. } => show_parameters(session).await,
@@ -188,21 +212,46 @@ async fn show_history(
 ) -> Result<()> {
     let address = session.resolve_address(name)?;
     let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
-    let (mut value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
-    (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
+    let (value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
-    let mut text: String = headers
+    let text: String = headers
         .zip(lines)
         .map(|(header, line)| format!("{}  {}  {line}\n", header.height, header.time.to_rfc3339()))
         .collect();
-    text += &match page.next_cursor {
+    print_page(session, &header, cursor, page.next_cursor, value, text)
+}
+
+async fn show_order_history(
+    session: &Session,
+    name: AccountName,
+    cursor: Option<Position>,
+    limit: u32,
+) -> Result<()> {
+    let address = session.resolve_address(name)?;
+    let Verified { header, value: page } = session.client.get_order_history(address, cursor, limit).await?;
+    let units = session.get_output_units().await?;
+    let text =
+        page.entries.iter().map(|it| format!("{}  {}\n", it.height, format_order_end(&units, it))).collect();
+    print_page(session, &header, cursor, page.next_cursor, json!({"orderEnds": page.entries}), text)
+}
+
+fn print_page(
+    session: &Session,
+    header: &VerifiedHeader,
+    cursor: Option<Position>,
+    next_cursor: Option<Position>,
+    mut value: Value,
+    mut text: String,
+) -> Result<()> {
+    (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(next_cursor));
+    text += &match next_cursor {
         Some(cursor) => format!("next page: --cursor {cursor}"),
         None => "end of the history".to_owned(),
     };
     if cursor.is_some() {
         session.print_result(&value, text)
     } else {
-        print_latest(session, &header, value, text)
+        print_latest(session, header, value, text)
     }
 }
 
@@ -240,6 +289,16 @@ async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId
         text += &format!("next page: --after {}", last.order_id);
     }
     print_verified(session, &answer, text)
+}
+
+async fn show_order(session: &Session, name: AccountName, order_id: OrderId) -> Result<()> {
+    let Verified { header, value } =
+        session.client.get_order(session.resolve_address(name)?, order_id).await?;
+    let text = match value {
+        Some(order) => format_orders(&session.get_output_units().await?, &[order]),
+        None => format!("order {order_id} is not open"),
+    };
+    print_verified(session, &Verified { header, value: json!({"order": value}) }, text)
 }
 
 async fn show_keys(session: &Session, name: AccountName) -> Result<()> {

@@ -69,7 +69,7 @@ pub enum TransactionCommand {
         side: Side,
         #[command(flatten)]
         limit: OrderLimit,
-        /// gtc, ioc or post_only
+        /// gtc, ioc, fok or post_only
         #[arg(long, default_value = "gtc")]
         time_in_force: TimeInForce,
         #[command(flatten)]
@@ -135,7 +135,7 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
-    /// Place, replace and cancel up to 100 orders in one transaction, with a result for each
+    /// Place, replace and cancel up to 221 orders in one transaction, with a result for each
     #[command(after_help = BATCH_EXAMPLE)]
     Batch {
         /// JSON list of place, replace, reduce, cancel, cancel_all and schedule_cancel operations; - is standard input

@@ -3,12 +3,14 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
-use jonquil_client::{AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
+use jonquil_client::{
+    AccountFill, AccountOrderEnd, BookUpdate, ClientError, Stream, Verified, VerifiedHeader,
+};
 use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade};
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
-use crate::account_entries::{format_entries, format_terms};
+use crate::account_entries::{format_entries, format_order_end, format_terms};
 use crate::output::ignore_closed_output;
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::receipt::format_fill_fees;
@@ -37,6 +39,14 @@ pub enum WatchCommand {
         /// Address, or index of a test account
         #[arg(long)]
         account: Option<AccountName>,
+        #[command(flatten)]
+        options: WatchOptions,
+    },
+    /// Print each end of an order of an account, with its reason
+    #[command(after_help = "Example:\n  jonquil watch order-ends 0 --from-height 1")]
+    OrderEnds {
+        /// Address, or index of a test account
+        account: AccountName,
         #[command(flatten)]
         options: WatchOptions,
     },
@@ -73,6 +83,7 @@ pub async fn run_watch(command: WatchCommand) -> Result<()> {
     let (Blocks(options)
     | Fees(options)
     | Account { options, .. }
+    | OrderEnds { options, .. }
     | Fills { options, .. }
     | Book { options, .. }) = &command;
     let session = &Session::new(&options.session)?;
@@ -125,6 +136,10 @@ async fn watch_topic(
             let address = session.resolve_address(account.expect("clap requires --market or --account"))?;
             let stream = client.subscribe_account_fills(address, from_height).await?;
             printer.print_stream(stream, |units, _, fills| format_fills(units, fills)).await
+        }
+        WatchCommand::OrderEnds { account, .. } => {
+            let stream = client.subscribe_order_ends(session.resolve_address(account)?, from_height).await?;
+            printer.print_stream(stream, |units, _, ends| format_order_ends(units, ends)).await
         }
         WatchCommand::Book { market: ref name, .. } => {
             let market = session.resolve_market(name).await?;
@@ -213,6 +228,10 @@ fn format_fills(units: &Units, fills: Vec<AccountFill>) -> Output {
         line.trim_end().to_owned()
     };
     (json!({"fills": fills}), fills.iter().map(format_fill).collect())
+}
+
+fn format_order_ends(units: &Units, ends: Vec<AccountOrderEnd>) -> Output {
+    (json!({"orderEnds": ends}), ends.iter().map(|end| format_order_end(units, end)).collect())
 }
 
 fn format_book(units: &Units, market: MarketId, update: BookUpdate) -> Output {

@@ -62,6 +62,7 @@ pub fn build_proposal(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Proposa
             "fee" => proposal.fee = Some(convert_argument(name, &value)?),
             "fee_account" => proposal.fee_account = Some(convert_argument(name, &value)?),
             "deposit" => proposal.deposit = Some(convert_argument(name, &value)?),
+            "step_fee" => proposal.step_fee = Some(convert_argument(name, &value)?),
             "max_state_entries" => proposal.max_state_entries = Some(convert_argument(name, &value)?),
             "max_account_orders" => proposal.max_account_orders = Some(convert_argument(name, &value)?),
             "block_interval" => {

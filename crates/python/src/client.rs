@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures_util::TryFutureExt;
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, Verified, changes};
-use jonquil_types::{Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
+use jonquil_exchange::Position;
+use jonquil_types::{Address, Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -79,6 +80,31 @@ impl NativeClient {
             read_state(client.clone())
                 .map_ok(move |value| ReadResult { is_outdated: client.is_outdated(&value.header), value })
         })
+    }
+
+    /// Only the first page is a read of the latest state.
+    fn start_page_read<
+        T: Send + 'static,
+        F: Future<Output = Result<Verified<T>, ClientError>> + Send + 'static,
+    >(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        cursor: Option<&Bound<'_, PyAny>>,
+        limit: u32,
+        read_page: impl FnOnce(Client, Address, Option<Position>) -> F,
+    ) -> PyResult<Call>
+    where
+        Verified<T>: ToPython,
+    {
+        let address = convert_argument("address", address)?;
+        if limit == 0 {
+            return Err(build_value_error("limit must be at least 1, found 0"));
+        }
+        match cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()? {
+            None => self.start_read(py, |client| read_page(client, address, None)),
+            cursor => self.start_call(py, |client| read_page(client, address, cursor)),
+        }
     }
 
     fn start_stream<S: UpdateSource, F: Future<Output = Result<S, ClientError>> + Send + 'static>(
@@ -202,6 +228,18 @@ impl NativeClient {
         self.start_read(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
     }
 
+    /// Return the open order with `order_id`, or the proof that there is none.
+    fn get_order(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        order_id: &Bound<'_, PyAny>,
+    ) -> PyResult<Call> {
+        let (address, order_id) =
+            (convert_argument("address", address)?, convert_argument("order_id", order_id)?);
+        self.start_read(py, async move |client| client.get_order(address, order_id).await)
+    }
+
     /// Return the verified trade keys of the account.
     fn get_trade_keys(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
@@ -301,17 +339,24 @@ impl NativeClient {
         cursor: Option<&Bound<'_, PyAny>>,
         limit: u32,
     ) -> PyResult<Call> {
-        let address = convert_argument("address", address)?;
-        if limit == 0 {
-            return Err(build_value_error("limit must be at least 1, found 0"));
-        }
-        let cursor = cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()?;
-        self.start_call(py, async move |client| {
-            let page = client.get_account_history(address, cursor, limit).await;
-            page.map(|value| ReadResult {
-                is_outdated: cursor.is_none() && client.is_outdated(&value.header),
-                value,
-            })
+        self.start_page_read(py, address, cursor, limit, |client, address, cursor| async move {
+            client.get_account_history(address, cursor, limit).await
+        })
+    }
+
+    /// `get_account_history` for the ends of the account's orders.
+    ///
+    /// `limit` counts each market and block with a fill or an end, so a page can have more entries, or none.
+    #[pyo3(signature = (address, *, cursor=None, limit=100))]
+    fn get_order_history(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        cursor: Option<&Bound<'_, PyAny>>,
+        limit: u32,
+    ) -> PyResult<Call> {
+        self.start_page_read(py, address, cursor, limit, |client, address, cursor| async move {
+            client.get_order_history(address, cursor, limit).await
         })
     }
 
@@ -372,6 +417,20 @@ impl NativeClient {
         let address = convert_argument("address", address)?;
         self.start_stream(py, async move |client| {
             client.subscribe_account_fills(address, from_height.map(Height)).await
+        })
+    }
+
+    /// Stream the end of each order of the account, with its reason and a proof that none is missing.
+    #[pyo3(signature = (address, *, from_height=None))]
+    fn subscribe_order_ends(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        from_height: Option<u64>,
+    ) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_stream(py, async move |client| {
+            client.subscribe_order_ends(address, from_height.map(Height)).await
         })
     }
 

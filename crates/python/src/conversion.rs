@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::RetryHint;
-use jonquil_exchange::{BatchMode, FailureReason, MarketStatus, Position, Side, TimeInForce};
+use jonquil_exchange::{BatchMode, FailureReason, MarketStatus, OrderEndReason, Position, Side, TimeInForce};
 use jonquil_types::{Address, BlockId, ChainId, Hash, Height, NodePhase, Timestamp, TransactionId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
@@ -116,7 +116,7 @@ macro_rules! convert_through {
 convert_integers!(i32, u8, u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
 convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
-convert_as_text!(MarketStatus, Position, RetryHint);
+convert_as_text!(MarketStatus, OrderEndReason, Position, RetryHint);
 convert_through!(
     bool: |value| value,
     u128: |value| value,

@@ -1,8 +1,8 @@
 //! Conversions to and from the dataclasses of `operations.py` and `results.py`, by class and field name.
 
 use jonquil_client::{
-    AccountEntry, AccountFill, BookUpdate, Confirmation, HistoryPage, NodeStatus, SignedOrder,
-    TransactionLookup, Verified, VerifiedBlock,
+    AccountEntry, AccountFill, AccountOrderEnd, BookUpdate, Confirmation, HistoryPage, NodeStatus,
+    SignedOrder, TransactionLookup, Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
     Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill, LevelChange,
@@ -175,6 +175,24 @@ convert_records! {
         maker_fee: fees.maker_fee,
         maker_rebate: fees.maker_rebate,
     }
+    AccountOrderEnd: AccountOrderEnd { height, market, end } => OrderEnd {
+        height,
+        market,
+        order_id: end.order_id,
+        reason: end.reason,
+        remaining_quantity: end.remaining_quantity,
+    }
+    Verified<Option<OpenOrder>>: Verified { header, value } => OrderLookup {
+        height: header.header.height,
+        time_us: header.header.time,
+        order: value,
+    }
+    Verified<HistoryPage<AccountOrderEnd>>: Verified { header, value } => OrderHistoryPage {
+        height: header.header.height,
+        time_us: header.header.time,
+        entries: value.entries,
+        next_cursor: value.next_cursor,
+    }
     Rules: Rules(Market { market, rules, .. }) => MarketRules {
         market,
         price_scale: rules.price_scale,
@@ -246,6 +264,7 @@ convert_records! {
         max_account_orders: value.limits.max_account_orders,
         block_interval_us: value.block_interval.as_micros(),
         deposit: value.deposit,
+        step_fee: value.step_fee,
         market_rules: Vec::from_iter(value.markets.iter().copied().map(Rules)),
     }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {

@@ -74,27 +74,39 @@ fn describe_header(header: &Header, result: &ExecutionResult) -> Value {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::commit_first_block((0..TRANSACTION_COUNT as u64).map(build_transaction).collect())
+    }
+
+    pub fn commit_first_block(transactions: Vec<Transaction>) -> Self {
         let parent_id = GENESIS.compute_chain_id().to_genesis_block_id();
         let position = BlockPosition { height: Height(1), parent_id, time: START_TIME, ..Default::default() };
-        let transactions = (0..TRANSACTION_COUNT as u64).map(build_transaction).collect();
-        Self::commit_block(GENESIS_STATE.clone(), position, RulesVersion::V1, transactions)
+        let metadata = BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() };
+        Self::commit_block(GENESIS_STATE.clone(), position, metadata, transactions)
     }
 
     pub fn commit_child(&self, transactions: Vec<Transaction>) -> Self {
+        self.commit_change(transactions, None)
+    }
+
+    /// Execution checks neither the epoch nor the approvals of a change.
+    pub fn commit_change(&self, transactions: Vec<Transaction>, parameters: Option<ParameterChange>) -> Self {
+        let change = parameters.map(|it| ValidatorChange::from_parameters(&GENESIS.to_committee(), it));
+        let validator_change = change.map(|change| Arc::new(SignedChange { change, approvals: Vec::new() }));
+        let metadata =
+            BlockMetadata { rules_version: RulesVersion::V5, validator_change, ..Default::default() };
         let (parent, parent_id) = (self.block.get_header(), self.block.get_id());
         let (height, time) = (parent.height + 1, parent.time + GENESIS.block_interval);
         let position = BlockPosition { height, parent_id, time, ..Default::default() };
-        Self::commit_block(self.state.clone(), position, RulesVersion::V5, transactions)
+        Self::commit_block(self.state.clone(), position, metadata, transactions)
     }
 
     fn commit_block(
         mut state: State,
         position: BlockPosition,
-        rules_version: RulesVersion,
+        metadata: BlockMetadata,
         transactions: Vec<Transaction>,
     ) -> Self {
         let (chain_id, height) = (GENESIS.compute_chain_id(), position.height);
-        let metadata = BlockMetadata { rules_version, ..Default::default() };
         let block = Block::new(position, metadata, transactions);
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
