@@ -26,7 +26,6 @@ use jonquil_types::{
 
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-pub(crate) use self::submissions::MAX_PREFIX_LENGTH;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 

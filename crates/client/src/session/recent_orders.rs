@@ -12,8 +12,8 @@ use crate::signing::DEFAULT_WINDOW_LENGTH;
 /// 5 MB. Beyond it, the oldest orders are forgotten.
 const MAX_ORDER_COUNT: usize = 1 << 17;
 
-/// The orders that any number of signers have signed in the last 125 s, in any session or none. An order is *ahead* while
-/// the clock is before the time of its signing, so one that is post-dated on purpose is not.
+/// The orders that any number of signers have signed in the last 125 s, in any session or none. An order is *ahead* once
+/// the clock steps back before the time of its signing, so one that is post-dated on purpose is not.
 #[derive(Default)]
 pub struct RecentOrders {
     /// The time of signing, in ascending order, and the signer.
@@ -25,7 +25,8 @@ pub struct RecentOrders {
 
 impl RecentOrders {
     fn advance_clock(&mut self, now: Timestamp) {
-        if self.ahead_until <= now {
+        // Their `valid_from` can exceed that of a cancel for 5 s more, and the clock can step back again.
+        if self.ahead_until + RETENTION <= now {
             self.ahead_orders.clear();
         }
         let count = match self.orders.back() {

@@ -2,17 +2,14 @@
 
 use std::ops::Range;
 
+use jonquil_api::limits::MAX_SUBMISSION_COUNT;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::{Session, Slot, State, Verdict};
 
-/// Predecessors that one send carries for other routes and clients.
-const MAX_COPY_COUNT: usize = 31;
-/// Those of them that a node has accepted, and that gossip has therefore probably spread.
+/// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
-/// The copies with their skips, and the skip of the transaction itself.
-pub(crate) const MAX_PREFIX_LENGTH: usize = 2 * MAX_COPY_COUNT + 1;
 
 impl State {
     /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
@@ -53,10 +50,11 @@ impl Session {
         }
     }
 
-    pub(crate) fn record_acceptance(&self, transaction: &Transaction) {
-        if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
-            slot.verdict = Verdict::Accepted;
-        }
+    /// Returns whether `transaction` was retained without an acceptance.
+    pub(crate) fn record_acceptance(&self, transaction: &Transaction) -> bool {
+        let accept_slot =
+            |slot: &mut Slot| std::mem::replace(&mut slot.verdict, Verdict::Accepted) != Verdict::Accepted;
+        self.0.state.lock().retain_transaction(transaction).is_some_and(accept_slot)
     }
 
     /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with `is_invalid`.
@@ -157,7 +155,7 @@ impl Session {
         let slots = slots
             .filter(|(index, slot)| *index < MAX_ACCEPTED_COPY_COUNT || slot.verdict != Verdict::Accepted);
         let copies =
-            Vec::from_iter(slots.filter_map(|(_, slot)| slot.transaction.clone()).take(MAX_COPY_COUNT));
+            Vec::from_iter(slots.filter_map(|(_, slot)| slot.transaction.clone()).take(MAX_SUBMISSION_COUNT));
         if let Some(last) = copies.last() {
             state.last_copied = state.last_copied.max(last.get_window().valid_from);
         }

@@ -451,17 +451,51 @@ fn transactions_that_are_submitted_in_reverse_order_are_sent_in_signing_order() 
 }
 
 #[test]
-fn unsubmitted_transaction_is_skipped_after_100_ms_if_the_node_lacks_it() {
+fn unsubmitted_transaction_is_skipped_after_100_ms_or_3_s_if_only_payments_wait() {
+    for (operations, timeout, expected) in
+        [(vec![build_order(0, 1)], 100, "1"), (vec![PAYMENT], 3000, "1"), (vec![PAYMENT, CANCEL], 100, "1 2")]
+    {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.sign_operation(PAYMENT, fixture.build_window(0));
+        let refusals = vec![PredecessorMissing; operations.len()];
+        operations.into_iter().for_each(|operation| assert_eq!(fixture.submit_operation(operation), ""));
+        assert_eq!(fixture.advance_time(timeout - 5 - fixture.time), "");
+        assert_eq!(fixture.advance_time(30), expected);
+        assert_eq!(fixture.refuse_call(&refusals), format!("skip(0) {expected}"));
+        fixture.accept_call();
+        fixture.confirm_transaction(1);
+        assert_eq!(fixture.submit_transaction(0), "0");
+        fixture.refuse_call(&[InvalidTransaction]);
+        assert!(fixture.is_superseded(0, 1));
+    }
+}
+
+#[test]
+fn cancel_takes_the_unanswered_backlog_of_another_route_along_without_a_delay() {
     let mut fixture = Fixture::new(&[0]);
-    fixture.sign_operation(PAYMENT, fixture.build_window(0));
-    assert_eq!(fixture.submit_operation(PAYMENT) + &fixture.advance_time(90), "");
-    assert_eq!(fixture.advance_time(30), "1");
-    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "skip(0) 1");
-    fixture.accept_call();
-    fixture.confirm_transaction(1);
-    assert_eq!(fixture.submit_transaction(0), "0");
-    fixture.refuse_call(&[InvalidTransaction]);
-    assert!(fixture.is_superseded(0, 1));
+    (0..1024).for_each(|_| _ = fixture.submit_operation(CANCEL));
+    fixture.calls.clear();
+    fixture.route = fixture.router.add_route(&[1]);
+    let mut sends = fixture.submit_operation(CANCEL);
+    for _ in 0..2 {
+        let mut replies = vec![ACCEPTANCE; fixture.calls[0].1.len() - 1];
+        replies.push(build_refusal(PredecessorMissing));
+        assert!(replies.len() <= jonquil_api::limits::MAX_SUBMISSION_COUNT);
+        sends = fixture.answer_call(&replies);
+    }
+    assert!(sends.ends_with("1023 1024"));
+}
+
+#[test]
+fn order_stays_ahead_when_the_clock_steps_forward_and_back_again() {
+    let mut orders = RecentOrders::default();
+    let counts = [(build_order(0, 1), 7000), (PAYMENT, 100), (PAYMENT, 7200), (CANCEL, 300)].map(
+        |(operation, time)| {
+            let now = build_now(time).wall;
+            orders.record_operation(0, build_default_window(now).valid_from, &operation, now).len()
+        },
+    );
+    assert_eq!(counts, [0, 0, 0, 1]);
 }
 
 #[test]

@@ -20,6 +20,8 @@ const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
 const FEE_CHECKS_PER_TIMEOUT: u32 = 5;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
+/// Replaces it while only payments wait. Their callers store each one first, and can wait long for a database.
+const UNSUBMITTED_PAYMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an abandoned transaction is compared with the floor of its session, which other clients raise too.
 const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -30,7 +32,14 @@ impl Stream {
             .session
             .as_ref()
             .is_some_and(|session| session.is_predecessor_unsubmitted(&entry.transaction));
-        entry.submitted_at.monotonic + if must_wait { UNSUBMITTED_TIMEOUT } else { Duration::ZERO }
+        entry.submitted_at.monotonic
+            + match must_wait {
+                false => Duration::ZERO,
+                true if self.held_payment_count == self.held_ids.len() && entry.is_payment() => {
+                    UNSUBMITTED_PAYMENT_TIMEOUT
+                }
+                true => UNSUBMITTED_TIMEOUT,
+            }
     }
 }
 

@@ -1,6 +1,6 @@
 //! One unresolved transaction.
 
-use jonquil_exchange::{Payload, classify_payload};
+use jonquil_exchange::{Operation, Payload, classify_payload};
 use jonquil_types::{MonotonicTime, Now, Priority, Timestamp, Transaction};
 
 use super::StreamKey;
@@ -144,6 +144,11 @@ impl Entry {
 
     pub fn get_window_end(&self) -> MonotonicTime {
         self.convert_time(self.transaction.get_window().expires_at)
+    }
+
+    pub fn is_payment(&self) -> bool {
+        Payload::from_bytes(self.transaction.get_payload())
+            .is_ok_and(|payload| matches!(payload.operation, Operation::Transfer { .. }))
     }
 
     /// The client refuses no such transaction to limit its backlog.

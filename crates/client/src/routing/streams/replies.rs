@@ -56,21 +56,24 @@ fn get_cause(error: &ClientError) -> Cause {
 }
 
 /// The router that has the submission of `transaction` may be gone, so this one keeps the session current.
-fn record_predecessor_reply<C>(session: &Session, transaction: &Transaction, reply: Reply<C>) {
+/// Returns whether the reply is progress.
+fn record_predecessor_reply<C>(session: &Session, transaction: &Transaction, reply: Reply<C>) -> bool {
     let valid_from = transaction.get_window().valid_from;
     match reply {
         Reply::Confirmed(..) => session.record_confirmation(transaction),
-        Reply::Pending { .. } => session.record_acceptance(transaction),
+        Reply::Pending { .. } => return session.record_acceptance(transaction),
         Reply::Failed(error) => match get_cause(&error) {
             Cause::Invalid if !session.has_pending_predecessor(valid_from) => {
                 session.abandon_transaction(valid_from);
             }
             Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
-                session.record_refusal(valid_from, false)
+                session.record_refusal(valid_from, false);
+                return false;
             }
-            _ => {}
+            _ => return false,
         },
     }
+    true
 }
 
 impl<C> Streams<C> {
@@ -85,12 +88,17 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.purpose != CallPurpose::Submission, None);
+        let mut has_progress = false;
         for (item, reply) in call.items.into_iter().zip(replies) {
             let attempt @ Attempt { id, number, .. } = match item {
-                CallItem::Attempt(attempt) => attempt,
+                // The next send carries the predecessors that did not fit.
+                CallItem::Attempt(attempt) => Attempt {
+                    is_pipelined: std::mem::take(&mut has_progress) || attempt.is_pipelined,
+                    ..attempt
+                },
                 CallItem::Skip => continue,
                 CallItem::Predecessor(session, transaction) => {
-                    record_predecessor_reply(&session, &transaction, reply);
+                    has_progress |= record_predecessor_reply(&session, &transaction, reply);
                     continue;
                 }
             };

@@ -10,7 +10,7 @@ use super::entry::{Entry, State};
 use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, EndpointIndex, RouteId, TICK_INTERVAL};
-use crate::session::{MAX_PREFIX_LENGTH, Session};
+use crate::session::Session;
 
 /// The interval between the copies of one transaction grows to this many times `resend_timeout`.
 const MAX_COPY_INTERVAL_FACTOR: u32 = 4;
@@ -54,9 +54,9 @@ impl Call {
         self.transactions.push(transaction);
     }
 
-    /// Whether one more attempt fits, with its skips and predecessors.
+    /// Whether one more attempt fits, behind one more predecessor, each with a skip.
     pub(in crate::routing) fn has_space(&self) -> bool {
-        self.items.len() + MAX_PREFIX_LENGTH < MAX_SUBMISSION_COUNT && self.byte_count < MAX_SUBMISSION_BYTES
+        self.items.len() + 4 <= MAX_SUBMISSION_COUNT && self.byte_count < MAX_SUBMISSION_BYTES
     }
 }
 
@@ -226,6 +226,9 @@ impl<C> Streams<C> {
                 session.abandon_unsubmitted(gap.clone());
             }
             for copy in session.copy_transactions(gap) {
+                if !call.has_space() {
+                    break;
+                }
                 call.push_transaction(
                     CallItem::Predecessor(session.clone(), copy.clone()),
                     copy,
