@@ -140,7 +140,24 @@ class Burn:
     amount: int
 
 
-Operation = Transfer | BatchItem | Batch | GrantKey | RevokeKey | Mint | Burn
+@dataclass(frozen=True, slots=True, kw_only=True)
+class GrantAllowance:
+    """Lets `account` spend up to `limit` of the signer's asset 0 on fees and deposits."""
+
+    account: str
+    limit: int
+
+
+@dataclass(frozen=True, slots=True)
+class RevokeAllowance:
+    """The outstanding deposits still return to the signer."""
+
+    account: str
+
+
+Operation = (
+    Transfer | BatchItem | Batch | GrantKey | RevokeKey | Mint | Burn | GrantAllowance | RevokeAllowance
+)
 
 
 @dataclass(frozen=True, slots=True)

@@ -36,6 +36,7 @@ pub mod methods {
     pub const GET_ORDER_BOOK: &str = "getOrderBook";
     pub const GET_ORDER: &str = "getOrder";
     pub const GET_ORDER_HISTORY: &str = "getOrderHistory";
+    pub const GET_ALLOWANCE: &str = "getAllowance";
     pub const GET_OPEN_ORDERS: &str = "getOpenOrders";
     pub const GET_TRADE_KEYS: &str = "getTradeKeys";
     pub const GET_CANCEL_DEADLINE: &str = "getCancelDeadline";

@@ -111,6 +111,13 @@ define_read_parameters!(GetOrderParameters {
     pub proof_only: bool,
 });
 
+define_read_parameters!(GetAllowanceParameters {
+    pub address: Address,
+    pub sponsor: Address,
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
 define_read_parameters!(GetOpenOrdersParameters {
     pub address: Address,
     /// Exclusive: the last order ID of the previous page.

@@ -16,7 +16,7 @@ use crate::links::check_consecutive;
 use crate::topics::verify_topic;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, VerifiedHeader, Verifier};
 
-/// A committed transaction that the account sent, or a successful transfer to it.
+/// A committed transaction that the account sent or sponsored, or a successful transfer to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccountEntry {
     pub confirmation: Confirmation,
@@ -24,7 +24,7 @@ pub struct AccountEntry {
     /// The operation and the memo. `None` if the payload is malformed, as the receipt then says.
     pub payload: Option<Payload>,
     pub receipt: Receipt,
-    /// What the account has paid, which is nothing for a transfer to it. `None` for a transaction that it sent before
+    /// What the account has paid, which is nothing unless it is the payer. `None` for a transaction that it sent before
     /// rules version 5, whose blocks state no charges.
     pub charges: Option<Charges>,
     pub link: Link,
@@ -110,7 +110,7 @@ impl Verifier {
             let link = linked.find_link(&transaction, address);
             let link = link.ok_or(VerificationError::WrongSubject("a transaction of another account"))?;
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
-            let charges = if linked.get_sender(&transaction) == address {
+            let charges = if linked.get_payer(&transaction) == address {
                 let page = charge_pages.get(&get_charges_topic(confirmation.index));
                 let page = page.ok_or(VerificationError::MissingMember("charges"))?;
                 Charges::from_page(page, confirmation.index).map_err(QueryError::from)?

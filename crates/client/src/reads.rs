@@ -2,14 +2,14 @@
 
 use jonquil_api::locks::Mutex;
 use jonquil_api::{
-    BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
+    BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetAllowanceParameters, GetBlockParameters,
     GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
     NodeStatus, StateResult, TransactionResult, methods,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, MAX_QUERY_LIMIT,
-    MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query, TradeKeys,
-    TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, Allowance, AllowanceQuery, CancelDeadline,
+    CancelDeadlineQuery, MAX_QUERY_LIMIT, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery,
+    OrderId, Query, TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
 use serde::Serialize;
@@ -63,6 +63,25 @@ impl Client {
     /// Returns every key that can trade for `address`.
     pub async fn get_trade_keys(&self, address: Address) -> Result<Verified<TradeKeys>, ClientError> {
         self.read_account_state(methods::GET_TRADE_KEYS, address, TradeKeysQuery { address }).await
+    }
+
+    /// Returns what `sponsor` has granted to `address`.
+    pub async fn get_allowance(
+        &self,
+        address: Address,
+        sponsor: Address,
+    ) -> Result<Verified<Option<Allowance>>, ClientError> {
+        let build_parameters = |min_height, known_heights| GetAllowanceParameters {
+            address,
+            sponsor,
+            proof_only: true,
+            min_height,
+            known_heights,
+        };
+        let query = AllowanceQuery { address, sponsor };
+        let Verified { header, value } =
+            self.read_state(methods::GET_ALLOWANCE, query, build_parameters).await?;
+        Ok(Verified { header, value: value.allowance })
     }
 
     /// Returns the deadline of the last [`ScheduleCancel`](jonquil_exchange::Operation::ScheduleCancel) of `address`.

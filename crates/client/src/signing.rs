@@ -20,6 +20,7 @@ pub struct TransactionSigner {
     key: SigningKey,
     pub(crate) chain_id: ChainId,
     pub(crate) delegation: Option<Delegation>,
+    sponsor: Option<Address>,
 }
 
 /// Signs in one explicit client session, which its clones share. Its transactions execute in the order of signing, and
@@ -94,13 +95,24 @@ pub(crate) fn encode_payload(payload: &Payload) -> Result<Vec<u8>, PayloadError>
 
 impl TransactionSigner {
     pub fn new(key: SigningKey, chain_id: ChainId) -> Self {
-        Self { key, chain_id, delegation: None }
+        Self { key, chain_id, delegation: None, sponsor: None }
     }
 
     /// Makes [`Self::sign_operation`] sign as a trade key. The grant ID is in the receipt of the grant and in
     /// the answer of [`Client::get_trade_keys`](crate::Client::get_trade_keys).
     pub fn with_delegation(self, delegation: Delegation) -> Self {
         Self { delegation: Some(delegation), ..self }
+    }
+
+    /// Makes `sponsor` pay the fees and deposits of the signed operations, while its allowance lasts. The session stays
+    /// the same.
+    pub fn with_sponsor(self, sponsor: Address) -> Self {
+        Self { sponsor: Some(sponsor), ..self }
+    }
+
+    /// Returns what [`Self::sign_operation`] signs.
+    pub fn build_payload(&self, operation: Operation, memo: &[u8]) -> Payload {
+        Payload { sponsor: self.sponsor, delegation: self.delegation, operation, memo: memo.to_vec() }
     }
 
     /// Returns the account that the signed operations act for.
@@ -127,7 +139,7 @@ impl TransactionSigner {
         memo: &[u8],
         lifetime: Duration,
     ) -> Result<Transaction, SigningError> {
-        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        let payload = self.build_payload(operation, memo);
         let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
         let transaction = match registry::reserve_default_position(self, reserve_window) {
             Some(reservation) => reservation?.sign_payload(&bytes)?,
@@ -143,7 +155,7 @@ impl TransactionSigner {
         memo: &[u8],
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+        let payload = self.build_payload(operation, memo);
         self.sign_payload(&payload, draw_random_number(), window).inspect(record_signing)
     }
 
@@ -219,7 +231,7 @@ impl SessionSigner {
         if self.process_id != std::process::id() {
             return Err(SigningError::InheritedSession);
         }
-        let payload = Payload { delegation: self.signer.delegation, operation, memo: memo.to_vec() };
+        let payload = self.signer.build_payload(operation, memo);
         let bytes = encode_payload(&payload)?;
         let transaction = self.session.reserve_position(select_window)?.sign_payload(&bytes)?;
         self.signer.track_orders(&payload, transaction).inspect(record_signing)

@@ -63,7 +63,9 @@ impl Shard {
         for (operation, window) in
             self.orders.record_operation(signer_id, valid_from, &payload.operation, now)
         {
-            let bytes = Payload { delegation: payload.delegation, ..operation.into() }.to_bytes();
+            let bytes =
+                Payload { sponsor: payload.sponsor, delegation: payload.delegation, ..operation.into() }
+                    .to_bytes();
             // A repeated cancel gets the same transaction, which costs one fee.
             let digest = hash_parts(&[&window.valid_from.0.to_le_bytes(), &bytes]);
             let cancel = signer.sign_bytes(&bytes, u64::from_le_bytes(digest.0.as_chunks().0[0]), window)?;

@@ -52,7 +52,14 @@ impl Ledger<'_, '_> {
     /// Returns the first list of the current signer from the key with `order_id` and `valid_from` on.
     fn seek_alias_id(&mut self, order_id: OrderId, valid_from: Option<Timestamp>) -> Option<AliasId> {
         let grant_id = self.order_origin.grant_id;
+        if self.signer_without_aliases == Some((self.account, grant_id)) {
+            return None;
+        }
         let prefix = build_alias_prefix(self.account, grant_id);
+        if self.overlay.iter_prefix(&prefix, &prefix).next().is_none() {
+            self.signer_without_aliases = Some((self.account, grant_id));
+            return None;
+        }
         let start = build_alias_key(self.account, AliasId { grant_id, order_id, valid_from });
         self.overlay.iter_prefix(&prefix, &start).next().map(|(key, _)| AliasId::decode_key(key))
     }
@@ -162,6 +169,7 @@ impl Ledger<'_, '_> {
             self.delete_alias(entry, old_alias);
         }
         if let Some((alias, aliased)) = alias {
+            self.signer_without_aliases = None;
             self.update_aliased_orders(entry.owner, alias, |orders| {
                 orders.drain(..usize::from(orders.is_full()));
                 orders.push(AliasedOrder { order_id: entry.order_id, ..aliased });
@@ -231,6 +239,9 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Replace { market, order_id, new_order_id, .. } => {
                 let is_voided = self.voided_orders.find_reason(market, new_order_id).is_some();
                 let aliased = self.ledger.find_aliased_orders(Some(market), order_id);
+                if !has_failed && aliased.is_empty() && inherited.is_none() {
+                    return self.ledger.end_aliases(new_order_id);
+                }
                 let named = self.ledger.find_order(market, order_id);
                 let named = named
                     .filter(|order| has_failed && inherited.is_none() && !self.ledger.is_later_order(*order));

@@ -76,6 +76,7 @@ impl TransactionContext<'_, '_, '_> {
             }
             Err((item_index, reason)) => {
                 self.ledger.overlay.roll_back_to_savepoint();
+                self.ledger.signer_without_aliases = None;
                 self.ledger.trades.truncate(trade_count);
                 self.ledger.order_ends.truncate(end_count);
                 let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;

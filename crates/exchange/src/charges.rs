@@ -20,7 +20,7 @@ const FIRST_CHARGES_TOPIC: EventTopic = 2 << MarketId::BITS;
 /// Transactions whose [`Charges`] share a topic, and so a proof.
 const CHARGES_PAGE_LENGTH: u32 = 256;
 
-/// What one transaction has cost the account that it acted for, in asset 0.
+/// What one transaction has cost its payer, in asset 0.
 #[serde_as]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charges {

@@ -5,7 +5,7 @@
 use borsh::BorshDeserialize;
 
 use crate::batch::{BATCH_OPERATION_TAG, MAX_BATCH_ITEMS};
-use crate::payload::read_delegation;
+use crate::payload::read_prefixes;
 use crate::{BatchMode, Operation, TimeInForce};
 
 /// Matches or cancels that a transaction is guaranteed if any of its items can take a step.
@@ -40,7 +40,7 @@ pub fn compute_cost(payload: &[u8]) -> u32 {
 
 /// Returns `None` only for a payload that does not decode.
 fn read_cost(mut bytes: &[u8]) -> Option<u32> {
-    read_delegation(&mut bytes).ok()?;
+    read_prefixes(&mut bytes).ok()?;
     let mut item_count = 1;
     if bytes.starts_with(&[BATCH_OPERATION_TAG]) {
         (_, _, item_count) = <(u8, BatchMode, u32)>::deserialize(&mut bytes).ok()?;

@@ -9,10 +9,10 @@ use crate::book::NewOrder;
 use crate::execution::require_condition;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    Balance, BalanceDeposit, ENTRY_DEPOSIT_TAG, LevelId, Order, QueueEntry, build_balance_key,
+    Balance, BalanceDeposit, Deposit, ENTRY_DEPOSIT_TAG, LevelId, Order, QueueEntry, build_balance_key,
     concatenate_parts, encode_trimmed,
 };
-use crate::{AssetId, FailureReason, MAX_ORDER_ALIASES, Operation, QUOTE_ASSET, Side};
+use crate::{Allowance, AssetId, FailureReason, MAX_ORDER_ALIASES, Operation, QUOTE_ASSET, Side};
 
 /// The default deposit of a new network is its fee times this.
 pub const DEFAULT_DEPOSIT_FEE_COUNT: u64 = 100;
@@ -20,6 +20,8 @@ pub const DEFAULT_DEPOSIT_FEE_COUNT: u64 = 100;
 pub const ORDER_DEPOSIT_COUNT: u64 = 4 + MAX_ORDER_ALIASES as u64;
 /// The grant and the record of its deposit.
 pub const TRADE_KEY_DEPOSIT_COUNT: u64 = 2;
+/// The allowance and the record of its deposit.
+pub const ALLOWANCE_DEPOSIT_COUNT: u64 = 2;
 /// The deadline, its queue entry and the record of its deposit.
 pub const DEADLINE_DEPOSIT_COUNT: u64 = 3;
 
@@ -31,7 +33,9 @@ impl Operation {
             Self::Place { .. } | Self::Replace { .. } => ORDER_DEPOSIT_COUNT + 1,
             Self::GrantKey { .. } => TRADE_KEY_DEPOSIT_COUNT + 1,
             Self::ScheduleCancel { .. } => DEADLINE_DEPOSIT_COUNT,
+            Self::GrantAllowance { .. } => ALLOWANCE_DEPOSIT_COUNT + 1,
             Self::Cancel { .. }
+            | Self::RevokeAllowance { .. }
             | Self::CancelAll { .. }
             | Self::Batch { .. }
             | Self::RevokeKey { .. }
@@ -46,32 +50,40 @@ impl Ledger<'_, '_> {
         self.deposit.saturating_mul(entry_count)
     }
 
-    /// Takes `amount` from the current account, or fails and writes nothing.
+    /// Takes `amount` from the current payer, or fails and writes nothing.
     pub(crate) fn pay_deposit(&mut self, amount: u128) -> Result<(), FailureReason> {
-        let is_covered = self.get_balance(self.account, QUOTE_ASSET).free >= amount;
+        let is_covered = self.get_payer_funds() >= amount;
         require_condition(is_covered, FailureReason::InsufficientDeposit).map(|()| self.hold_deposit(amount))
     }
 
-    /// The caller has checked that the free balance of the current account covers `amount`.
+    /// The caller has checked that the funds of the current payer cover `amount`.
     fn hold_deposit(&mut self, amount: u128) {
         let (credit, debit) = (Balance { free: 0, held: amount }, Balance { free: amount, held: 0 });
-        self.change_balance(self.account, QUOTE_ASSET, credit, debit);
+        self.change_balance(self.get_payer(), QUOTE_ASSET, credit, debit);
+        self.update_allowance(self.account, self.sponsor, |it| Allowance {
+            deposits: it.deposits + amount as u64,
+            ..it
+        });
         self.deposit_change += amount as i128;
     }
 
-    fn refund_deposit(&mut self, payer: Address, amount: u64) {
+    fn refund_deposit(&mut self, owner: Address, Deposit { amount, payer }: Deposit) {
         let (credit, debit) =
             (Balance { free: amount.into(), held: 0 }, Balance { free: 0, held: amount.into() });
-        self.change_balance(payer, QUOTE_ASSET, credit, debit);
-        if payer == self.account {
+        self.change_balance(payer.unwrap_or(owner), QUOTE_ASSET, credit, debit);
+        self.update_allowance(owner, payer, |allowance| allowance.apply_refund(amount));
+        if payer.unwrap_or(owner) == self.get_payer() {
             self.deposit_change -= i128::from(amount);
         }
     }
 
-    /// Records that the current account has paid `amount` for the entry with `key`.
+    /// Records that the current payer has paid `amount` for the entry of the current account with `key`.
     pub(crate) fn record_entry_deposit(&mut self, key: &[u8], amount: u64) {
         if amount > 0 {
-            self.put_entry(&concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]), &amount);
+            self.put_entry(
+                &concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]),
+                &Deposit { amount, payer: self.sponsor },
+            );
         }
     }
 
@@ -79,28 +91,33 @@ impl Ledger<'_, '_> {
     pub(crate) fn delete_and_refund_entry(&mut self, key: &[u8]) {
         self.overlay.delete_value(key);
         let record_key = concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]);
-        if let Some(amount) = self.get_entry(&record_key) {
+        if let Some(deposit) = self.get_entry(&record_key) {
             self.overlay.delete_value(&record_key);
-            self.refund_deposit(self.account, amount);
+            self.refund_deposit(self.account, deposit);
         }
     }
 
     fn needs_balance_deposit(&self, address: Address, asset: AssetId) -> bool {
-        self.deposit > 0 && self.overlay.get_value(&build_balance_key(address, asset)).is_none()
+        self.deposit > 0 && !self.has_balance(address, asset)
     }
 
-    /// Creates an empty balance, whose deposit the caller has checked that the current account can pay. That of asset 0
-    /// has the heads of the account's lists, so it is permanent and needs no record.
-    fn open_balance(&mut self, address: Address, asset: AssetId) {
-        let payer = (address != self.account).then_some(self.account);
+    /// The caller takes the deposit. The balance of asset 0 has the heads of the account's lists, so it is permanent and
+    /// needs no record of that.
+    pub(crate) fn put_empty_balance(&mut self, address: Address, asset: AssetId) {
+        let payer = Some(self.get_payer()).filter(|payer| *payer != address);
         let record = BalanceDeposit { amount: self.deposit, bid_count: 0, payer };
         let suffix = if asset == QUOTE_ASSET { Default::default() } else { encode_trimmed(&record) };
         self.overlay.put_value(&build_balance_key(address, asset), &Balance::default().encode_value(&suffix));
+    }
+
+    /// Creates an empty balance, whose deposit the caller has checked that the current payer can pay.
+    fn open_balance(&mut self, address: Address, asset: AssetId) {
+        self.put_empty_balance(address, asset);
         self.hold_deposit(self.deposit.into());
     }
 
-    /// Makes the current account pay for the balances that `recipient` lacks to receive `asset`. It fails, and writes
-    /// nothing, unless the account can then still send `amount` of `asset`.
+    /// Makes the current payer pay for the balances that `recipient` lacks to receive `asset`. It fails, and writes
+    /// nothing, unless the current account can then still send `amount` of `asset`.
     pub(crate) fn open_recipient_balances(
         &mut self,
         recipient: Address,
@@ -113,10 +130,10 @@ impl Ledger<'_, '_> {
         if deposit > 0 {
             let remainder = self.get_balance(self.account, asset).free.checked_sub(amount.into());
             let remainder = remainder.ok_or(FailureReason::InsufficientBalance)?;
-            let available = if asset == QUOTE_ASSET {
+            let available = if asset == QUOTE_ASSET && self.sponsor.is_none() {
                 remainder
             } else {
-                self.get_balance(self.account, QUOTE_ASSET).free
+                self.get_payer_funds()
             };
             require_condition(available >= deposit, FailureReason::InsufficientDeposit)?;
             assets.into_iter().flatten().for_each(|asset| self.open_balance(recipient, asset));
@@ -130,7 +147,11 @@ impl Ledger<'_, '_> {
 
     /// Returns what an order holds of the funds that also pay fees and deposits.
     fn compute_payer_hold(&self, level: LevelId, quantity: u64) -> u128 {
-        if level.side == Side::Buy { self.compute_hold(level, quantity).1 } else { 0 }
+        if level.side == Side::Buy && self.sponsor.is_none() {
+            self.compute_hold(level, quantity).1
+        } else {
+            0
+        }
     }
 
     /// Returns the most of those funds that `order` takes, without fees.
@@ -140,12 +161,14 @@ impl Ledger<'_, '_> {
             + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()))
     }
 
-    pub(crate) fn read_order_refund(&self, order: Order) -> u128 {
+    /// Returns what the end of `order` refunds to `payer`, which is `None` for its owner.
+    pub(crate) fn read_order_refund(&self, order: Order, payer: Option<Address>) -> u64 {
         let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit.into()
+        let deposit = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit;
+        if deposit.payer == payer { deposit.amount } else { 0 }
     }
 
-    /// Checks that the current account can pay the deposits of `order` beside its hold, once `replaced` is cancelled.
+    /// Checks that the current payer can pay the deposits of `order` beside its hold, once `replaced` is cancelled.
     pub(crate) fn check_order_deposit(
         &self,
         order: NewOrder,
@@ -154,12 +177,13 @@ impl Ledger<'_, '_> {
         if self.deposit == 0 {
             return Ok(());
         }
-        let shortfall = self.compute_order_funds(order).saturating_sub(self.get_payer_funds());
-        let covers_shortfall = |old: Order| {
-            self.compute_payer_hold(old.level, old.quantity) + self.read_order_refund(old) >= shortfall
+        let required = self.compute_order_funds(order);
+        let is_covered_without = |old: Order| {
+            let funds = self.compute_refunded_funds(self.read_order_refund(old, self.sponsor));
+            funds + self.compute_payer_hold(old.level, old.quantity) >= required
         };
         require_condition(
-            shortfall == 0 || replaced.is_some_and(covers_shortfall),
+            self.get_payer_funds() >= required || replaced.is_some_and(is_covered_without),
             FailureReason::InsufficientDeposit,
         )
     }
@@ -173,18 +197,18 @@ impl Ledger<'_, '_> {
     }
 
     /// Takes the deposit for a new order of the current account at `level`, and returns it.
-    pub(crate) fn pay_order_deposit(&mut self, level: LevelId) -> u64 {
+    pub(crate) fn pay_order_deposit(&mut self, level: LevelId) -> Deposit {
         let amount = self.compute_deposit(ORDER_DEPOSIT_COUNT);
         if amount > 0 {
             self.hold_deposit(amount.into());
             self.change_bid_count(self.account, level, 1);
         }
-        amount
+        Deposit { amount, payer: self.sponsor.filter(|_| amount > 0) }
     }
 
-    pub(crate) fn refund_order_deposit(&mut self, owner: Address, level: LevelId, amount: u64) {
-        if amount > 0 {
-            self.refund_deposit(owner, amount);
+    pub(crate) fn refund_order_deposit(&mut self, owner: Address, level: LevelId, deposit: Deposit) {
+        if deposit.amount > 0 {
+            self.refund_deposit(owner, deposit);
             self.change_bid_count(owner, level, -1);
         }
     }
@@ -216,7 +240,7 @@ impl Ledger<'_, '_> {
                 self.find_balance_deposit(address, asset)
             {
                 self.overlay.delete_value(&build_balance_key(address, asset));
-                self.refund_deposit(payer.unwrap_or(address), amount);
+                self.refund_deposit(address, Deposit { amount, payer });
             }
         }
     }

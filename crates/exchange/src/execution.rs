@@ -91,8 +91,12 @@ impl Exchange {
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
             batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let requests =
-                Vec::from_iter(batch.iter().map(|item| Request::for_version(item, ledger.rules_version)));
+            let mut requests = Vec::from_iter(batch.iter().map(Request::new));
+            for (request, transaction) in requests.iter_mut().zip(batch) {
+                if needs_later_rules(transaction.get_payload(), ledger.rules_version) {
+                    request.payload = Err(FailureReason::MalformedPayload);
+                }
+            }
             ledger.prefetch_requests(&requests);
             for (request, transaction) in requests.iter().zip(batch) {
                 select_transaction(transaction, &mut || {
@@ -178,15 +182,6 @@ impl<'a> Request<'a> {
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
     }
-
-    /// Earlier rules cannot decode what was added later.
-    fn for_version(transaction: &'a Transaction, rules_version: RulesVersion) -> Self {
-        let mut request = Self::new(transaction);
-        if needs_later_rules(transaction.get_payload(), rules_version) {
-            request.payload = Err(FailureReason::MalformedPayload);
-        }
-        request
-    }
 }
 
 fn execute_request(
@@ -195,8 +190,8 @@ fn execute_request(
     request: &Request,
 ) -> Result<Receipt, FailureReason> {
     ledger.was_state_full = ledger.is_account_limit_reached();
-    let (owner, is_authorized) = ledger.find_payer(request);
-    ledger.account = owner;
+    let (owner, is_authorized) = ledger.find_account(request);
+    ledger.select_payer(request, (owner, is_authorized));
     let is_fee_paid = ledger.pay_fee(parameters.fee);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
     let is_removal = || request.payload.as_ref().is_ok_and(|payload| payload.operation.is_removal());
@@ -319,6 +314,8 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
             Operation::GrantKey { key } => self.ledger.grant_key(owner, key),
             Operation::RevokeKey { key } => self.ledger.revoke_key(owner, key),
+            Operation::GrantAllowance { account, limit } => self.ledger.grant_allowance(account, limit),
+            Operation::RevokeAllowance { account } => self.ledger.revoke_allowance(account),
             Operation::ScheduleCancel { deadline } => match self.voided_orders.find_deadline_reason() {
                 None => self.ledger.schedule_cancel(deadline),
                 // A later one has executed, which would have replaced this deadline anyway.
@@ -413,8 +410,9 @@ impl TransactionContext<'_, '_, '_> {
         let (asset, hold) = rules.compute_hold(level, quantity);
         let released = replaced.map_or(0, |(_, old)| rules.compute_hold(old.level, old.quantity).1);
         let available = self.ledger.get_balance(owner, asset).free + released;
-        let covers_hold =
-            |(_, old)| asset == QUOTE_ASSET && hold <= available + self.ledger.read_order_refund(old);
+        let covers_hold = |(_, old)| {
+            asset == QUOTE_ASSET && hold <= available + u128::from(self.ledger.read_order_refund(old, None))
+        };
         require_condition(
             hold <= available || replaced.is_some_and(covers_hold),
             FailureReason::InsufficientBalance,

@@ -70,7 +70,9 @@ pub enum FailureReason {
     TooManyOrders,
     #[error("a trade key cannot send this operation")]
     ForbiddenOperation,
-    #[error("the free balance of asset 0 does not cover the deposit for the new state entries")]
+    #[error(
+        "the free balance of asset 0, or the allowance, does not cover the deposit for the new state entries"
+    )]
     InsufficientDeposit,
     #[error(
         "the signer has no account and cannot get one, so the transaction is in no history and voids nothing"
@@ -84,6 +86,10 @@ pub enum FailureReason {
     MarketClosed,
     #[error("the book cannot fill the whole quantity of the fill-or-kill order")]
     NotFilled,
+    #[error("the account has no allowance of the signer")]
+    AllowanceNotFound,
+    #[error("an account cannot sponsor itself")]
+    SelfAllowance,
     /// A reason of a later release, with its code. That is 255 if only its name was received.
     #[error("reason {0}, which this release does not know")]
     Unknown(u8),
@@ -122,6 +128,8 @@ const KNOWN_REASONS: &[(FailureReason, &str)] = &[
     (FailureReason::MarketCancelOnly, "market_cancel_only"),
     (FailureReason::MarketClosed, "market_closed"),
     (FailureReason::NotFilled, "not_filled"),
+    (FailureReason::AllowanceNotFound, "allowance_not_found"),
+    (FailureReason::SelfAllowance, "self_allowance"),
 ];
 
 impl FailureReason {

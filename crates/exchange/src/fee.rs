@@ -5,9 +5,10 @@ use jonquil_types::Address;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::order_index::list_orders;
-use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key};
+use crate::schema::{InlineBytes, Order, build_allowance_key, build_grant_key, build_order_key};
 use crate::{
-    BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET, Receipt,
+    Allowance, BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET,
+    Receipt,
 };
 
 /// Aliases that the search for one transaction's removal reads. Nobody pays for that search.
@@ -21,17 +22,23 @@ struct RemovalSearch {
 }
 
 impl Operation {
-    /// Whether the operation can only remove orders or a trade key.
+    /// Whether the operation can only remove orders, a trade key or an allowance.
     pub fn is_removal(&self) -> bool {
         let is_removal_item = |item: &Self| {
-            matches!(item, Self::Cancel { .. } | Self::CancelAll { .. } | Self::RevokeKey { .. })
+            matches!(
+                item,
+                Self::Cancel { .. }
+                    | Self::CancelAll { .. }
+                    | Self::RevokeKey { .. }
+                    | Self::RevokeAllowance { .. }
+            )
         };
         self.get_items().iter().all(is_removal_item)
     }
 }
 
 impl Receipt {
-    /// Whether the removal with this receipt has removed an order or a trade key.
+    /// Whether the removal with this receipt has removed an entry.
     pub(crate) fn has_removed_entry(&self) -> bool {
         let is_effective = |result: &Self| {
             matches!(result, Self::Success { .. } | Self::CancelledAll { order_count: 1.., .. })
@@ -41,9 +48,9 @@ impl Receipt {
 }
 
 impl Ledger<'_, '_> {
-    /// Returns the account that pays for `request`, and whether the signer is authorized. The account pays the fee
-    /// of an authorized trade key. Any other signer pays its own.
-    pub fn find_payer(&self, &Request { signer, ref payload, .. }: &Request) -> (Address, bool) {
+    /// Returns the account that `request` acts for, and whether the signer is authorized. An unauthorized trade key
+    /// acts for its own account, and so pays its own fee.
+    pub fn find_account(&self, &Request { signer, ref payload, .. }: &Request) -> (Address, bool) {
         match payload.as_ref().ok().and_then(|payload| payload.delegation) {
             None => (signer, true),
             Some(Delegation { account, grant_id })
@@ -55,17 +62,44 @@ impl Ledger<'_, '_> {
         }
     }
 
-    /// Returns what the payer of the current transaction can spend on fees and deposits.
-    pub fn get_payer_funds(&self) -> u128 {
-        self.get_balance(self.account, QUOTE_ASSET).free
+    /// Takes the result of [`Self::find_account`]. A transaction whose sponsor cannot pay the fee has none, so that a
+    /// revocation stops no cancel.
+    pub fn select_payer(&mut self, request: &Request, (account, is_authorized): (Address, bool)) {
+        self.account = account;
+        let sponsor = request.payload.as_ref().ok().and_then(|payload| payload.sponsor);
+        self.sponsor =
+            sponsor.filter(|it| is_authorized && self.find_sponsor_funds(*it, 0) >= Some(self.fee.into()));
     }
 
-    /// Returns false, and writes nothing, if the payer's funds are below `amount`.
+    pub fn get_payer(&self) -> Address {
+        self.sponsor.unwrap_or(self.account)
+    }
+
+    /// Returns what the payer of the current transaction can spend on fees and deposits.
+    pub fn get_payer_funds(&self) -> u128 {
+        self.compute_refunded_funds(0)
+    }
+
+    /// Returns [`Self::get_payer_funds`] after `refund` for an entry of the current account.
+    pub fn compute_refunded_funds(&self, refund: u64) -> u128 {
+        match self.sponsor {
+            Some(sponsor) => {
+                self.find_sponsor_funds(sponsor, refund).expect("only the sponsor deletes its allowance")
+            }
+            None => self.get_balance(self.account, QUOTE_ASSET).free + u128::from(refund),
+        }
+    }
+
+    /// Returns false, and writes nothing, if the payer's balance is below `amount`. The caller has checked an allowance.
     pub fn pay_fee(&mut self, amount: u64) -> bool {
-        let is_paid =
-            amount == 0 || self.transfer_amount(self.account, self.fee_account, QUOTE_ASSET, amount).is_ok();
-        self.paid_fee += if is_paid { amount } else { 0 };
-        is_paid
+        if amount > 0
+            && self.transfer_amount(self.get_payer(), self.fee_account, QUOTE_ASSET, amount).is_err()
+        {
+            return false;
+        }
+        self.update_allowance(self.account, self.sponsor, |it| Allowance { fees: it.fees + amount, ..it });
+        self.paid_fee += amount;
+        true
     }
 
     pub fn has_paid_fee(&self) -> bool {
@@ -106,6 +140,9 @@ impl Ledger<'_, '_> {
             }
             Operation::RevokeKey { key } => {
                 self.get_grant_id(owner, key).map(|_| build_grant_key(owner, key))
+            }
+            Operation::RevokeAllowance { account } => {
+                self.find_allowance(account, owner).map(|_| build_allowance_key(account, owner))
             }
             _ => None,
         }

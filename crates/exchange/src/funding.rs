@@ -3,7 +3,7 @@
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State};
-use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
+use jonquil_types::{Address, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts};
 
 use crate::budget::MAX_PAID_STEPS;
 use crate::execution::Request;
@@ -76,6 +76,23 @@ fn add_debit(
     if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
         debits.changed_grants.insert((*signer, key));
     }
+    if let Some(sponsor) = payload.sponsor {
+        let account = payload.delegation.map_or(*signer, |delegation| delegation.account);
+        for address in [sponsor, derive_allowance_address(account, sponsor)] {
+            *debits.amounts.entry(address).or_default() += charges;
+        }
+    }
+    if let Operation::GrantAllowance { account, .. } | Operation::RevokeAllowance { account } =
+        payload.operation
+    {
+        *debits.amounts.entry(derive_allowance_address(account, *signer)).or_default() +=
+            u128::from(u64::MAX);
+    }
+}
+
+/// Returns the address under which the debits of an allowance are summed.
+fn derive_allowance_address(account: Address, sponsor: Address) -> Address {
+    PublicKey(hash_parts(&[&account.0, &sponsor.0]).0)
 }
 
 pub(crate) fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
@@ -98,10 +115,15 @@ fn check_bounds(
     let (transactions, mut debits) = (block.get_transactions(), BlockDebits::for_block(block));
     let mut balances = HashMap::with_capacity(transactions.len());
     let mut verdicts = Vec::with_capacity(transactions.len());
-    visit_requests(ledger, transactions, |ledger, request, payer| {
+    let sum_ancestors =
+        |address| ancestors.iter().map(|(_, debits)| debits.get_amount(&address)).sum::<u128>();
+    visit_requests(ledger, transactions, rates.fee, |ledger, request| {
+        let payer = ledger.get_payer();
         let balance = *balances.entry(payer).or_insert_with(|| {
-            let debit: u128 = ancestors.iter().map(|(_, debits)| debits.get_amount(&payer)).sum();
-            ledger.get_balance(payer, QUOTE_ASSET).free.saturating_sub(debit)
+            ledger.get_balance(payer, QUOTE_ASSET).free.saturating_sub(sum_ancestors(payer))
+        });
+        let is_allowed = read_allowance(ledger).is_none_or(|(address, amount)| {
+            u128::from(amount) >= sum_ancestors(address) + debits.get_amount(&address) + u128::from(rates.fee)
         });
         let is_grant_changed = |Delegation { account, .. }| {
             let mut all_debits = ancestors.iter().map(|(_, debits)| *debits).chain([&debits]);
@@ -109,26 +131,40 @@ fn check_bounds(
         };
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
         let is_covered = request.is_skip || balance >= debits.get_amount(&payer) + u128::from(rates.fee);
-        verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
+        verdicts.push(is_covered && is_allowed && !delegation.is_some_and(is_grant_changed));
         add_debit(&mut debits, rates, request);
     });
     verdicts
 }
 
-/// Calls `visit` with each of `transactions` and its payer, and overlaps the cache misses of the balances.
+/// Returns the address and the available amount of the allowance that pays for the current transaction.
+fn read_allowance(ledger: &Ledger) -> Option<(Address, u64)> {
+    let (account, sponsor) = (ledger.account, ledger.sponsor?);
+    Some((
+        derive_allowance_address(account, sponsor),
+        ledger.find_allowance(account, sponsor)?.get_available_amount(),
+    ))
+}
+
+/// Calls `visit` with each of `transactions` once its payer is selected, and overlaps the cache misses of the balances.
 fn visit_requests(
     ledger: &mut Ledger,
     transactions: &[impl std::borrow::Borrow<Transaction>],
-    mut visit: impl FnMut(&mut Ledger, &Request, Address),
+    fee: u64,
+    mut visit: impl FnMut(&mut Ledger, &Request),
 ) {
+    ledger.fee = fee;
     for batch in transactions.chunks(PREFETCH_BATCH_LENGTH) {
         batch.iter().for_each(|item| item.borrow().prefetch_header());
         let requests = batch.iter().map(|item| Request::new(item.borrow()));
-        let requests: Vec<_> = requests.map(|request| (ledger.find_payer(&request).0, request)).collect();
+        let requests: Vec<_> = requests.map(|request| (ledger.find_account(&request), request)).collect();
         ledger
             .overlay
-            .prefetch_keys(requests.iter().map(|(payer, _)| build_balance_key(*payer, QUOTE_ASSET)));
-        requests.iter().for_each(|(payer, request)| visit(ledger, request, *payer));
+            .prefetch_keys(requests.iter().map(|((account, _), _)| build_balance_key(*account, QUOTE_ASSET)));
+        for (account, request) in &requests {
+            ledger.select_payer(request, *account);
+            visit(ledger, request);
+        }
     }
 }
 
@@ -139,21 +175,22 @@ pub(crate) fn get_fee(state: &State) -> u64 {
 pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
     let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
     let mut items = Vec::with_capacity(transactions.len());
-    visit_requests(&mut Ledger::new(&mut overlay), transactions, |ledger, request, payer| {
-        let payload = request.payload.as_ref().ok().filter(|_| ledger.find_payer(request).1);
+    visit_requests(&mut Ledger::new(&mut overlay), transactions, get_fee(state), |ledger, request| {
+        let (payer, allowance) = (ledger.get_payer(), read_allowance(ledger));
+        let payload = request.payload.as_ref().ok().filter(|_| ledger.find_account(request).1);
         let operation = payload.map(|payload| &payload.operation);
         let transfer_amount = match operation {
+            _ if allowance.is_some() => 0,
             Some(&Operation::Transfer { asset: QUOTE_ASSET, to, amount }) if to != payer => amount,
             Some(&Operation::Burn { asset: QUOTE_ASSET, amount }) => amount,
             _ => 0,
         };
         let balance = ledger.get_balance(payer, QUOTE_ASSET).free;
         let grant_id = payload.and_then(|payload| payload.delegation).map_or(0, |it| it.grant_id);
-        (ledger.account, ledger.order_origin) =
-            (payer, OrderOrigin { valid_from: request.valid_from, grant_id });
+        ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         let removed_key = operation.and_then(|operation| ledger.find_removed_key(operation));
         let removal = removed_key.map(|key| hash_parts(&[&key]));
-        items.push(Funding { payer, balance, transfer_amount, removal });
+        items.push(Funding { payer, balance, transfer_amount, removal, allowance });
     });
     items
 }

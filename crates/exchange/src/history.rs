@@ -1,5 +1,8 @@
 //! Which accounts have a transaction in their history, and the links that its receipt carries for them.
 
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{Address, Block, Height, Receipts, RulesVersion, Transaction};
 
@@ -15,6 +18,20 @@ pub struct LinkedReceipt {
     pub sender_link: Option<Link>,
     /// Only a successful transfer or mint to another account has one: a failed one could pass for a payment.
     pub recipient_link: Option<Link>,
+    /// Only if the sponsor has paid, which then has no link as a recipient. It has no tag, so that every other receipt
+    /// keeps the encoding that released clients decode.
+    #[borsh(serialize_with = "write_trailing_link", deserialize_with = "read_trailing_link")]
+    pub sponsor_link: Option<Link>,
+}
+
+fn write_trailing_link(link: &Option<Link>, writer: &mut impl io::Write) -> io::Result<()> {
+    link.map_or(Ok(()), |link| link.serialize(writer))
+}
+
+fn read_trailing_link(reader: &mut impl Read) -> io::Result<Option<Link>> {
+    let mut first_byte = [0];
+    let is_present = reader.read(&mut first_byte)? > 0;
+    is_present.then(|| Link::deserialize_reader(&mut first_byte.chain(reader))).transpose()
 }
 
 /// The receipts of a block so far. A later transaction can change a link, so they are encoded at the end.
@@ -22,9 +39,15 @@ pub(crate) struct ReceiptList {
     height: Height,
     /// Each with its sender.
     receipts: Vec<(LinkedReceipt, Address)>,
+    /// By index of the transaction.
+    sponsors: BTreeMap<usize, Address>,
 }
 
 impl Request<'_> {
+    fn get_sponsor(&self) -> Option<Address> {
+        self.payload.as_ref().ok()?.sponsor
+    }
+
     /// Returns the account that the transaction acts for, and the other account whose history may have it.
     fn get_accounts(&self, failure: Option<FailureReason>) -> (Address, Option<Address>) {
         let Ok(payload) = &self.payload else { return (self.signer, None) };
@@ -32,7 +55,7 @@ impl Request<'_> {
             Some(FailureReason::UnauthorizedKey) => true,
             // Earlier rules give either receipt to an operation that they cannot decode, and a reader does not know the version.
             Some(FailureReason::MalformedPayload | FailureReason::InsufficientFee) => {
-                payload.operation.get_min_rules_version() > RulesVersion::V1
+                payload.sponsor.is_some() || payload.operation.get_min_rules_version() > RulesVersion::V1
             }
             _ => false,
         };
@@ -57,7 +80,10 @@ impl Request<'_> {
 pub fn iter_named_accounts(transaction: &Transaction) -> impl Iterator<Item = Address> + use<> {
     let request = Request::new(transaction);
     let (sender, recipient) = request.get_accounts(None);
-    std::iter::once(request.signer).chain((sender != request.signer).then_some(sender)).chain(recipient)
+    std::iter::once(request.signer)
+        .chain((sender != request.signer).then_some(sender))
+        .chain(recipient)
+        .chain(request.get_sponsor())
 }
 
 impl LinkedReceipt {
@@ -65,15 +91,22 @@ impl LinkedReceipt {
         borsh::from_slice(bytes).map_err(|_| DecodeError("receipt"))
     }
 
-    /// Returns the account that `transaction`, whose receipt this is, has acted for. It has paid the charges.
-    pub fn get_sender(&self, transaction: &Transaction) -> Address {
-        Request::new(transaction).get_accounts(self.receipt.get_failure_reason()).0
+    /// Returns the account that has paid the charges of `transaction`, whose receipt this is: its sponsor, or else the
+    /// account that it has acted for.
+    pub fn get_payer(&self, transaction: &Transaction) -> Address {
+        let request = Request::new(transaction);
+        self.sponsor_link
+            .and(request.get_sponsor())
+            .unwrap_or_else(|| request.get_accounts(self.receipt.get_failure_reason()).0)
     }
 
     /// Returns `None` unless `transaction`, whose receipt this is, is in the history of `address`.
     pub fn find_link(&self, transaction: &Transaction, address: Address) -> Option<Link> {
-        let (sender, recipient) = Request::new(transaction).get_accounts(self.receipt.get_failure_reason());
-        if address == sender {
+        let request = Request::new(transaction);
+        let (sender, recipient) = request.get_accounts(self.receipt.get_failure_reason());
+        if self.sponsor_link.and(request.get_sponsor()) == Some(address) {
+            self.sponsor_link
+        } else if address == sender {
             self.sender_link
         } else {
             self.recipient_link.filter(|_| recipient == Some(address))
@@ -83,7 +116,11 @@ impl LinkedReceipt {
 
 impl ReceiptList {
     pub fn new(block: &Block) -> Self {
-        Self { height: block.get_height(), receipts: Vec::with_capacity(block.get_transactions().len()) }
+        Self {
+            height: block.get_height(),
+            receipts: Vec::with_capacity(block.get_transactions().len()),
+            sponsors: BTreeMap::new(),
+        }
     }
 
     pub fn push_receipt(
@@ -97,7 +134,10 @@ impl ReceiptList {
         let failure = receipt.get_failure_reason();
         let (sender, recipient) = request.get_accounts(failure);
         let recipient = recipient.filter(|_| failure.is_none() || ledger.has_version_3());
-        let [sender_link, recipient_link] = [Some(sender), recipient].map(|address| {
+        let sponsor = ledger.sponsor;
+        self.sponsors.extend(sponsor.map(|sponsor| (self.receipts.len(), sponsor)));
+        let addresses = [Some(sender), recipient.filter(|_| recipient != sponsor), sponsor];
+        let [sender_link, recipient_link, sponsor_link] = addresses.map(|address| {
             let address = address?;
             let link = ledger.append_entry(AccountList::History, address, position, false).or_else(|| {
                 let may_create = if ledger.has_version_5() {
@@ -112,18 +152,29 @@ impl ReceiptList {
             }
             Some(link)
         });
-        self.receipts.push((LinkedReceipt { receipt, sender_link, recipient_link }, sender));
+        self.receipts.push((LinkedReceipt { receipt, sender_link, recipient_link, sponsor_link }, sender));
     }
 
     pub fn push_skip(&mut self, request: &Request) {
-        let receipt =
-            LinkedReceipt { receipt: Receipt::EMPTY_SUCCESS, sender_link: None, recipient_link: None };
+        let receipt = LinkedReceipt {
+            receipt: Receipt::EMPTY_SUCCESS,
+            sender_link: None,
+            recipient_link: None,
+            sponsor_link: None,
+        };
         self.receipts.push((receipt, request.signer));
     }
 
     fn supersede_link(&mut self, index: usize, address: Address) {
-        let (LinkedReceipt { sender_link, recipient_link, .. }, sender) = &mut self.receipts[index];
-        let link = if *sender == address { sender_link.as_mut() } else { recipient_link.as_mut() };
+        let (LinkedReceipt { sender_link, recipient_link, sponsor_link, .. }, sender) =
+            &mut self.receipts[index];
+        let link = if *sender == address {
+            sender_link.as_mut()
+        } else if self.sponsors.get(&index) == Some(&address) {
+            sponsor_link.as_mut()
+        } else {
+            recipient_link.as_mut()
+        };
         link.expect("the head of a history is a transaction with a link").is_last = false;
     }
 

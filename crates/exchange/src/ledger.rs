@@ -12,7 +12,9 @@ use crate::schema::{
     Balance, LevelId, MARKET_RULES_TAG, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key,
     decode_value, encode_inline,
 };
-use crate::{AssetId, FailureReason, Market, MarketId, OrderEnd, QUOTE_ASSET, Side, StateLimits, Trade};
+use crate::{
+    AssetId, FailureReason, GrantId, Market, MarketId, OrderEnd, QUOTE_ASSET, Side, StateLimits, Trade,
+};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -21,6 +23,8 @@ pub struct Ledger<'a, 'state> {
     /// By market and side: no level has a lower price rank. It saves the search for the best level of most
     /// orders, and affects no result.
     min_price_ranks: Vec<[u64; 2]>,
+    /// An account and a grant that have no alias. It saves repeated seeks, and affects no result.
+    pub signer_without_aliases: Option<(Address, GrantId)>,
     /// The listed markets that the block has read, indexed by market number.
     markets: Vec<Option<Market>>,
     /// The index in the block of the transaction that is executing.
@@ -36,6 +40,8 @@ pub struct Ledger<'a, 'state> {
     pub deadlines: DeadlineSummary,
     /// The account that the current transaction acts for.
     pub account: Address,
+    /// The account that pays the charges of the current transaction instead.
+    pub sponsor: Option<Address>,
     /// The origin of the orders of the current transaction.
     pub order_origin: OrderOrigin,
     /// The open orders that `account` has gained in the current transaction, and that its stored count lacks.
@@ -51,7 +57,7 @@ pub struct Ledger<'a, 'state> {
     pub fee_account: Address,
     /// The fee that the current transaction has paid, with that for its steps.
     pub paid_fee: u64,
-    /// The deposits that `account` has paid in the current transaction, less those refunded to it.
+    /// The deposits that the payer has paid in the current transaction, less those refunded to it.
     pub deposit_change: i128,
     /// The balances that the end of the current transaction deletes if they have a deposit and are unused.
     pub emptied_balances: Vec<(Address, AssetId)>,
@@ -63,6 +69,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             overlay,
             min_price_ranks: Vec::new(),
             markets: Vec::new(),
+            signer_without_aliases: None,
             transaction_index: 0,
             trades: Vec::new(),
             order_ends: Vec::new(),
@@ -74,6 +81,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             block_time: Timestamp(0),
             deadlines: DeadlineSummary::default(),
             account: PublicKey([0; 32]),
+            sponsor: None,
             order_origin: OrderOrigin::default(),
             order_count_change: 0,
             was_state_full: false,
@@ -152,6 +160,10 @@ impl<'a, 'state> Ledger<'a, 'state> {
 
     pub fn get_balance(&self, address: Address, asset: AssetId) -> Balance {
         Balance::decode_stored(self.overlay.get_value(&build_balance_key(address, asset))).0
+    }
+
+    pub fn has_balance(&self, address: Address, asset: AssetId) -> bool {
+        self.overlay.get_value(&build_balance_key(address, asset)).is_some()
     }
 
     /// Adds `credit` to a balance and subtracts `debit`, which the caller has checked that it covers.

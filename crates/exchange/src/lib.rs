@@ -36,6 +36,7 @@ mod query;
 mod receipt;
 mod schema;
 mod settings;
+mod sponsors;
 mod state_limits;
 mod step_fees;
 mod supply;
@@ -65,6 +66,7 @@ pub use payload::*;
 pub use query::*;
 pub use receipt::*;
 pub use settings::*;
+pub use sponsors::*;
 pub use state_limits::*;
 pub use trade_keys::*;
 

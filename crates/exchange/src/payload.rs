@@ -1,4 +1,4 @@
-//! The payload of a transaction: an optional delegation, one operation and a memo, in Borsh.
+//! The payload of a transaction: an optional sponsor, an optional delegation, one operation and a memo, in Borsh.
 //!
 //! A new operation is a new variant at the end of [`Operation`]; existing encodings never change.
 
@@ -16,6 +16,8 @@ use crate::batch::{BATCH_OPERATION_TAG, MAX_VERSION_4_BATCH_ITEMS, read_batch_li
 pub const MAX_MEMO_BYTES: usize = 4096;
 /// The first byte of a payload that starts with a [`Delegation`]. No operation has this index.
 const DELEGATION_TAG: u8 = 255;
+/// The same for the address of a sponsor, which precedes a delegation.
+const SPONSOR_TAG: u8 = 254;
 
 pub type AssetId = u16;
 /// Market `m` trades asset `m + 1` against asset 0.
@@ -146,6 +148,15 @@ pub enum Operation {
         #[serde_as(as = "DisplayFromStr")]
         amount: u64,
     },
+    /// Lets `account` spend up to `limit` of the signer's asset 0 on fees and deposits. It replaces an earlier
+    /// allowance, whose outstanding deposits still count.
+    GrantAllowance {
+        account: Address,
+        #[serde_as(as = "DisplayFromStr")]
+        limit: u64,
+    },
+    /// The outstanding deposits still return to the signer.
+    RevokeAllowance { account: Address },
 }
 
 /// States that the signer is a trade key of `account`, and acts for it.
@@ -160,6 +171,9 @@ pub struct Delegation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
+    /// The account that pays the fee and the deposits, if its allowance and its balance cover the fee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sponsor: Option<Address>,
     /// `None` if the signer acts for its own account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delegation: Option<Delegation>,
@@ -172,6 +186,7 @@ pub struct Payload {
 /// A [`Payload`] that borrows its memo.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PayloadView<'a> {
+    pub sponsor: Option<Address>,
     pub delegation: Option<Delegation>,
     pub operation: Operation,
     pub memo: &'a [u8],
@@ -229,6 +244,8 @@ impl Operation {
             | Self::Batch { .. }
             | Self::GrantKey { .. }
             | Self::ScheduleCancel { .. }
+            | Self::GrantAllowance { .. }
+            | Self::RevokeAllowance { .. }
             | Self::RevokeKey { .. } => None,
         }
     }
@@ -260,7 +277,10 @@ impl Operation {
             Self::Batch { items, .. } if items.len() <= MAX_VERSION_4_BATCH_ITEMS => {
                 items.iter().map(Self::get_min_rules_version).fold(RulesVersion::V1, Ord::max)
             }
-            Self::Batch { .. } | Self::Place { time_in_force: TimeInForce::Fok, .. } => RulesVersion::V5,
+            Self::Batch { .. }
+            | Self::GrantAllowance { .. }
+            | Self::RevokeAllowance { .. }
+            | Self::Place { time_in_force: TimeInForce::Fok, .. } => RulesVersion::V5,
             Self::Reduce { .. } | Self::ScheduleCancel { .. } | Self::Mint { .. } | Self::Burn { .. } => {
                 RulesVersion::V2
             }
@@ -276,6 +296,7 @@ impl Operation {
                 | Self::ScheduleCancel { .. }
                 | Self::Reduce { .. }
                 | Self::RevokeKey { .. }
+                | Self::RevokeAllowance { .. }
                 | Self::Place { time_in_force: TimeInForce::PostOnly, .. }
                 | Self::Replace { post_only: true, .. }
         )
@@ -284,6 +305,9 @@ impl Operation {
 
 impl BorshSerialize for Payload {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(sponsor) = self.sponsor {
+            BorshSerialize::serialize(&(SPONSOR_TAG, sponsor), writer)?;
+        }
         if let Some(delegation) = self.delegation {
             BorshSerialize::serialize(&(DELEGATION_TAG, delegation), writer)?;
         }
@@ -298,25 +322,31 @@ impl Payload {
 
     /// Decodes `bytes`, with the checks of [`check_payload`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PayloadError> {
-        let PayloadView { delegation, operation, memo } = decode_payload(bytes)?;
-        Ok(Self { delegation, operation, memo: memo.to_vec() })
+        let PayloadView { sponsor, delegation, operation, memo } = decode_payload(bytes)?;
+        Ok(Self { sponsor, delegation, operation, memo: memo.to_vec() })
     }
 }
 
 impl From<Operation> for Payload {
     fn from(operation: Operation) -> Self {
-        Self { delegation: None, operation, memo: Vec::new() }
+        Self { sponsor: None, delegation: None, operation, memo: Vec::new() }
     }
 }
 
-pub(crate) fn read_delegation(bytes: &mut &[u8]) -> io::Result<Option<Delegation>> {
-    let Some(rest) = bytes.strip_prefix(&[DELEGATION_TAG]) else { return Ok(None) };
+fn read_tagged<T: BorshDeserialize>(bytes: &mut &[u8], tag: u8) -> io::Result<Option<T>> {
+    let Some(rest) = bytes.strip_prefix(&[tag]) else { return Ok(None) };
     *bytes = rest;
     BorshDeserialize::deserialize(bytes).map(Some)
 }
 
+/// Reads the sponsor and the delegation.
+#[inline]
+pub(crate) fn read_prefixes(bytes: &mut &[u8]) -> io::Result<(Option<Address>, Option<Delegation>)> {
+    Ok((read_tagged(bytes, SPONSOR_TAG)?, read_tagged(bytes, DELEGATION_TAG)?))
+}
+
 fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
-    let delegation = read_delegation(&mut bytes)?;
+    let (sponsor, delegation) = read_prefixes(&mut bytes)?;
     let (operation, memo_length): (Operation, u32) = BorshDeserialize::deserialize(&mut bytes)?;
     if memo_length as usize != bytes.len() {
         return Err(io::Error::other(format!(
@@ -324,16 +354,16 @@ fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
             bytes.len()
         )));
     }
-    Ok(PayloadView { delegation, operation, memo: bytes })
+    Ok(PayloadView { sponsor, delegation, operation, memo: bytes })
 }
 
-/// Whether the untrusted `bytes` start with an operation that `rules_version` cannot decode, whatever follows it.
+/// Whether the untrusted `bytes` start with anything that `rules_version` cannot decode, whatever follows it.
 pub(crate) fn needs_later_rules(mut bytes: &[u8], rules_version: RulesVersion) -> bool {
     let is_later = |operation: Operation| operation.get_min_rules_version() > rules_version;
     rules_version < RulesVersion::V5
-        && read_delegation(&mut bytes)
-            .and_then(|_| BorshDeserialize::deserialize(&mut bytes))
-            .is_ok_and(is_later)
+        && read_prefixes(&mut bytes).is_ok_and(|(sponsor, _)| {
+            sponsor.is_some() || BorshDeserialize::deserialize(&mut bytes).is_ok_and(is_later)
+        })
 }
 
 /// Decodes and checks a payload without copying its memo.

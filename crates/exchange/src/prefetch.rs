@@ -6,8 +6,8 @@ use jonquil_types::Address;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::schema::{
-    InlineBytes, Level, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_head_page_key,
-    build_order_count_key, build_order_key,
+    InlineBytes, Level, LevelId, Order, QueueEntry, build_allowance_key, build_balance_key, build_grant_key,
+    build_head_page_key, build_order_count_key, build_order_key,
 };
 use crate::{Operation, OrderId, QUOTE_ASSET, TimeInForce};
 
@@ -72,6 +72,9 @@ impl Ledger<'_, '_> {
             let owner = payload.delegation.map_or(*signer, |delegation| delegation.account);
             keys.extend(payload.delegation.map(|_| build_grant_key(owner, *signer)));
             keys.push(build_balance_key(owner, QUOTE_ASSET));
+            if let Some(sponsor) = payload.sponsor {
+                keys.extend([build_allowance_key(owner, sponsor), build_balance_key(sponsor, QUOTE_ASSET)]);
+            }
             let items = payload.operation.get_items();
             if !self.is_version_1() {
                 let grant_id = payload.delegation.map_or(0, |delegation| delegation.grant_id);

@@ -26,10 +26,11 @@
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
 //! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
-//! | `21 ‖ key` | The deposit of the trade key or the deadline with that key as a `u64`, which its account has paid |
+//! | `21 ‖ key` | The [`Deposit`] of the trade key, deadline or allowance with that key |
 //! | `22` | The accounts that signers have got in a row without room for one, as a `u64` |
 //! | `23 ‖ market` | Nothing. It exists until the orders of a closed market are cancelled |
 //! | `24 ‖ address ‖ market ‖ order_id` | Nothing. An account with an index has one for each open order |
+//! | `25 ‖ address ‖ sponsor` | [`Allowance`](crate::Allowance) |
 //! | From `240` on | Reserved for consensus |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
@@ -74,6 +75,7 @@ pub const ENTRY_DEPOSIT_TAG: u8 = 21;
 pub const RESERVE_ACCOUNT_COUNT_KEY: &[u8] = &[22];
 pub const CLOSING_MARKET_TAG: u8 = 23;
 const ORDER_INDEX_TAG: u8 = 24;
+const ALLOWANCE_TAG: u8 = 25;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -156,8 +158,15 @@ pub type OrderAliases = ArrayVec<AliasId, MAX_ORDER_ALIASES>;
 pub struct OrderExtension {
     /// Encoded after their count as a `u8`.
     pub aliases: OrderAliases,
-    /// What the owner has paid for the entries of the order.
-    pub deposit: u64,
+    /// For all entries of the order.
+    pub deposit: Deposit,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Deposit {
+    pub amount: u64,
+    /// `None` for the owner of the entry.
+    pub payer: Option<Address>,
 }
 
 /// The open orders of an account. `has_index` is encoded only if it is set.
@@ -245,6 +254,10 @@ pub fn build_grant_counters_key(account: Address) -> InlineBytes {
 
 pub fn build_order_count_key(owner: Address) -> InlineBytes {
     concatenate_parts(&[&[ORDER_COUNT_TAG], &owner.0])
+}
+
+pub fn build_allowance_key(account: Address, sponsor: Address) -> InlineBytes {
+    concatenate_parts(&[&[ALLOWANCE_TAG], &account.0, &sponsor.0])
 }
 
 pub fn build_index_prefix(owner: Address, market: MarketId) -> InlineBytes {
@@ -364,7 +377,7 @@ impl QueueEntry {
         let mut padded = bytes.chain(io::repeat(0));
         let aliases =
             (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect();
-        OrderExtension { aliases, deposit: u64::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT) }
+        OrderExtension { aliases, deposit: Deposit::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT) }
     }
 }
 

@@ -51,6 +51,7 @@ fn balances_exceed_64_bits_and_an_overflowing_order_changes_nothing() {
 fn a_rejected_payload_fails_and_pays_the_fee() {
     let build_transfer = |to, memo_length| {
         Payload {
+            sponsor: None,
             delegation: None,
             operation: Operation::Transfer { to, asset: 0, amount: 1 },
             memo: vec![7; memo_length],
@@ -151,8 +152,12 @@ fn genesis_rejects_invalid_parameters_and_allocations() {
 
 #[test]
 fn encodings_are_pinned() {
-    let payload =
-        Payload { delegation: None, operation: build_order(91, Side::Sell, 258, 7), memo: vec![0xab] };
+    let payload = Payload {
+        sponsor: None,
+        delegation: None,
+        operation: build_order(91, Side::Sell, 258, 7),
+        memo: vec![0xab],
+    };
     let expected_bytes = "01 0000 5b00000000000000 01 0201000000000000 0700000000000000 00 01000000 ab";
     assert_eq!(hex::encode(payload.to_bytes()), expected_bytes.replace(' ', ""));
     let operation = json!({"op": "place", "market": 0, "orderId": "91", "side": "sell", "price": "258",

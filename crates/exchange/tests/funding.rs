@@ -20,7 +20,7 @@ fn funding_names_the_payer_and_an_existing_removal() {
     chain.commit_operations([(1, Operation::GrantKey { key }), (1, build_order(7, Side::Buy, 5, 15))]);
     let read_funding = |grant_id: Option<u64>, operation| {
         let delegation = grant_id.map(|grant_id| Delegation { account: owner, grant_id });
-        let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
+        let payload = Payload { sponsor: None, delegation, operation, memo: Vec::new() }.to_bytes();
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
         let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
         Exchange::read_funding(&chain.state, &[verified])[0]
@@ -71,7 +71,34 @@ fn draw_request(rng: &mut ChaCha8Rng) -> (u64, Payload) {
     };
     let delegation =
         (kind > 2 && rng.random_ratio(1, 3)).then_some(Delegation { account: other, grant_id: 1 });
-    (signer, Payload { delegation, operation, memo: Vec::new() })
+    (signer, Payload { sponsor: None, delegation, operation, memo: Vec::new() })
+}
+
+/// As [`draw_request`]. With `has_sponsors`, it also draws allowances and sponsored transactions.
+fn draw_any_request(rng: &mut ChaCha8Rng, has_sponsors: bool) -> (u64, Payload) {
+    let (signer, payload) = draw_request(rng);
+    match has_sponsors.then(|| rng.random_range(0..10)) {
+        None | Some(0..2) => (signer, payload),
+        Some(2) => (1, Operation::RevokeAllowance { account: get_address(signer) }.into()),
+        Some(3 | 4) => (
+            1,
+            Operation::GrantAllowance { account: get_address(signer), limit: rng.random_range(1..60) }.into(),
+        ),
+        _ => (signer, Payload { sponsor: Some(get_address(1)), ..payload }),
+    }
+}
+
+/// Seeds from 2,000 on have deposits, and from 4,000 on one rich sponsor and alternately no deposits.
+fn build_seeded_chain(seed: u64) -> Chain {
+    if seed < 4000 {
+        return build_small_chain(if seed < 2000 { 0 } else { 3 });
+    }
+    Chain::with_deposit(
+        FEE,
+        StateLimits::DEFAULT,
+        seed % 2,
+        [(1, 0, 200), (2, 1, 100), (3, 0, 20), (3, 1, 100)],
+    )
 }
 
 #[test]
@@ -79,10 +106,11 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
     let read_fees =
         |chain: &Chain| chain.run_query(AccountQuery { address: get_address(0) }).get_balance(0).free;
     let (mut dropped_count, mut prepaid_count) = (0, 0);
-    for seed in 0..4000 {
+    for seed in 0..8000 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = build_small_chain(if seed < 2000 { 0 } else { 3 });
-        let mut draw_requests = || Vec::from_iter((0..rng.random_range(0..10)).map(|_| draw_request(rng)));
+        let mut chain = build_seeded_chain(seed);
+        let mut draw_requests =
+            || Vec::from_iter((0..rng.random_range(0..10)).map(|_| draw_any_request(rng, seed >= 4000)));
         chain.commit_operations(draw_requests());
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
@@ -105,11 +133,11 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
 #[test]
 fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
     let mut kept_count = 0;
-    for seed in 0..4000 {
+    for seed in 0..8000 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = build_small_chain(if seed < 2000 { 0 } else { 3 });
-        chain.commit_operations(Vec::from_iter((0..5).map(|_| draw_request(rng))));
-        let draft = chain.build_block(Vec::from_iter((0..10).map(|_| draw_request(rng))));
+        let mut chain = build_seeded_chain(seed);
+        chain.commit_operations(Vec::from_iter((0..5).map(|_| draw_any_request(rng, seed >= 4000))));
+        let draft = chain.build_block(Vec::from_iter((0..10).map(|_| draw_any_request(rng, seed >= 4000))));
         let pairs = draft.get_transactions().iter().zip(Exchange::find_uncertain(&chain.state, &[], &draft));
         let kept = pairs.filter(|(_, is_uncertain)| !is_uncertain && rng.random_ratio(3, 4));
         let block = chain.build_raw_block(kept.map(|(item, _)| item.clone()).collect());

@@ -43,6 +43,7 @@ enum Entry {
     GrantCounter,
     TradeKey(Address),
     Deadline,
+    Allowance(Address),
 }
 
 #[derive(Clone, Default)]
@@ -65,8 +66,12 @@ struct Model {
     is_version_5: bool,
     /// The parameter, which only version 5 applies.
     deposit: u64,
-    /// The deposit of the newest order with each owner and ID. It counts only while that order is open.
-    order_deposits: BTreeMap<(Address, OrderId), i128>,
+    /// The payer and the deposit of the newest order with each owner and ID. It counts only while that order is open.
+    order_deposits: BTreeMap<(Address, OrderId), (Address, i128)>,
+    /// By account and sponsor.
+    allowances: BTreeMap<(Address, Address), Allowance>,
+    /// That of the current transaction, if it pays.
+    sponsor: Option<Address>,
     /// The payer and the amount, which is not 0.
     entry_deposits: BTreeMap<(Address, Entry), (Address, i128)>,
     /// Those of the transactions of the current block.
@@ -148,7 +153,10 @@ impl Model {
         let mut orders =
             Vec::from_iter(self.orders.extract_if(.., |(owner, order)| is_selected(*owner, order)));
         orders.sort_by_key(|(_, it)| if it.side == Side::Buy { (0, !it.price) } else { (1, it.price) });
-        orders.iter().for_each(|&(owner, order)| self.record_end(owner, order, reason));
+        for &(owner, order) in &orders {
+            self.restore_allowance(owner, self.order_deposits[&(owner, order.order_id)]);
+            self.record_end(owner, order, reason);
+        }
         orders.len()
     }
 
@@ -184,27 +192,58 @@ impl Model {
     }
 
     fn sum_deposits(&self, payer: Address) -> i128 {
-        let orders = self.orders.iter().filter(|(owner, _)| *owner == payer);
-        let entries = self.entry_deposits.values().filter(|it| it.0 == payer).map(|it| it.1);
-        orders.map(|(_, order)| self.order_deposits[&(payer, order.order_id)]).chain(entries).sum()
+        let orders = self.orders.iter().map(|(owner, order)| &self.order_deposits[&(*owner, order.order_id)]);
+        orders.chain(self.entry_deposits.values()).filter(|it| it.0 == payer).map(|it| it.1).sum()
     }
 
-    /// Does nothing if the entry exists.
-    fn create_entry(&mut self, payer: Address, owner: Address, entry: Entry) -> Result<(), FailureReason> {
+    fn get_allowance_mut(&mut self, account: Address) -> Option<&mut Allowance> {
+        self.allowances.get_mut(&(account, self.sponsor?))
+    }
+
+    /// Counts a deposit toward the allowance of the current transaction, which acts for `account`.
+    fn draw_allowance(&mut self, account: Address, amount: i128) -> Result<(), FailureReason> {
+        let Some(allowance) = self.get_allowance_mut(account).filter(|_| amount > 0) else { return Ok(()) };
+        allowance.deposits += amount as u64;
+        if allowance.fees + allowance.deposits > allowance.limit { Err(InsufficientDeposit) } else { Ok(()) }
+    }
+
+    fn restore_allowance(&mut self, owner: Address, (payer, amount): (Address, i128)) {
+        if let Some(allowance) = self.allowances.get_mut(&(owner, payer)) {
+            allowance.deposits -= allowance.deposits.min(amount as u64);
+        }
+    }
+
+    fn delete_entry(&mut self, owner: Address, entry: Entry) {
+        if let Some(deposit) = self.entry_deposits.remove(&(owner, entry)) {
+            self.restore_allowance(owner, deposit);
+        }
+    }
+
+    fn take_order(&mut self, index: usize) -> OpenOrder {
+        let (owner, order) = self.orders.remove(index);
+        self.restore_allowance(owner, self.order_deposits[&(owner, order.order_id)]);
+        order
+    }
+
+    /// Does nothing if the entry exists. The current transaction acts for `creator`.
+    fn create_entry(&mut self, creator: Address, owner: Address, entry: Entry) -> Result<(), FailureReason> {
+        let payer = self.sponsor.unwrap_or(creator);
         let exists = match entry {
             Entry::Balance(0) => self.has_account(owner),
             Entry::Balance(asset) => self.totals.contains_key(&(owner, asset)),
             Entry::GrantCounter => self.grants.contains_key(&owner),
             Entry::TradeKey(key) => self.list_keys(owner).iter().any(|it| it.key == key),
+            Entry::Allowance(account) => self.allowances.contains_key(&(account, owner)),
             Entry::Deadline => self.deadlines.contains_key(&owner),
         };
         let entry_count = match entry {
-            Entry::TradeKey(_) => 2,
+            Entry::TradeKey(_) | Entry::Allowance(_) => 2,
             Entry::Deadline => 3,
             _ => 1,
         };
         if !exists && self.compute_deposit(1) > 0 {
             self.entry_deposits.insert((owner, entry), (payer, self.compute_deposit(entry_count)));
+            self.draw_allowance(creator, self.compute_deposit(entry_count))?;
             if let Entry::Balance(asset) = entry {
                 self.totals.insert((owner, asset), 0);
             }
@@ -231,11 +270,11 @@ impl Model {
             let (owner, Entry::Balance(asset @ 1..)) = key else { continue };
             let has_bid = self.orders.iter().any(|(other, order)| {
                 (*other, order.market + 1, order.side) == (owner, asset, Side::Buy)
-                    && self.order_deposits[&(owner, order.order_id)] > 0
+                    && self.order_deposits[&(owner, order.order_id)].1 > 0
             });
             if !has_bid && self.totals[&(owner, asset)] == 0 {
                 self.totals.remove(&(owner, asset));
-                self.entry_deposits.remove(&key);
+                self.delete_entry(owner, key.1);
             }
         }
     }
@@ -276,7 +315,11 @@ impl Model {
         use Operation::{Burn, GrantKey, Mint, RevokeKey, Transfer};
         let is_fill_or_kill =
             |item: &Operation| matches!(item, Operation::Place { time_in_force: TimeInForce::Fok, .. });
-        let needs_version_5 = payload.operation.get_items().iter().any(is_fill_or_kill);
+        let is_allowance =
+            matches!(payload.operation, Operation::GrantAllowance { .. } | Operation::RevokeAllowance { .. });
+        let needs_version_5 = is_allowance
+            || payload.sponsor.is_some()
+            || payload.operation.get_items().iter().any(is_fill_or_kill);
         let is_new = needs_version_5
             || payload.operation.get_items().iter().any(|item| {
                 matches!(
@@ -286,6 +329,7 @@ impl Model {
             });
         let is_malformed = !self.is_version_2 && is_new || !self.is_version_5 && needs_version_5;
         let is_forbidden = is_malformed
+            || payload.delegation.is_some() && is_allowance
             || payload.delegation.is_some()
                 && matches!(
                     payload.operation,
@@ -296,7 +340,15 @@ impl Model {
         });
         let payer = owner.filter(|_| !is_forbidden).unwrap_or(signer);
         self.charges.push(Charges::default());
-        let (old_deposits, can_pay) = (self.sum_deposits(payer), self.charge_fee(payer, fee));
+        self.sponsor = payload.sponsor.filter(|sponsor| {
+            let allowance =
+                self.allowances.get(&(payer, *sponsor)).filter(|_| owner.is_some() && !is_forbidden);
+            allowance.is_some_and(|it| fee == 0 || it.fees + it.deposits + fee <= it.limit)
+                && self.get_balance(*sponsor, 0).0 >= fee.into()
+        });
+        self.get_allowance_mut(payer).into_iter().for_each(|allowance| allowance.fees += fee);
+        let charged = self.sponsor.unwrap_or(payer);
+        let (old_deposits, can_pay) = (self.sum_deposits(charged), self.charge_fee(charged, fee));
         let has_history = (fee == 0 && self.compute_deposit(1) == 0) || self.has_account(payer);
         let recipient =
             if let Transfer { to, .. } | Mint { to, .. } = payload.operation { Some(to) } else { None };
@@ -312,7 +364,7 @@ impl Model {
             _ => self.execute_atomically(payer, payload.operation.clone()),
         };
         self.delete_unused_balances();
-        let (change, charges) = (self.sum_deposits(payer) - old_deposits, self.charges.last_mut().unwrap());
+        let (change, charges) = (self.sum_deposits(charged) - old_deposits, self.charges.last_mut().unwrap());
         *(if change > 0 { &mut charges.deposit } else { &mut charges.refund }) = change.unsigned_abs();
         if self.is_version_2
             && !matches!(
@@ -335,7 +387,9 @@ impl Model {
             if is_unpaid_new && self.is_version_3 { Some(payer) } else { recipient.filter(|_| is_success) };
         let payer = if is_unpaid_new { signer } else { payer };
         let sender = ((fee == 0 && self.compute_deposit(1) == 0) || self.has_account(payer)).then_some(payer);
-        for address in sender.into_iter().chain(recipient.filter(|recipient| *recipient != payer)) {
+        for address in BTreeSet::from_iter(
+            sender.into_iter().chain(recipient.filter(|recipient| *recipient != payer)).chain(self.sponsor),
+        ) {
             let position = Position { height: self.height, index: self.transaction_index };
             self.entries.push((AccountList::History, address, position));
         }
@@ -343,15 +397,14 @@ impl Model {
     }
 
     fn execute_unpaid(&mut self, owner: Address, fee: u64, operation: &Operation) -> Receipt {
-        use Operation::{Cancel, CancelAll, RevokeKey};
-        if !operation
-            .get_items()
-            .iter()
-            .all(|item| matches!(item, Cancel { .. } | CancelAll { .. } | RevokeKey { .. }))
-        {
+        use Operation::{Cancel, CancelAll, RevokeAllowance, RevokeKey};
+        if !operation.get_items().iter().all(|item| {
+            matches!(item, Cancel { .. } | CancelAll { .. } | RevokeKey { .. } | RevokeAllowance { .. })
+        }) {
             return InsufficientFee.into();
         }
-        let count_entries = |model: &Self| model.orders.len() + model.list_keys(owner).len();
+        let count_entries =
+            |model: &Self| model.orders.len() + model.list_keys(owner).len() + model.allowances.len();
         let (entry_count, receipt) = (count_entries(self), self.execute_atomically(owner, operation.clone()));
         if count_entries(self) == entry_count {
             return InsufficientFee.into();
@@ -485,7 +538,7 @@ impl Model {
             }
             match deadline {
                 Some(_) => self.create_entry(owner, owner, Entry::Deadline)?,
-                None => _ = self.entry_deposits.remove(&(owner, Entry::Deadline)),
+                None => self.delete_entry(owner, Entry::Deadline),
             }
             self.deadlines.remove(&owner);
             self.deadlines.extend(deadline.map(|deadline| (owner, (deadline, false))));
@@ -693,7 +746,7 @@ impl Model {
             self.create_entry(owner, owner, Entry::GrantCounter)?;
             self.create_entry(owner, owner, Entry::TradeKey(key))?;
         } else {
-            self.entry_deposits.remove(&(owner, Entry::TradeKey(key)));
+            self.delete_entry(owner, Entry::TradeKey(key));
         }
         let grants = self.grants.entry(owner).or_default();
         match (grants.iter().position(|granted| *granted == Some(key)), is_grant) {
@@ -792,6 +845,21 @@ impl Model {
                 Ok(Receipt::CancelledAll { order_count: order_count as u32, next_order_id: None })
             }
             Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
+            Operation::GrantAllowance { limit: 0, .. } => Err(ZeroAmount),
+            Operation::GrantAllowance { account, .. } if account == signer => Err(SelfAllowance),
+            Operation::GrantAllowance { account, limit } => {
+                self.create_entry(signer, signer, Entry::Allowance(account))?;
+                let allowance = self.allowances.entry((account, signer)).or_default();
+                (allowance.limit, allowance.fees) = (limit, 0);
+                self.credit_recipient(signer, account, 0, 0)
+            }
+            Operation::RevokeAllowance { account } => {
+                self.delete_entry(signer, Entry::Allowance(account));
+                self.allowances
+                    .remove(&(account, signer))
+                    .map(|_| Receipt::EMPTY_SUCCESS)
+                    .ok_or(AllowanceNotFound)
+            }
             Operation::GrantKey { key } => self.change_grant(signer, key, true),
             Operation::RevokeKey { key } => self.change_grant(signer, key, false),
             Operation::ScheduleCancel { deadline } => self.schedule_cancel(signer, deadline),
@@ -829,7 +897,7 @@ impl Model {
         market: MarketId,
         id: u64,
     ) -> Result<OpenOrder, FailureReason> {
-        Ok(self.orders.remove(self.find_order(signer, market, id)?).1)
+        Ok(self.take_order(self.find_order(signer, market, id)?))
     }
 
     fn find_order(&self, signer: Address, market: MarketId, id: u64) -> Result<usize, FailureReason> {
@@ -891,10 +959,15 @@ impl Model {
         if is_bid {
             self.create_entry(signer, signer, Entry::Balance(order.market + 1))?;
         }
-        if self.get_balance(signer, 0).0 < deposit + i128::from(is_bid) * self.compute_hold(&order).1 {
+        let payer = self.sponsor.unwrap_or(signer);
+        if self.get_balance(payer, 0).0
+            < deposit + i128::from(is_bid && payer == signer) * self.compute_hold(&order).1
+        {
             return Err(InsufficientDeposit);
         }
-        self.order_deposits.insert((signer, order.order_id), deposit);
+        self.draw_allowance(signer, deposit)?;
+        self.restore_allowance(signer, (payer, deposit));
+        self.order_deposits.insert((signer, order.order_id), (payer, deposit));
         let (mut fills, mut self_trade_order_ids) = (Vec::new(), Vec::new());
         while let Some(index) = self.find_best_match(&order).filter(|_| order.quantity > 0) {
             if post_only || order.time_in_force == TimeInForce::PostOnly {
@@ -902,12 +975,12 @@ impl Model {
             }
             let (maker, resting) = self.orders[index];
             if maker == signer {
-                self_trade_order_ids.push(self.orders.remove(index).1.order_id);
+                self_trade_order_ids.push(self.take_order(index).order_id);
                 self.record_end(maker, resting, OrderEndReason::SelfTrade);
                 continue;
             }
             if self.is_expiring(maker) {
-                self.orders.remove(index);
+                self.take_order(index);
                 self.record_end(maker, resting, OrderEndReason::Deadline);
                 continue;
             }
@@ -945,6 +1018,7 @@ impl Model {
             _ => {}
         }
         let resting_quantity = if order.time_in_force == TimeInForce::Ioc { 0 } else { order.quantity };
+        self.draw_allowance(signer, deposit * i128::from(resting_quantity > 0)).unwrap();
         self.orders.extend((resting_quantity > 0).then_some((signer, order)));
         self.aliases.retain(|it| (it.owner, it.order_id) != (signer, order.order_id));
         self.order_origins.extend(self.is_version_2.then_some(((signer, order.order_id), self.origin)));
@@ -1010,6 +1084,11 @@ impl Model {
                 let head = chain.run_query(ListHeadsQuery { address }).get_head(list);
                 assert_eq!(Some(&head), self.list_positions(list, address).last());
             }
+            for sponsor in (0..=ACCOUNT_COUNT).map(get_address) {
+                let allowance =
+                    AllowanceQuery { address, sponsor }.read_state(&chain.state).unwrap().allowance;
+                assert_eq!(allowance, self.allowances.get(&(address, sponsor)).copied());
+            }
             assert_eq!(chain.run_query(TradeKeysQuery { address }).keys, self.list_keys(address));
             let mut expected: Vec<_> =
                 self.orders.iter().filter(|item| item.0 == address).map(|item| item.1).collect();
@@ -1072,13 +1151,17 @@ fn generate_payload() -> impl Strategy<Value = Payload> {
         1 => (0..=ACCOUNT_COUNT, 0..=MAX_ASSET, generate_amount(1..300))
             .prop_map(|(to, asset, amount)| Operation::Mint { to: get_address(to), asset, amount }),
         1 => (0..=MAX_ASSET, generate_amount(1..300)).prop_map(|(asset, amount)| Operation::Burn { asset, amount }),
+        3 => (0..=ACCOUNT_COUNT, generate_amount(1..80))
+            .prop_map(|(account, limit)| Operation::GrantAllowance { account: get_address(account), limit }),
+        1 => (0..=ACCOUNT_COUNT).prop_map(|account| Operation::RevokeAllowance { account: get_address(account) }),
         2 => (0..3u64).prop_map(|key| Operation::GrantKey { key: get_address(key) }),
         1 => (0..3u64).prop_map(|key| Operation::RevokeKey { key: get_address(key) }),
     ];
     let delegation = (0..3u64, 1..4u64)
         .prop_map(|(account, grant_id)| Delegation { account: get_address(account), grant_id });
-    (prop::option::weighted(0.2, delegation), operation)
-        .prop_map(|(delegation, operation)| Payload { delegation, ..operation.into() })
+    let sponsor = prop::option::weighted(0.4, (0..ACCOUNT_COUNT).prop_map(get_address));
+    (sponsor, prop::option::weighted(0.2, delegation), operation)
+        .prop_map(|(sponsor, delegation, operation)| Payload { sponsor, delegation, ..operation.into() })
 }
 
 fn generate_setting() -> impl Strategy<Value = Setting> {
@@ -1185,6 +1268,11 @@ fn receipts_and_state_match_the_reference_model() {
             model.is_version_5 = model.is_version_4
                 && model.height.0 - upgrade_height - version_2_block_count - version_3_block_count
                     >= version_4_block_count;
+            // Earlier rules cannot decode a sponsor, so only the first transaction keeps one.
+            operations
+                .iter_mut()
+                .skip(1)
+                .for_each(|it| it.2.sponsor = it.2.sponsor.filter(|_| model.is_version_5));
             let versions =
                 [true, model.is_version_2, model.is_version_3, model.is_version_4, model.is_version_5];
             chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
@@ -1197,6 +1285,12 @@ fn receipts_and_state_match_the_reference_model() {
                 covered_cases.borrow_mut().insert(describe_case(receipt, &payload));
                 model.origin = (payload.delegation, valid_from);
                 assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
+                covered_cases.borrow_mut().extend(
+                    model
+                        .sponsor
+                        .filter(|_| model.charges.last().unwrap().refund > 0)
+                        .map(|_| "sponsored refund".to_owned()),
+                );
                 model.transaction_index += 1;
             }
             for (index, charges) in (0..).zip(std::mem::take(&mut model.charges)) {
@@ -1237,6 +1331,6 @@ fn receipts_and_state_match_the_reference_model() {
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
     // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction;
-    // the reasons for the end of an order.
-    assert_eq!(covered_cases.borrow().len(), 27 + 4 + 2 + 4 + 1 + 2 + 3 + 7, "{covered_cases:?}");
+    // the reasons for the end of an order; a refund to a sponsor.
+    assert_eq!(covered_cases.borrow().len(), 29 + 4 + 2 + 4 + 1 + 2 + 3 + 7 + 1, "{covered_cases:?}");
 }

@@ -17,8 +17,12 @@ fn skip_changes_no_entry_and_has_no_link() {
         let mut chain = Chain::new(fee, [(1, 0, 10)]);
         let entries = chain.compute_unchanged_entries(&[]);
         chain.commit_block(&chain.build_raw_block(vec![build_skip(1), build_skip(2)]));
-        let expected =
-            LinkedReceipt { receipt: Receipt::EMPTY_SUCCESS, sender_link: None, recipient_link: None };
+        let expected = LinkedReceipt {
+            receipt: Receipt::EMPTY_SUCCESS,
+            sender_link: None,
+            recipient_link: None,
+            sponsor_link: None,
+        };
         assert_eq!(chain.list_linked_receipts(), vec![expected; 2]);
         assert_eq!(chain.list_entries(), entries);
     }

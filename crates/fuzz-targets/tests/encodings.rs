@@ -20,7 +20,7 @@ fn assert_bytes(actual: &[u8], expected: &str) {
 
 fn build_transaction() -> Transaction {
     let operation = Operation::Transfer { to: PublicKey([0xaa; 32]), asset: 2, amount: 3 };
-    let payload = Payload { delegation: None, operation, memo: b"memo".to_vec() }.to_bytes();
+    let payload = Payload { sponsor: None, delegation: None, operation, memo: b"memo".to_vec() }.to_bytes();
     let window = ValidityWindow { valid_from: Timestamp(5), expires_at: Timestamp(6) };
     Transaction::sign_payload(&build_key(), CHAIN_ID, 4, window, &payload).unwrap()
 }

@@ -110,6 +110,8 @@ convert_operations! {
     Batch { mode, items }
     GrantKey { key }
     RevokeKey { key }
+    GrantAllowance { account, limit }
+    RevokeAllowance { account }
     ScheduleCancel { deadline: deadline_us }
     Reduce { market, order_id, quantity }
     Mint { to, asset, amount }

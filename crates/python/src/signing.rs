@@ -31,7 +31,6 @@ pub struct SigningKey(jonquil_types::SigningKey);
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct Signer {
     signer: TransactionSigner,
-    delegation: Option<Delegation>,
 }
 
 /// A client session. Its transactions execute in the order of signing, and wait for none of another session.
@@ -138,10 +137,7 @@ impl Signer {
     ) -> PyResult<Self> {
         let signer = TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?);
         let delegation = delegation.map(Delegation::from_python).transpose()?;
-        Ok(Self {
-            signer: delegation.into_iter().fold(signer, TransactionSigner::with_delegation),
-            delegation,
-        })
+        Ok(Self { signer: delegation.into_iter().fold(signer, TransactionSigner::with_delegation) })
     }
 
     #[getter]
@@ -171,7 +167,7 @@ impl Signer {
             (None, None) => self.signer.sign_with_lifetime(operation, memo, lifetime),
             (None, Some(window)) => self.signer.sign_in_window(operation, memo, window),
             (Some(nonce), _) => {
-                let payload = Payload { delegation: self.delegation, operation, memo: memo.to_vec() };
+                let payload = self.signer.build_payload(operation, memo);
                 self.sign_with_nonce(&payload, nonce, lifetime, window)
             }
         };

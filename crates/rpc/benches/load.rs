@@ -180,7 +180,8 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64, flood_call_count
     let (signer, transfer, now) = (chain.build_signer(0), build_transfer(1), Timestamp::read_system_clock());
     let window =
         jonquil_types::ValidityWindow { valid_from: now, expires_at: now + Duration::from_secs(120) };
-    let payload = jonquil_exchange::Payload { delegation: None, operation: transfer, memo: vec![0; 82] };
+    let payload =
+        jonquil_exchange::Payload { sponsor: None, delegation: None, operation: transfer, memo: vec![0; 82] };
     let mut transactions: Vec<_> = (0..transaction_rate * LOAD_SECONDS)
         .map(|nonce| signer.sign_payload(&payload, nonce, window).unwrap())
         .collect();

@@ -137,18 +137,18 @@ impl BlockReceipts {
     /// As [`Self::build_confirmations`], with the transactions and with the charges of `address`.
     pub fn build_account_batch(&self, address: Address, indexes: &[usize], proof_only: bool) -> AccountBatch {
         let transactions = self.block.get_transactions();
-        let is_sent = |index: usize| {
+        let is_payer = |index: usize| {
             let receipt = LinkedReceipt::from_bytes(self.get_receipt(index));
-            receipt.is_ok_and(|receipt| receipt.get_sender(&transactions[index]) == address)
+            receipt.is_ok_and(|receipt| receipt.get_payer(&transactions[index]) == address)
         };
-        let sent_indexes = indexes.iter().filter(|&&index| is_sent(index));
-        let topics = BTreeSet::from_iter(sent_indexes.map(|&index| get_charges_topic(index as u32)));
+        let paid_indexes = indexes.iter().filter(|&&index| is_payer(index));
+        let topics = BTreeSet::from_iter(paid_indexes.map(|&index| get_charges_topic(index as u32)));
         let decode_entry = |&index: &usize| {
             let page = self.output.receipts.events.get_events(get_charges_topic(index as u32));
             Some(DecodedTransaction::new(
                 &transactions[index],
                 self.decode_receipt(index)?,
-                if is_sent(index) {
+                if is_payer(index) {
                     Charges::from_page(page, index as u32).ok()?
                 } else {
                     Some(Charges::default())

@@ -181,6 +181,7 @@ fn build_table() -> RouteTable {
     table.add_method(GET_ORDER_HISTORY, history::get_history::<jonquil_api::EventBatch>);
     table.add_method(GET_ORDER_BOOK, async |service, query, _| service.state.get_order_book(query).await);
     table.add_method(GET_ORDER, async |service, query, _| service.state.get_order(query).await);
+    table.add_method(GET_ALLOWANCE, async |service, query, _| service.state.get_allowance(query).await);
     table.add_method(GET_OPEN_ORDERS, async |service, query, _| service.state.get_open_orders(query).await);
     table.add_method(GET_TRADE_KEYS, async |service, query, _| service.state.get_trade_keys(query).await);
     table.add_method(GET_CANCEL_DEADLINE, async |service, query, _| {

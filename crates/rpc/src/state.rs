@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
 use jonquil_api::{
-    Encoded, ErrorKind, GetAccountParameters, GetOpenOrdersParameters, GetOrderBookParameters,
-    GetOrderParameters, GetParametersParameters, RpcError, StateResult,
+    Encoded, ErrorKind, GetAccountParameters, GetAllowanceParameters, GetOpenOrdersParameters,
+    GetOrderBookParameters, GetOrderParameters, GetParametersParameters, RpcError, StateResult,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, ChainParameters,
-    ChainParametersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook,
-    OrderBookQuery, OrderLookup, OrderQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery,
-    has_market,
+    Account, AccountQuery, AllOpenOrdersQuery, AllowanceLookup, AllowanceQuery, CancelDeadline,
+    CancelDeadlineQuery, ChainParameters, ChainParametersQuery, ListHeads, ListHeadsQuery, MarketId,
+    OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderLookup, OrderQuery, Parameters,
+    ParametersQuery, Query, TradeKeys, TradeKeysQuery, has_market,
 };
 use jonquil_state::SnapshotError;
 use jonquil_types::{Address, Height};
@@ -125,6 +125,14 @@ impl StateReader {
     ) -> Result<StateResult<TradeKeys>, RpcError> {
         let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
         self.answer_query(TradeKeysQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_allowance(
+        &self,
+        parameters: GetAllowanceParameters,
+    ) -> Result<StateResult<AllowanceLookup>, RpcError> {
+        let GetAllowanceParameters { address, sponsor, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(AllowanceQuery { address, sponsor }, min_height, &known_heights, proof_only).await
     }
 
     pub async fn get_cancel_deadline(

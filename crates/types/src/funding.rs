@@ -11,4 +11,6 @@ pub struct Funding {
     pub transfer_amount: u64,
     /// Identifies the existing entry whose removal is prepaid, if the transaction removes one.
     pub removal: Option<Hash>,
+    /// If `payer` is a sponsor: what identifies its allowance, and the amount that remains of it.
+    pub allowance: Option<(Address, u64)>,
 }

@@ -239,7 +239,7 @@ impl LyingEngine {
         let FloodSizes { flood_rate, flood_item_count, .. } = self.flood_sizes;
         let items = vec![Operation::CancelAll { market: None, from_order_id: 0 }; flood_item_count];
         let operation = Operation::Batch { mode: BatchMode::PerItem, items };
-        let payload = Payload { delegation: None, operation, memo: Vec::new() }.to_bytes();
+        let payload = Payload { sponsor: None, delegation: None, operation, memo: Vec::new() }.to_bytes();
         let window =
             ValidityWindow { valid_from: self.now.wall, expires_at: self.now.wall + VALIDITY_WINDOW };
         let sign_transaction = |_| {

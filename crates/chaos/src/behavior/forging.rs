@@ -154,7 +154,7 @@ impl LyingEngine {
         self.sign_payload(
             nonce,
             valid_from,
-            &Payload { delegation: None, operation, memo: vec![0; memo_bytes] },
+            &Payload { sponsor: None, delegation: None, operation, memo: vec![0; memo_bytes] },
         )
     }
 

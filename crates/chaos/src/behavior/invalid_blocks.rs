@@ -87,7 +87,7 @@ impl LyingEngine {
     fn append_expensive_batches(&mut self, draft: &mut Draft) {
         let items = vec![Operation::CancelAll { market: None, from_order_id: 0 }; MAX_BATCH_ITEMS];
         let operation = Operation::Batch { mode: BatchMode::PerItem, items };
-        let payload = Payload { delegation: None, operation, memo: Vec::new() };
+        let payload = Payload { sponsor: None, delegation: None, operation, memo: Vec::new() };
         for _ in 0..=MAX_BLOCK_COST / compute_cost(&payload.to_bytes()) {
             let nonce = self.generate_nonce();
             draft.transactions.push(self.sign_payload(nonce, draft.position.time, &payload));

@@ -110,7 +110,8 @@ pub struct Filler {
 /// Signs a transfer to the signer itself, with a random nonce. Its account needs to hold only the fee.
 pub fn sign_transfer(key: &SigningKey, chain_id: ChainId, window: ValidityWindow) -> Transaction {
     let operation = Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 };
-    let payload = Payload { delegation: None, operation, memo: vec![0; MEMO_BYTES] }.to_bytes();
+    let payload =
+        Payload { sponsor: None, delegation: None, operation, memo: vec![0; MEMO_BYTES] }.to_bytes();
     Transaction::sign_payload(key, chain_id, rand::random(), window, &payload)
         .expect("the payload and the window are within the limits")
 }

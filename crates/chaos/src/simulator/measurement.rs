@@ -295,8 +295,12 @@ impl Simulation<'_> {
     fn sign_load_transaction(&mut self, measurement: &mut Measurement) -> Transaction {
         measurement.submitted_count += 1;
         let (nonce, memo) = (measurement.submitted_count, vec![0; measurement.arguments.memo_bytes.into()]);
-        let payload =
-            Payload { delegation: None, operation: Operation::Cancel { market: 0, order_id: nonce }, memo };
+        let payload = Payload {
+            sponsor: None,
+            delegation: None,
+            operation: Operation::Cancel { market: 0, order_id: nonce },
+            memo,
+        };
         let (chain_id, time) = (self.genesis.to_committee().chain_id, self.get_true_time());
         sign_transaction(chain_id, nonce % ACCOUNT_COUNT, nonce, time, &payload.to_bytes())
     }

@@ -34,8 +34,9 @@ fn list_changes(
         if linked.find_link(transaction, address).is_none() {
             continue;
         }
-        let sent = i128::from(linked.get_sender(transaction) == address);
-        changes.push((QUOTE_ASSET, -sent * i128::from(chain.get_charges(index).unwrap().fee)));
+        let [paid, sent] =
+            [linked.get_payer(transaction), transaction.get_signer()].map(|it| i128::from(it == address));
+        changes.push((QUOTE_ASSET, -paid * i128::from(chain.get_charges(index).unwrap().fee)));
         if linked.receipt.get_failure_reason().is_none() {
             let (asset, amount, sign) =
                 match Payload::from_bytes(transaction.get_payload()).unwrap().operation {
@@ -43,7 +44,7 @@ fn list_changes(
                         (asset, amount, i128::from(to == address) - sent)
                     }
                     Operation::Mint { to, asset, amount } => (asset, amount, i128::from(to == address)),
-                    Operation::Burn { asset, amount } => (asset, amount, -1),
+                    Operation::Burn { asset, amount } => (asset, amount, -sent),
                     _ => continue,
                 };
             changes.push((asset, sign * i128::from(amount)));

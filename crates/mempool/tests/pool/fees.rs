@@ -21,6 +21,8 @@ struct FeeFixture {
     balances: BTreeMap<Address, u128>,
     /// The account of each trade key.
     grants: BTreeMap<Address, Address>,
+    /// The allowance of each signer whose payer is a sponsor.
+    allowances: BTreeMap<Address, u64>,
     state_height: Height,
     audited_count: usize,
 }
@@ -35,7 +37,14 @@ impl FeeFixture {
         pool.mempool.set_fee(FEE as u64);
         let balances =
             balances.iter().map(|(account, balance)| (derive_address(*account), *balance)).collect();
-        Self { pool, balances, grants: BTreeMap::new(), state_height: Height(0), audited_count: 0 }
+        Self {
+            pool,
+            balances,
+            grants: BTreeMap::new(),
+            allowances: BTreeMap::new(),
+            state_height: Height(0),
+            audited_count: 0,
+        }
     }
 
     fn read_funding(&self, transactions: &[VerifiedTransaction]) -> FundingList {
@@ -44,6 +53,7 @@ impl FeeFixture {
             let payer = self.grants.get(&signer).copied().unwrap_or(signer);
             Funding {
                 payer,
+                allowance: self.allowances.get(&signer).map(|amount| (signer, *amount)),
                 balance: self.balances.get(&payer).copied().unwrap_or(0),
                 transfer_amount: payload.try_into().map_or(0, u64::from_le_bytes),
                 removal: payload.starts_with(REMOVAL_PREFIX).then(|| hash_parts(&[payload])),
@@ -304,4 +314,17 @@ fn two_resends_reveal_that_the_first_transaction_of_a_session_cannot_pay() {
         fixture.run_audits_until(fixture.pool.time_ms + 100);
     }
     assert_eq!(fixture.submit_transaction(transactions[0].clone()), REFUSED);
+}
+
+#[test]
+fn an_origin_counts_a_sponsored_fee_toward_the_allowance_and_the_balance_of_the_sponsor() {
+    let mut fixture = FeeFixture::new(&[(1, 3 * FEE)]);
+    for signer in [2, 3].map(derive_address) {
+        fixture.grants.insert(signer, derive_address(1));
+        fixture.allowances.insert(signer, 2 * FEE as u64);
+    }
+    let verdicts = (0..)
+        .zip([2, 2, 2, 3, 3])
+        .map(|(nonce, account)| fixture.submit_transaction(sign_payload(account, nonce, NORMAL)));
+    assert_eq!(Vec::from_iter(verdicts), [ACCEPTED, ACCEPTED, REFUSED, ACCEPTED, REFUSED]);
 }

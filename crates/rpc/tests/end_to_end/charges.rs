@@ -53,3 +53,23 @@ async fn omitted_or_denied_fees_are_rejected() {
     let error = client.subscribe_fees(Some(Height(1))).await.unwrap().receive_update().await.unwrap_err();
     assert!(error.to_string().contains("the events of topic"), "{error}");
 }
+
+#[tokio::test]
+async fn history_of_a_sponsor_has_the_fees_that_its_allowance_has_paid() {
+    let chain = Chain::with_fee(4, FEE);
+    let node = chain.start_node().await;
+    let (sponsor, account) = (get_address(2), get_address(3));
+    let grant = Operation::GrantAllowance { account, limit: 2 * FEE };
+    let payment = Operation::Transfer { to: get_address(1), asset: 0, amount: 1 };
+    let signer = chain.build_signer(3).with_sponsor(sponsor);
+    chain.commit_block(vec![chain.build_signer(2).sign_operation(grant, &[]).unwrap()]);
+    chain.commit_block((0..3).map(|_| signer.sign_operation(payment.clone(), &[]).unwrap()).collect());
+    let client = chain.build_client(&[node.get_endpoint()]);
+
+    for (address, expected) in [(sponsor, [FEE; 3]), (account, [FEE, 0, 0]), (get_address(1), [0; 3])] {
+        let entries = client.get_account_history(address, None, 100).await.unwrap().value.entries;
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.charges.unwrap().fee)), expected);
+    }
+    assert_eq!(client.get_allowance(account, sponsor).await.unwrap().value.unwrap().fees, 2 * FEE);
+    assert_eq!(client.get_allowance(sponsor, account).await.unwrap().value, None);
+}

@@ -59,6 +59,8 @@ fn list_operations() -> Vec<Operation> {
         Operation::Burn { asset: 1, amount: 1 },
         Operation::RevokeKey { key },
         Operation::GrantKey { key },
+        Operation::GrantAllowance { account: key, limit: 1 },
+        Operation::RevokeAllowance { account: key },
         build_transfer(1),
     ]
 }
@@ -71,6 +73,15 @@ impl Fixture {
         let mut transactions =
             vec![sign_order(&chain, 1, 3, Side::Sell, 100), sign_order(&chain, 1, 6, Side::Sell, 110)];
         transactions.extend(list_operations().into_iter().map(sign));
+        let grant = Operation::GrantAllowance { account: get_address(0), limit: 1 };
+        transactions.push(chain.build_signer(1).sign_operation(grant, &[]).unwrap());
+        transactions.push(
+            chain
+                .build_signer(0)
+                .with_sponsor(get_address(1))
+                .sign_operation(build_transfer(1), &[])
+                .unwrap(),
+        );
         let confirmed = transactions[0].clone();
         chain.commit_block(transactions);
         node.server
@@ -102,6 +113,7 @@ impl Fixture {
             "proofOnly" => vec![json!(true)],
             "cursor" => vec![json!("1:2")],
             "orderId" => vec![json!("4"), json!("5")],
+            "sponsor" => vec![json!(get_address(1)), json!(get_address(2))],
             "afterOrderId" => vec![json!("1")],
             name => panic!("the schema of the parameter {name} needs `examples`"),
         }

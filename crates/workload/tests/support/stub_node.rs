@@ -176,7 +176,7 @@ impl StubNode {
             (Block::new(position, Default::default(), transactions), Receipts::default());
         let receipt =
             Receipt::Success { fills: Vec::new(), self_trade_order_ids: Vec::new(), resting_quantity: 0 };
-        let receipt = LinkedReceipt { receipt, sender_link: None, recipient_link: None };
+        let receipt = LinkedReceipt { receipt, sender_link: None, recipient_link: None, sponsor_link: None };
         (0..count).for_each(|_| receipts.push_receipt(&receipt));
         let (tree, header) = (receipts.build_tree(&block), block.get_header().clone());
         let result = ExecutionResult { receipts_root: tree.get_root(), ..Default::default() };

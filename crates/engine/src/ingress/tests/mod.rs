@@ -141,6 +141,7 @@ impl Fixture {
             payer: transaction.get_signer(),
             balance: *balance,
             transfer_amount: 0,
+            allowance: None,
             removal: None,
         };
         let read_funding = |transactions: &[VerifiedTransaction]| FundingList {

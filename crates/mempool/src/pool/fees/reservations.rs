@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
-use jonquil_types::{Funding, Height};
+use jonquil_types::{Address, Funding, Height};
 
 use crate::pool::containers::{SumKey, SumTable};
 
@@ -11,7 +11,19 @@ use crate::pool::containers::{SumKey, SumTable};
 #[derive(Clone, Copy)]
 pub struct Reservation {
     key: SumKey,
+    /// Equals `key` unless `amount` is also reserved of an allowance.
+    allowance_key: SumKey,
     amount: NonZeroU64,
+}
+
+impl Reservation {
+    fn new(key: SumKey, amount: NonZeroU64) -> Self {
+        Self { key, allowance_key: key, amount }
+    }
+
+    fn iter_keys(self) -> impl Iterator<Item = SumKey> {
+        std::iter::once(self.key).chain((self.allowance_key != self.key).then_some(self.allowance_key))
+    }
 }
 
 pub struct Reservations {
@@ -38,27 +50,44 @@ impl Reservations {
         let key = self.sums.hash_key((funding.payer, is_post_dated));
         let Some(fee) = NonZeroU64::new(self.fee) else {
             self.sums.add_amount(key, 1);
-            return Some(Reservation { key, amount: NonZeroU64::MIN });
+            return Some(Reservation::new(key, NonZeroU64::MIN));
         };
-        let mut reserved = self.sums.get_sum(key);
-        if is_post_dated {
-            reserved += self.sums.get_sum(self.sums.hash_key((funding.payer, false)));
+        let mut available =
+            funding.balance.saturating_sub(self.sum_reserved(funding.payer, key, is_post_dated));
+        let mut allowance_key = key;
+        if let Some((address, amount)) = funding.allowance {
+            allowance_key = self.sums.hash_key((address, is_post_dated));
+            available = available.min(u128::from(amount).saturating_sub(self.sum_reserved(
+                address,
+                allowance_key,
+                is_post_dated,
+            )));
         }
-        let reservation = match funding.balance.checked_sub(reserved + u128::from(fee.get())) {
+        let reservation = match available.checked_sub(fee.get().into()) {
             // An overdraft fails, and costs only its fee.
-            Some(rest) if rest < funding.transfer_amount.into() => Reservation { key, amount: fee },
-            Some(_) => Reservation { key, amount: fee.saturating_add(funding.transfer_amount) },
+            Some(rest) if rest < funding.transfer_amount.into() => {
+                Reservation { key, allowance_key, amount: fee }
+            }
+            Some(_) => {
+                Reservation { key, allowance_key, amount: fee.saturating_add(funding.transfer_amount) }
+            }
             None => {
                 let key = self.sums.hash_key((funding.payer, funding.removal?, is_post_dated));
-                (self.sums.get_sum(key) == 0).then_some(Reservation { key, amount: NonZeroU64::MIN })?
+                (self.sums.get_sum(key) == 0).then_some(Reservation::new(key, NonZeroU64::MIN))?
             }
         };
-        self.sums.add_amount(reservation.key, reservation.amount.get());
+        reservation.iter_keys().for_each(|key| self.sums.add_amount(key, reservation.amount.get()));
         Some(reservation)
     }
 
+    /// `key` is that of `address` and `is_post_dated`.
+    fn sum_reserved(&self, address: Address, key: SumKey, is_post_dated: bool) -> u128 {
+        self.sums.get_sum(key)
+            + if is_post_dated { self.sums.get_sum(self.sums.hash_key((address, false))) } else { 0 }
+    }
+
     pub fn release_reservation(&mut self, reservation: Reservation) {
-        self.sums.subtract_amount(reservation.key, reservation.amount.get());
+        reservation.iter_keys().for_each(|key| self.sums.subtract_amount(key, reservation.amount.get()));
     }
 
     /// Releases `reservation` once balances are read at `committed_height` or above.

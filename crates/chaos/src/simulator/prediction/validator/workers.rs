@@ -80,7 +80,13 @@ impl Validator {
     pub(super) fn check_fees(&mut self, environment: &Environment) -> Option<Step> {
         let height = self.workers.committed_height;
         let build_funding = |transactions: &[VerifiedTransaction]| {
-            let build_item = |payer| Funding { payer, balance: u128::MAX, transfer_amount: 0, removal: None };
+            let build_item = |payer| Funding {
+                payer,
+                balance: u128::MAX,
+                transfer_amount: 0,
+                removal: None,
+                allowance: None,
+            };
             FundingList {
                 height,
                 items: transactions.iter().map(|item| build_item(item.get_signer())).collect(),
