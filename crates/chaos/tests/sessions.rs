@@ -3,6 +3,10 @@
 use jonquil_chaos::behavior::Behavior;
 use jonquil_chaos::simulator::ViolationKind::{self, *};
 use jonquil_chaos::simulator::{Defect, Fault, RunOptions, RunReport, simulate_seed};
+use jonquil_client::build_next_window;
+use jonquil_client::session::RecentOrders;
+use jonquil_exchange::Operation;
+use jonquil_types::Timestamp;
 use rayon::prelude::*;
 
 /// Each search for a defect ends at its first detection.
@@ -103,4 +107,22 @@ fn checker_catches_floors_that_a_start_loses() {
         let faults = [Fault::CrashAll, Fault::ConnectionReset, Fault::GossipLoss, Fault::DelaySpike];
         assert_detected(defect, &faults, DuplicateTransaction);
     }
+}
+
+#[test]
+#[ignore = "expected to fail; see docs/known-issues.md"]
+#[should_panic(expected = "no trailing cancel")]
+fn order_between_two_clock_steps_gets_a_trailing_cancel() {
+    let (mut orders, mut valid_from) = (RecentOrders::default(), Timestamp(0));
+    let mut record_signing = |seconds: u64, operation| {
+        let now = Timestamp(seconds * 1_000_000);
+        valid_from = build_next_window(valid_from, now).valid_from;
+        (valid_from, orders.record_operation(0, valid_from, &operation, now))
+    };
+    let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
+    record_signing(1004, build_cancel(2));
+    let (order_time, _) = record_signing(1000, Operation::build_replacement(0, 1, 1, 1));
+    record_signing(1009, build_cancel(2));
+    let (cancel_time, trailing_cancels) = record_signing(1003, build_cancel(1));
+    assert!(cancel_time > order_time || !trailing_cancels.is_empty(), "no trailing cancel");
 }
