@@ -16,3 +16,5 @@ once per own proposal and within the work limits of those blocks.
 
 **Cost:** While others use up the shared limit and [its reserve](bug-shared-search-limit-blocks-cancel-all.md), a node refuses the cancel-all of a payer without a balance if over 64 orders of other markets precede
 its first order. `from_order_id`, a cancel by ID and a cancel-all of every market are not affected.
+
+**Superseded** by the [order index](order-index.md), which deleted the shared limit and its tests.

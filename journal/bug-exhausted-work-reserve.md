@@ -7,10 +7,9 @@ accounts it completes.
 **Cause.** A reserve has `RESERVE_SHARE_COUNT` shares, which go out in block order (`crates/exchange/src/budget.rs`). The fee does
 not depend on the steps.
 
-**Why it stays open.** A block's work is bounded and the number of accounts is not, so any division can be exhausted. A fee per
-step would make that costly, but not impossible, and changes the execution rules. A cancel by ID is never stopped, and
-`nextOrderId` lets a cancel-all continue.
+**Fix.** Rules version 5 has an [index by market and a fee per step](order-index.md). A cancel-all no longer skips, and every other step beyond the allowance can be priced.
 
-**Test.** `checks/known_issues/exhausted-work-reserve`.
+**What remains.** A block's work is bounded and the number of accounts is not, so any division can be exhausted. The default `step_fee` is 0, and aborted batches then use up the
+reversible steps for one fee each. A cancel by ID is never stopped, and `nextOrderId` lets a cancel-all continue.
 
-**Cost.** None, since nothing was changed.
+**Tests.** `cancel_alls_that_match_nothing_leave_the_work_limits_to_others`, which replaces the script, and `crates/exchange/tests/step_fees.rs`.

@@ -9,3 +9,5 @@
 **Test.** `searches_of_one_payer_leave_a_share_to_the_others` in `crates/exchange/tests/funding.rs`.
 
 **Cost.** The searches of one height can skip a quarter more orders.
+
+**Superseded** by the [order index](order-index.md), which deleted the shared limit and its tests.

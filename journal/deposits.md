@@ -20,6 +20,8 @@ deleted, and the next fill has no spare. Deleting balances only for accounts wit
 the balance counts its bids. Deletion waits for the end of the transaction; otherwise a replacement would refund another payer and need a new deposit.
 Balances without a deposit are never deleted and count nothing, so existing chains write nothing more.
 
+A bid that was placed while the deposit was 0 is not counted. Its balance can be deleted and refunded, and its fill then creates one without a deposit: at most one per such bid.
+
 An order takes 8 deposits, its worst case with a level, a count and four aliases. Cancel pages take none: they expire, and do not count toward the limit.
 
 ## A deposit alone is not enough

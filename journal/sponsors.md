@@ -1,0 +1,20 @@
+# A transaction names its sponsor
+
+**Problem.** A user who had deposited only BTC could not sell it, because the fee and the deposits need asset 0.
+
+| Option | Result |
+|---|---|
+| The sponsor also signs | Another signature check, and the sponsor is online for every order |
+| The state names an account's sponsor | No client changes. But the fee check sums undecided blocks without the state, and would miss what they take from the sponsor: free transactions |
+| **A payload prefix, checked against an allowance** | As for trade keys, the payload bounds whose balance it can spend |
+
+**Fallback.** If the allowance or the sponsor's balance lacks the fee, the transaction executes without a sponsor. A failure would have cost the account the same fee, and let a sponsor stop its cancels.
+
+**Accounting.** With one remaining amount, placing and cancelling would use up 800 fees each time. If refunds restored it, the deposits of an earlier grant could be spent as fees beyond
+a lower limit. So fees and outstanding deposits are counted apart. A deposit for a third account's balance stays counted, also after its refund.
+
+**No free transactions.** The proposer's bounds and the pool reserve each fee of both the allowance and the sponsor's balance. With the balance alone, one user could reserve all of it.
+With the allowance alone, many allowances would admit a multiple of the balance. The two random tests of the proposer's check have 4,000 more seeds each, with sponsors.
+
+**History.** The sponsor's balance must add up, so the receipt has a third link, and the charges are the sponsor's. Only sponsored receipts have it, and released clients cannot decode those.
+A grant is not in the history of its beneficiary: anyone could otherwise break a released client's history with it.
