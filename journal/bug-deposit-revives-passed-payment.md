@@ -6,6 +6,6 @@
 
 **Cause.** That of the [late request](bug-invalid-transaction-executes-after-cancel.md), whose file has the attempt and a possible fix.
 
-**Test.** `checks/known_issues/deposit-revives-passed-payment`.
+**Test.** `checks/reproductions/deposit-revives-passed-payment`.
 
 **Cost.** None, since nothing was changed.

@@ -21,3 +21,5 @@ defers the signer's later transactions, so the next block has the replacement ah
 and `checks/reproductions/dropped-replacement-leaves-order-open`.
 
 **Cost.** The replacement [follows the cancel that funds it](bug-unpaid-replacement-executes-late.md). Each time, the signer's later transactions wait one block, also cancels that can pay.
+
+**Later.** Client sessions replaced this fix, so the bug is [open again for a new order ID](bug-dropped-renaming-leaves-order-open.md).

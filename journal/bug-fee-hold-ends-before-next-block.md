@@ -8,4 +8,4 @@
 
 **Possible fix, not tried.** The library resends such a removal once its predecessor is confirmed.
 
-**Test.** `checks/known_issues/fee-hold-ends-before-next-block`.
+**Test.** `checks/reproductions/fee-hold-ends-before-next-block`.

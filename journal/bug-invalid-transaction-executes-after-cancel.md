@@ -15,6 +15,6 @@ after it, and a transaction is passed only for a refusal that was requested afte
 The deadline must grow with an endpoint's response time, or a slow link gets nothing admitted. The draft passed the router's random tests, but failed two other tests and never ran on real nodes.
 It had no deadline between a follower and its upstream, or between the RPC server and the engine.
 
-**Test.** `checks/known_issues/invalid-transaction-executes-after-cancel`. It also accepts a refusal of the payment, and then verifies its expiry.
+**Test.** `checks/reproductions/invalid-transaction-executes-after-cancel`. It also accepts a refusal of the payment, and then verifies its expiry.
 
 **Cost.** None, since nothing remains changed.
