@@ -3,8 +3,9 @@
 //! A block's summed cost is a rule of validity, so no transaction can lose this work to the others.
 
 use borsh::BorshDeserialize;
+use jonquil_types::RulesVersion;
 
-use crate::batch::{BATCH_OPERATION_TAG, MAX_BATCH_ITEMS};
+use crate::batch::{BATCH_OPERATION_TAG, MAX_BATCH_ITEMS, MAX_VERSION_4_BATCH_ITEMS};
 use crate::payload::read_prefixes;
 use crate::{BatchMode, Operation, TimeInForce};
 
@@ -35,20 +36,59 @@ fn compute_guaranteed_steps(stepping_item_count: usize) -> u32 {
 /// Returns 1 for each operation or batch item of the untrusted `payload`, plus its guaranteed steps. It allocates
 /// nothing for a valid payload.
 pub fn compute_cost(payload: &[u8]) -> u32 {
-    read_cost(payload).unwrap_or(1)
+    compute_versioned_cost(payload, RulesVersion::LATEST)
 }
 
-/// Returns `None` only for a payload that does not decode.
-fn read_cost(mut bytes: &[u8]) -> Option<u32> {
-    read_prefixes(&mut bytes).ok()?;
+/// `rules_version` is at least 2.
+pub(crate) fn compute_versioned_cost(payload: &[u8], rules_version: RulesVersion) -> u32 {
+    read_cost(payload, rules_version).unwrap_or(1)
+}
+
+/// Returns `None` only for a payload that `rules_version` does not decode.
+fn read_cost(mut bytes: &[u8], rules_version: RulesVersion) -> Option<u32> {
+    let has_version_5 = rules_version >= RulesVersion::V5;
+    read_prefixes(&mut bytes).ok().filter(|(sponsor, _)| has_version_5 || sponsor.is_none())?;
     let mut item_count = 1;
     if bytes.starts_with(&[BATCH_OPERATION_TAG]) {
         (_, _, item_count) = <(u8, BatchMode, u32)>::deserialize(&mut bytes).ok()?;
-        (1..=MAX_BATCH_ITEMS as u32).contains(&item_count).then_some(())?;
+        let max_item_count = if has_version_5 { MAX_BATCH_ITEMS } else { MAX_VERSION_4_BATCH_ITEMS };
+        (1..=max_item_count as u32).contains(&item_count).then_some(())?;
     }
     let mut stepping_item_count = 0;
     for _ in 0..item_count {
-        stepping_item_count += usize::from(Operation::deserialize(&mut bytes).ok()?.can_take_steps());
+        let item = Operation::deserialize(&mut bytes).ok()?;
+        (has_version_5 || item.get_min_rules_version() <= rules_version).then_some(())?;
+        stepping_item_count += usize::from(item.can_take_steps());
     }
     Some(item_count + compute_guaranteed_steps(stepping_item_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Payload, Side};
+
+    #[test]
+    fn payload_that_version_4_cannot_decode_keeps_its_cost_of_1() {
+        let build_order = |time_in_force| Operation::Place {
+            market: 0,
+            order_id: 0,
+            side: Side::Buy,
+            price: 1,
+            quantity: 1,
+            time_in_force,
+        };
+        let build_batch = |items| Operation::Batch { mode: BatchMode::PerItem, items };
+        let (order, fill_or_kill) = (build_order(TimeInForce::Gtc), build_order(TimeInForce::Fok));
+        for (payload, expected) in [
+            (Payload { sponsor: Some(jonquil_types::PublicKey([1; 32])), ..order.clone().into() }, 5),
+            (build_batch(vec![order.clone(); 101]).into(), 202),
+            (build_batch(vec![order, build_batch(vec![fill_or_kill.clone()])]).into(), 6),
+            (fill_or_kill.into(), 5),
+        ] {
+            let costs = [RulesVersion::V4, RulesVersion::V5]
+                .map(|version| compute_versioned_cost(&payload.to_bytes(), version));
+            assert_eq!(costs, [1, expected]);
+        }
+    }
 }

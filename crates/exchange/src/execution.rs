@@ -9,6 +9,7 @@ use crate::book::{NewOrder, get_counterpart};
 use crate::budget::WorkBudget;
 use crate::cancel_log::VoidedOrders;
 use crate::charges::ChargeList;
+use crate::cost::compute_versioned_cost;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::payload::needs_later_rules;
@@ -137,13 +138,13 @@ impl Exchange {
 }
 
 fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
-    let compute_cost = |payload| {
-        if needs_later_rules(payload, block.get_rules_version()) { 1 } else { crate::compute_cost(payload) }
-    };
     let mut block_cost = 0;
     for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
         batch.iter().for_each(Transaction::prefetch_header);
-        block_cost += batch.iter().map(|item| compute_cost(item.get_payload())).sum::<u32>();
+        block_cost += batch
+            .iter()
+            .map(|item| compute_versioned_cost(item.get_payload(), block.get_rules_version()))
+            .sum::<u32>();
     }
     ledger.rules_version = block.get_rules_version();
     ledger.budget = WorkBudget::new(Some(block_cost));
