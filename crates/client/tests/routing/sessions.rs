@@ -663,3 +663,29 @@ fn accepted_payment_that_is_unpaid_behind_a_pending_cancel_is_resent_after_it() 
     fixture.answer_call(&[ACCEPTANCE, build_refusal(InvalidTransaction)]);
     assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(25), "1");
 }
+
+#[test]
+fn cancel_finds_and_passes_the_unpaid_cancel_of_another_route() {
+    let mut fixture = Fixture::new(&[0]);
+    for order in [[0], [1]] {
+        fixture.route = fixture.router.add_route(&order);
+        fixture.submit_operation(CANCEL);
+        fixture.accept_call();
+    }
+    assert_eq!(fixture.advance_time(390), "0 1");
+    fixture.answer_call(&[build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }]);
+    assert_eq!(fixture.advance_time(200), "skip(0) 1");
+}
+
+#[test]
+fn cancel_is_never_refused_for_a_missing_predecessor() {
+    let mut fixture = Fixture::with_pending_payment();
+    fixture.submit_operation(CANCEL);
+    while fixture.time < 20_000 {
+        match fixture.calls.first() {
+            Some((_, items)) => fixture.refuse_call(&vec![PredecessorMissing; items.len()]),
+            None => fixture.advance_time(1),
+        };
+    }
+    assert!(fixture.resolutions.is_empty());
+}

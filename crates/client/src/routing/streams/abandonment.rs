@@ -139,7 +139,10 @@ impl<C> Streams<C> {
     /// of a resend says so.
     fn check_first_fee(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
         let (removal, interval) = (&self.entries[&id], self.config.resend_timeout / FEE_CHECKS_PER_TIMEOUT);
-        let Some(first) = self.iter_predecessors(removal).next() else { return };
+        let is_waiting = |session: &&Session| removal.transaction.get_after() > Some(session.get_floor());
+        let Some(session) = self.get_session(removal).filter(is_waiting) else { return };
+        let first = self.iter_predecessors(removal).next().unwrap_or(removal);
+        let follows_other_router = session.has_pending_predecessor(first.get_valid_from());
         let is_current = removal.convert_time(removal.get_valid_from()) <= now;
         if !is_current
             || self.count_acceptance_timeouts(removal, now) > 0
@@ -151,11 +154,12 @@ impl<C> Streams<C> {
             (Attempt::new(first.transaction.get_id(), first.attempt_number), first.state == State::Pending);
         self.timers.set_timer(id, now + interval);
         let stream = self.get_stream(removal.get_stream_key());
-        if !is_pending || stream.session.is_none() || stream.next_fee_check_at > now {
+        if !is_pending || stream.next_fee_check_at > now {
             return;
         }
         let endpoint = stream.endpoint;
         stream.next_fee_check_at = now + interval;
+        stream.sends_predecessors |= follows_other_router;
         let mut call = self.fee_checks.remove(&endpoint).unwrap_or_else(|| Call::new(endpoint));
         if call.has_space() {
             self.add_to_call(attempt, &mut call, now);

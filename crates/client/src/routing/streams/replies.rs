@@ -288,6 +288,8 @@ impl<C> Streams<C> {
             Cause::Invalid => false,
             // Its confirmation is the prompt way to the outcome of the transaction that it has passed.
             Cause::Unavailable => entry.is_removal && previous.is_some_and(|it| it.state == State::Abandoned),
+            // Its timeouts abandon the predecessor.
+            Cause::MissingPredecessor if entry.is_removal && self.get_session(entry).is_some() => true,
             Cause::MissingPredecessor => {
                 let awaits_other_sender = previous.map(Entry::get_valid_from)
                     != entry.transaction.get_after()
