@@ -28,10 +28,11 @@ const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 impl Stream {
     /// Returns the time until which `entry` waits for the submission of its predecessor.
     pub(super) fn get_hold_end(&self, entry: &Entry) -> MonotonicTime {
-        let must_wait = self
-            .session
-            .as_ref()
-            .is_some_and(|session| session.is_predecessor_unsubmitted(&entry.transaction));
+        let must_wait = entry.get_valid_from() > self.last_released
+            && self
+                .session
+                .as_ref()
+                .is_some_and(|session| session.is_predecessor_unsubmitted(&entry.transaction));
         entry.submitted_at.monotonic
             + match must_wait {
                 false => Duration::ZERO,
@@ -111,6 +112,14 @@ impl<C> Streams<C> {
         let mut overdue_removals = BTreeMap::<(StreamKey, bool), Position>::new();
         for id in self.timers.take_due_ids(now) {
             let Some(entry) = self.entries.get(&id) else { continue };
+            if entry.state == State::Held
+                && now - entry.submitted_at.monotonic >= UNSUBMITTED_TIMEOUT
+                && !entry.is_payment()
+            {
+                let stream =
+                    self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
+                stream.last_released = stream.last_released.max(entry.get_valid_from());
+            }
             if entry.state == State::Abandoned {
                 if self.get_session(entry).is_some() && !self.try_supersede_entry(id, routes, now) {
                     self.timers.set_timer(id, now + FLOOR_CHECK_INTERVAL);

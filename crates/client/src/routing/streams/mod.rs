@@ -15,9 +15,10 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_types::{
-    Address, Backoff, MonotonicTime, NonceKey, Now, TokenBucket, Transaction, TransactionId,
+    Address, Backoff, MonotonicTime, NonceKey, Now, Timestamp, TokenBucket, Transaction, TransactionId,
 };
 
+use self::abandonment::UNSUBMITTED_TIMEOUT;
 use self::entry::{Entry, Position, State};
 pub(super) use self::sending::{Attempt, CallItem};
 use self::timers::Timers;
@@ -53,6 +54,8 @@ struct Stream {
     resume_delay: Backoff,
     /// A node has lacked a predecessor, so each send includes those that were submitted to another route or client.
     sends_predecessors: bool,
+    /// The entries up to this `valid_from` wait for no unsubmitted predecessor, because one of them has waited long enough.
+    last_released: Timestamp,
     next_fee_check_at: MonotonicTime,
     endpoint: EndpointIndex,
     /// The endpoints that the stream has left since it was on the active one.
@@ -98,6 +101,7 @@ impl Stream {
             resume_at: None,
             resume_delay: RESUME_DELAY,
             sends_predecessors: false,
+            last_released: Timestamp(0),
             next_fee_check_at: now,
             endpoint,
             tried: Vec::new(),
@@ -246,6 +250,7 @@ impl<C> Streams<C> {
             self.return_stream(key, routes, now);
         } else if must_hold {
             self.set_state(id, State::Held);
+            self.timers.set_timer(id, now + UNSUBMITTED_TIMEOUT);
             self.timers.set_timer(id, now + self.get_send_timeout());
         } else {
             self.queue_entry(id, now);

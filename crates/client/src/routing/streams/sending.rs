@@ -222,7 +222,8 @@ impl<C> Streams<C> {
                 self.iter_predecessors(entry).next_back().map(Entry::get_valid_from).unwrap_or_default();
             let gap = valid_from.min(start + Duration::from_micros(1))..valid_from;
             // Until a node lacks an unsubmitted predecessor, it may be pending through another channel.
-            if now - entry.submitted_at.monotonic >= UNSUBMITTED_TIMEOUT {
+            if now - entry.submitted_at.monotonic >= UNSUBMITTED_TIMEOUT || valid_from <= stream.last_released
+            {
                 session.abandon_unsubmitted(gap.clone());
             }
             for copy in session.copy_transactions(gap) {
