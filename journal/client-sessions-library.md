@@ -35,7 +35,7 @@ Tests on real processes and the simulator found these after the first version ha
 | A cancel expired in 13 of 300 simulator seeds | A Byzantine node kept accepting its unpaid predecessor | After 2 s, a cancel passes accepted ones too, unless nodes report a stall | Those seeds pass |
 | A refusal by a second client skipped a cancel that the first had got accepted | The slot was abandoned unconditionally | Count the routers that have the submission | 0 of 10 |
 | A cancel-all expired behind 500 unanswered cancels of another client | 31 copies per send, with backoff | Fill the call, and resend at once on progress | 0.14 s |
-| With two clients, 30 of 256 cancels were refused | `PredecessorMissing` could be final, and only the owner checked an unpaid predecessor | It is never final for a removal; the fee check carries the other's transactions | RESULT10 |
+| With two clients, 30 of 256 cancels were refused | `PredecessorMissing` could be final, and only the owner checked an unpaid predecessor | It is never final for a removal; the fee check carries the other's transactions | 0 |
 | A discarded quote let a bid overtake a cancel-all | The session was renewed 1 s later | Renew after 1 s only if nothing was ever submitted | 0 of 8 |
 | 161 of 1,000 payments of 64 threads that store them first were skipped | A database lock outlasts 100 ms | 3 s while only payments wait. A payment behind a discarded transaction pays that once | 0 |
 | Workers could not submit 187 of 200 payments of their parent | It had closed its client, and still chained them | Version 2 needs an open client. With an open one, the problem remains, and the changelog says so | 0 |
@@ -75,5 +75,12 @@ In the model of a fivefold overload, skips add 7% to the items sent.
 The randomized router tests run on the chain's rule, also with two clients and late submissions, and no longer exempt invalid transactions from the order.
 Four mutations each fail them: a skip without `after`, refusing a copied transaction, refusing with an open call, and a cancel that abandons accepted transactions at 400 ms.
 
-In 20,000 runs beyond the committed seeds, no outcome or order was wrong. Four missed the promptness property: a valid transaction was superseded after the faults had ended. In the
-one such run that was traced, several late submissions in a row each restarted the hold, and a cancel passed the transaction at 400 ms.
+Up to four of 20,000 longer runs superseded a valid transaction after the faults had ended. Each late submission restarted the hold for unsubmitted predecessors, until
+a cancel passed everything at 400 ms. The first timeout now ends the hold for all earlier entries, and all 20,000 pass.
+
+## Open
+
+- A pool checks only the first transaction of a session, so unpaid ones are found one after another. A cancel behind 12 takes 2 s (`unpaid-run-delays-cancel`), and in random
+  pipelines through a follower up to 7.5 s. A node that reports every unpaid transaction of a session at once would remove that.
+- A skipped replacement stores no alias. If it changes the ID, a later cancel of the new ID leaves the old order open. Cancelling the old ID for the caller could remove
+  an order that has reused it, so the library does not.
