@@ -377,6 +377,7 @@ pub fn decode_payload(bytes: &[u8]) -> Result<PayloadView<'_>, PayloadError> {
         (
             Operation::Transfer { to: key, .. }
             | Operation::Mint { to: key, .. }
+            | Operation::GrantAllowance { account: key, .. }
             | Operation::GrantKey { key },
             _,
         ) if key.is_small_order() => Err(PayloadError::SmallOrderRecipient),

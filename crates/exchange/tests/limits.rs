@@ -199,6 +199,10 @@ fn invalid_batches_and_keys_are_refused_at_admission() {
             .contains("item 0")
     );
     assert!(get_error(Operation::GrantKey { key: PublicKey([0; 32]) }).contains("small-order"));
+    assert!(
+        get_error(Operation::GrantAllowance { account: PublicKey([0; 32]), limit: 1 })
+            .contains("small-order")
+    );
     assert!(Receipt::from_bytes(&[4, 1, 0, 0, 0].repeat(1_000_000)).is_err());
 }
 
