@@ -4,7 +4,7 @@ from base64 import b64decode
 from typing import NamedTuple
 
 from formats import Commit, Json, Reader, decode_address, require_valid, verify_events
-from links import find_sender, parse_receipt
+from links import find_payer, parse_receipt
 
 FIRST_CHARGES_TOPIC, PAGE_LENGTH = 2**17, 256
 
@@ -37,7 +37,7 @@ def verify_charges(commit: Commit, address: str, batch: Json) -> list[Charges | 
         verify_events(commit, item["topic"], pages[item["topic"]], item["proof"])
     charges: list[Charges | None] = []
     for item, transaction in zip(batch["confirmations"]["transactions"], batch["transactions"], strict=True):
-        if find_sender(transaction, parse_receipt(item["receipt"])) == decode_address(address):
+        if find_payer(transaction, parse_receipt(item["receipt"])) == decode_address(address):
             topic = FIRST_CHARGES_TOPIC + item["index"] // PAGE_LENGTH
             require_valid(topic in pages, f"the charges of transaction {item['id']} are missing")
             charges.append(parse_charges(pages[topic], item["index"]))

@@ -21,7 +21,7 @@ from links import (
     KEY_GRANTED_TAG,
     UNAUTHORIZED_KEY,
 )
-from market_model import FEES_FLAG, FillFees, MarketRules, OrderEnd, compute_quote_amount
+from market_model import FEES_FLAG, Allowance, FillFees, MarketRules, OrderEnd, compute_quote_amount
 from settings import Settings
 from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
@@ -47,10 +47,12 @@ REASONS = {
     "market_cancel_only": 28,
     "market_closed": 29,
     "not_filled": 30,
+    "allowance_not_found": 31,
+    "self_allowance": 32,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
-DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3}
+DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3, "allowance": 2}
 OWN_STEP_COUNT = 16
 ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
@@ -117,6 +119,7 @@ class Order:
     aliases: tuple[Alias, ...] = ()
     """At most one for each signer."""
     deposit: int = 0
+    deposit_payer: str = ""
     price_scale: int = 1
 
     def get_hold(self) -> tuple[int, int]:
@@ -168,6 +171,10 @@ class State:
     """What remains of the own steps of the current transaction."""
     entries: dict[tuple[str, str, int | str], tuple[str, int]] = field(default_factory=dict)
     """The payer and the deposit of each entry but the orders, by owner, kind, and asset or trade key."""
+    allowances: dict[tuple[str, str], Allowance] = field(default_factory=dict)
+    """By sponsor and account."""
+    payer: str = ""
+    """Of the fees and deposits of the current transaction."""
     paid_fee: int = 0
     """Of the current transaction."""
     time: int = 0
@@ -214,7 +221,8 @@ class State:
 
     def end_orders(self, orders: list[Order], reason: str) -> None:
         for order in orders:
-            self.orders.pop((order.owner, order.order_id), None)
+            if self.orders.pop((order.owner, order.order_id), None):
+                self.record_spending(order.deposit_payer, order.owner, deposit=-order.deposit)
             self.order_ends.append(
                 OrderEnd(order.market, order.owner, reason, order.order_id, order.quantity)
             )
@@ -225,14 +233,32 @@ class State:
         return list(dict.fromkeys(parties + [(end.market, end.owner) for end in self.order_ends]))
 
     def sum_deposits(self, address: str) -> int:
-        orders = sum(order.deposit for order in self.orders.values() if order.owner == address)
+        orders = sum(order.deposit for order in self.orders.values() if order.deposit_payer == address)
         return orders + sum(amount for payer, amount in self.entries.values() if payer == address)
 
-    def create_entry(self, payer: str, owner: str, kind: str, name: int | str = 0) -> None:
+    def get_budget(self, payer: str) -> int:
+        """Returns what `payer` can spend on fees and deposits for the account of the current transaction."""
+        free, allowance = self.get_balance(payer, 0)[0], self.allowances.get((payer, self.origin.account))
+        return min(free, allowance.limit - allowance.fees - allowance.deposits) if allowance else free
+
+    def record_spending(self, payer: str, account: str, fee: int = 0, deposit: int = 0) -> None:
+        """A negative `deposit` is a refund."""
+        if old := self.allowances.get((payer, account)):
+            self.allowances[payer, account] = Allowance(
+                old.limit, old.fees + fee, max(old.deposits + deposit, 0)
+            )
+
+    def create_entry(self, owner: str, kind: str, name: int | str = 0) -> None:
         """Does nothing if the entry exists."""
         if (owner, kind, name) not in self.entries:
-            self.entries[owner, kind, name] = payer, self.deposit * DEPOSIT_COUNTS[kind]
-            require_condition(self.get_balance(payer, 0)[0] >= 0, "insufficient_deposit")
+            deposit = self.deposit * DEPOSIT_COUNTS[kind]
+            self.entries[owner, kind, name] = self.payer, deposit
+            self.record_spending(self.payer, self.origin.account, deposit=deposit)
+            require_condition(self.get_budget(self.payer) >= 0, "insufficient_deposit")
+
+    def delete_entry(self, owner: str, kind: str, name: int | str = 0) -> None:
+        payer, deposit = self.entries.pop((owner, kind, name), (owner, 0))
+        self.record_spending(payer, owner, deposit=-deposit)
 
     def delete_unused_balances(self) -> None:
         bids = (order for order in self.orders.values() if order.side == "buy" and order.deposit)
@@ -240,7 +266,7 @@ class State:
         for (owner, kind, asset), (_, amount) in list(self.entries.items()):
             is_deletable = amount and kind == "balance" and asset != 0
             if is_deletable and (owner, asset) not in used and not self.totals[owner, int(asset)]:
-                del self.entries[owner, kind, asset]
+                self.delete_entry(owner, kind, asset)
 
     def apply_settings(self, settings: Settings) -> None:
         self.assets |= {item[0]: item[1:] for item in settings.assets}
@@ -259,7 +285,7 @@ class State:
     def issue_amount(self, signer: str, account: str, asset: int, amount: int) -> None:
         require_condition(asset in self.assets and self.assets[asset][2] == signer, "not_issuer")
         for received_asset in (0, asset) if amount > 0 else ():
-            self.create_entry(signer, account, "balance", received_asset)
+            self.create_entry(account, "balance", received_asset)
         self.totals[account, asset] += amount
         self.minted[asset] += amount
         require_condition(self.get_balance(account, asset)[0] >= 0, "insufficient_balance")
@@ -273,9 +299,9 @@ class State:
         self.deadlines.pop(account, None)
         self.pending_deadlines.discard(account)
         if deadline is None:
-            self.entries.pop((account, "deadline", 0), None)
+            self.delete_entry(account, "deadline")
         else:
-            self.create_entry(account, account, "deadline")
+            self.create_entry(account, "deadline")
             self.deadlines[account] = deadline
             self.pending_deadlines.add(account)
 
@@ -317,7 +343,9 @@ class State:
         return self.orders[key]
 
     def remove_order(self, owner: str, operation: Json) -> Order:
-        return self.orders.pop((owner, self.find_order(owner, operation).order_id))
+        order = self.orders.pop((owner, self.find_order(owner, operation).order_id))
+        self.record_spending(order.deposit_payer, owner, deposit=-order.deposit)
+        return order
 
     def list_aliases(self, owner: str, order_id: int) -> list[tuple[Order, Alias]]:
         """Returns those with the greatest `valid_from` up to the current one, oldest first."""
@@ -454,9 +482,9 @@ class State:
         asset, hold = order.get_hold()
         require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
         if order.side == "buy":
-            self.create_entry(order.owner, order.owner, "balance", order.market + 1)
+            self.create_entry(order.owner, "balance", order.market + 1)
         deposit = self.deposit * DEPOSIT_COUNTS["order"] if can_rest else 0
-        free = self.get_balance(order.owner, 0)[0] - (hold if asset == 0 else 0)
+        free = self.get_budget(self.payer) - (hold if asset == 0 and self.payer == order.owner else 0)
         require_condition(free >= deposit, "insufficient_deposit")
         makers = [
             maker
@@ -483,8 +511,14 @@ class State:
         resting = remaining if can_rest else 0
         if resting:
             self.orders[order.owner, order.order_id] = replace(
-                order, quantity=resting, origin=self.origin, aliases=(), deposit=deposit
+                order,
+                quantity=resting,
+                origin=self.origin,
+                aliases=(),
+                deposit=deposit,
+                deposit_payer=self.payer,
             )
+            self.record_spending(self.payer, order.owner, deposit=deposit)
         else:
             self.end_orders([replace(order, quantity=remaining)], "dropped" if remaining else "filled")
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
@@ -530,7 +564,7 @@ class State:
                 require_condition(self.get_balance(account, asset)[0] >= amount, "insufficient_balance")
                 self.move_funds(account, recipient, asset, amount)
                 for received_asset in (0, asset):
-                    self.create_entry(account, recipient, "balance", received_asset)
+                    self.create_entry(recipient, "balance", received_asset)
             case {"op": "place", "timeInForce": time_in_force}:
                 fields = [operation[name] for name in ("orderId", "market", "side", "price", "quantity")]
                 return self.place_order(Order(account, *fields, time_in_force), time_in_force == "post_only")  # type: ignore[call-arg]
@@ -552,14 +586,26 @@ class State:
                 return self.execute_batch(account, mode, items)
             case {"op": "grant_key", "key": key}:
                 require_condition((account, key) not in self.grants, "duplicate_key")
-                self.create_entry(account, account, "grant counter")
-                self.create_entry(account, account, "trade key", key)
+                self.create_entry(account, "grant counter")
+                self.create_entry(account, "trade key", key)
                 self.grant_counts[account] += 1
                 self.grants[account, key] = self.grant_counts[account]
                 return struct.pack("<BQ", KEY_GRANTED_TAG, self.grants[account, key])
             case {"op": "revoke_key", "key": key}:
                 require_condition(self.grants.pop((account, key), None) is not None, "key_not_found")
-                del self.entries[account, "trade key", key]
+                self.delete_entry(account, "trade key", key)
+            case {"op": "grant_allowance", "account": grantee, "limit": limit}:
+                require_condition(limit > 0, "zero_amount")
+                require_condition(grantee != account, "self_allowance")
+                self.create_entry(grantee, "balance")
+                self.create_entry(account, "allowance", grantee)
+                deposits = self.allowances.get((account, grantee), Allowance()).deposits
+                self.allowances[account, grantee] = Allowance(limit, 0, deposits)
+            case {"op": "revoke_allowance", "account": grantee}:
+                require_condition(
+                    self.allowances.pop((account, grantee), None) is not None, "allowance_not_found"
+                )
+                self.delete_entry(account, "allowance", grantee)
         return SUCCESS_RECEIPT
 
     def execute_operation(self, account: str, operation: Json) -> bytes:
@@ -576,30 +622,32 @@ class State:
         self.update_aliases(account, operation, receipt[0] == FAILURE_TAG, inherited)
         return receipt
 
-    def charge_fee(self, payer: str) -> bool:
-        """Returns whether the free balance of `payer` covered the fee. Otherwise nothing is charged."""
-        is_payable = self.get_balance(payer, 0)[0] >= self.fee
-        self.paid_fee = self.fee if is_payable else 0
-        if self.paid_fee:
-            self.entries.setdefault((self.fee_account, "balance", 0), (payer, 0))
-            self.move_funds(payer, self.fee_account, 0, self.fee)
+    def pay_fee(self, fee: int) -> None:
+        if fee:
+            self.paid_fee += fee
+            self.entries.setdefault((self.fee_account, "balance", 0), (self.payer, 0))
+            self.move_funds(self.payer, self.fee_account, 0, fee)
+            self.record_spending(self.payer, self.origin.account, fee=fee)
+
+    def charge_fee(self) -> bool:
+        """Returns whether the payer covered the fee. Otherwise nothing is charged."""
+        is_payable = self.get_budget(self.payer) >= self.fee
+        self.pay_fee(self.fee if is_payable else 0)
         return is_payable
 
     def charge_step(self) -> None:
         self.free_step_count -= 1
-        if self.free_step_count < 0:
-            self.paid_fee += self.step_fee
-            self.move_funds(self.origin.account, self.fee_account, 0, self.step_fee)
+        self.pay_fee(self.step_fee if self.free_step_count < 0 else 0)
 
     def execute_removal(self, account: str, operation: Json) -> bytes:
         """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
         names = {item["op"] for item in operation.get("items", [operation])}
-        if names <= {"cancel", "cancel_all", "revoke_key"}:
-            entry_count = len(self.orders) + len(self.grants)
+        if names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}:
+            entry_count = len(self.orders) + len(self.grants) + len(self.allowances)
             receipt = self.execute_operation(account, operation)
-            if len(self.orders) + len(self.grants) < entry_count:
+            if len(self.orders) + len(self.grants) + len(self.allowances) < entry_count:
                 self.delete_unused_balances()
-                self.charge_fee(account)
+                self.charge_fee()
                 return receipt
         return encode_failure("insufficient_fee")
 
@@ -613,9 +661,15 @@ class State:
 
     def execute_payload(self, signer: str, payload: Json) -> bytes:
         self.free_step_count = OWN_STEP_COUNT + len(payload["operation"].get("items", []))
+        self.payer, self.paid_fee = signer, 0
         if reason := self.find_delegation_error(signer, payload):
-            return encode_failure(reason if self.charge_fee(signer) else "insufficient_fee")
-        if self.charge_fee(self.origin.account):
+            return encode_failure(reason if self.charge_fee() else "insufficient_fee")
+        sponsor = payload.get("sponsor", "")
+        is_sponsored = (sponsor, self.origin.account) in self.allowances and self.get_budget(
+            sponsor
+        ) >= self.fee
+        self.payer = sponsor if is_sponsored else self.origin.account
+        if self.charge_fee():
             receipt = self.execute_operation(self.origin.account, payload["operation"])
             self.delete_unused_balances()
             return receipt

@@ -109,8 +109,9 @@ def check_charges(history: History) -> Iterator[str]:
     """Each history entry has the fee, the deposit and the refund of the model."""
     for call, transaction_id, actual in history.charges:
         if transaction_id in history.replay.charges:
-            is_sender = history.replay.parties[transaction_id][0] == call.parameters["address"]
-            expected = history.replay.charges[transaction_id] if is_sender else Charges()
+            sender, _, sponsor = history.replay.parties[transaction_id]
+            is_payer = (sponsor or sender) == call.parameters["address"]
+            expected = history.replay.charges[transaction_id] if is_payer else Charges()
             if actual != expected:
                 yield f"{describe_call(call)}: {transaction_id} has {actual}, expected {expected}"
 

@@ -25,7 +25,7 @@ class Confirmation:
     receipt: bytes
     """The result, without the links."""
     links: list[Link | None]
-    """Of the sender and of the recipient."""
+    """Of the sender, the recipient and the sponsor."""
 
 
 class History:
@@ -197,7 +197,12 @@ class History:
             case "getAccount", _:
                 self.verify_account(call)
             case (
-                "getOpenOrders" | "getOrder" | "getTradeKeys" | "getCancelDeadline" | "getParameters",
+                "getOpenOrders"
+                | "getOrder"
+                | "getAllowance"
+                | "getTradeKeys"
+                | "getCancelDeadline"
+                | "getParameters",
                 answer,
             ) | (
                 _,

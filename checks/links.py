@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from formats import InvalidAnswerError, Json, Reader, decode_address, require_valid, verify_balance_record
 from market_model import FEES_FLAG
-from transactions import DELEGATION_TAG, check_payload, decode_envelope
+from transactions import DELEGATION_TAG, check_payload, decode_envelope, split_sponsor
 
 Position = tuple[int, int]
 """The height, and the index in the block. For fills, the index is the market."""
@@ -41,6 +41,7 @@ class Receipt(NamedTuple):
     result: bytes
     sender_link: Link | None
     recipient_link: Link | None
+    sponsor_link: Link | None
 
 
 class Heads(NamedTuple):
@@ -89,8 +90,9 @@ def parse_receipt(encoded: str) -> Receipt:
     skip_result(reader)
     result = reader.getvalue()[: reader.tell()]
     sender_link, recipient_link = (read_link(reader) if reader.read_integer("B") else None for _ in range(2))
+    sponsor_link = read_link(reader) if reader.tell() < len(reader.getvalue()) else None
     reader.require_end()
-    return Receipt(result, sender_link, recipient_link)
+    return Receipt(result, sender_link, recipient_link, sponsor_link)
 
 
 def parse_cursor(cursor: str | None) -> Position:
@@ -110,7 +112,7 @@ def has_valid_delegation(payload: bytes) -> bool:
         check_payload(payload)
     except InvalidAnswerError:
         return False
-    return payload[0] == DELEGATION_TAG
+    return split_sponsor(payload)[1][0] == DELEGATION_TAG
 
 
 @cache
@@ -118,16 +120,21 @@ def find_sender(transaction: str, receipt: Receipt) -> bytes:
     """Returns the key of the account that the transaction has acted for."""
     signer, *_, payload = decode_envelope(b64decode(transaction))
     is_delegated = has_valid_delegation(payload) and receipt.result != bytes([FAILURE_TAG, UNAUTHORIZED_KEY])
-    return payload[1:33] if is_delegated else signer
+    return split_sponsor(payload)[1][1:33] if is_delegated else signer
+
+
+def find_payer(transaction: str, receipt: Receipt) -> bytes:
+    sponsor, _ = split_sponsor(decode_envelope(b64decode(transaction)).payload)
+    return sponsor if receipt.sponsor_link else find_sender(transaction, receipt)
 
 
 @cache
 def find_history_link(address: str, transaction: str, receipt: Receipt) -> Link | None:
     """Returns the link of `receipt` that belongs to the history of `address`."""
     # Only a transfer or a mint has a link of the recipient, whose key follows the operation's index.
-    recipient = decode_envelope(b64decode(transaction))[-1][1:33]
-    links = {recipient: receipt.recipient_link, find_sender(transaction, receipt): receipt.sender_link}
-    return links.get(decode_address(address))
+    sponsor, rest = split_sponsor(decode_envelope(b64decode(transaction)).payload)
+    links = zip((find_sender(transaction, receipt), rest[1:33], sponsor), receipt[1:], strict=True)
+    return next((link for key, link in links if link and key == decode_address(address)), None)
 
 
 def list_history_entries(address: str, batch: Json) -> list[Entry]:

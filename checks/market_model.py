@@ -1,4 +1,4 @@
-"""The price scale, the trading fees, the status and the order ends of docs/exchange.md."""
+"""The price scale, the trading fees, the status, the order ends and the allowances of docs/exchange.md."""
 
 import struct
 from fractions import Fraction
@@ -45,6 +45,12 @@ class OrderEnd(NamedTuple):
     reason: str
     order_id: int
     remaining_quantity: int
+
+
+class Allowance(NamedTuple):
+    limit: int = 0
+    fees: int = 0
+    deposits: int = 0
 
 
 def compute_quote_amount(price: int, quantity: int, price_scale: int) -> int:

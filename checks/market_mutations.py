@@ -19,6 +19,11 @@ def generate_market_mutations(history: History) -> Iterator[Mutation]:
     call = deepcopy(next(it for it, _ in list_answers(history, "getOrder") if it.result["value"]["order"]))
     call.result["value"]["order"] = None
     yield "an open order denied", checks.check_orders, append_call(record, call)
+    call = deepcopy(
+        next(it for it, _ in list_answers(history, "getAllowance") if it.result["value"]["allowance"])
+    )
+    call.result["value"]["allowance"]["fees"] += "1"
+    yield "fees that no sponsor has paid", checks.check_allowances, append_call(record, call)
     call = deepcopy(next(it for it, _, ends in checks.list_order_ends(history) if ends))
     for item in call.result["events"]["markets"]:
         item["orderEnds"]["ends"]["events"] = ""

@@ -1,4 +1,4 @@
-"""The checks of market rules and order status (docs/exchange.md). Each yields its violations."""
+"""The checks of market rules, order status and allowances (docs/exchange.md). Each yields its violations."""
 
 from base64 import b64decode
 from collections import Counter
@@ -9,7 +9,7 @@ from exchange_model import encode_failure
 from exchange_verdicts import MIN_CASE_COUNT, list_answers
 from history import History, describe_call
 from links import SUCCESS_TAG
-from market_model import END_REASONS, STATUSES, FillFees, MarketRules, OrderEnd, parse_order_ends
+from market_model import END_REASONS, STATUSES, Allowance, FillFees, MarketRules, OrderEnd, parse_order_ends
 from record import Call
 
 
@@ -35,6 +35,17 @@ def check_orders(history: History) -> Iterator[str]:
         expected = order and [order.market, order.side, str(order.price), str(order.quantity)]
         item = call.result["value"]["order"]
         if (actual := item and [item[name] for name in ("market", "side", "price", "quantity")]) != expected:
+            yield f"{describe_call(call)} {call.parameters}: {actual}, expected {expected}"
+
+
+def check_allowances(history: History) -> Iterator[str]:
+    """Each allowance has the limit, the fees and the deposits of the model."""
+    for call, state in list_answers(history, "getAllowance"):
+        item = call.result["value"]["allowance"]
+        actual = item and Allowance(*(int(item[name]) for name in Allowance._fields))
+        if actual != (
+            expected := state.allowances.get((call.parameters["sponsor"], call.parameters["address"]))
+        ):
             yield f"{describe_call(call)} {call.parameters}: {actual}, expected {expected}"
 
 
@@ -70,9 +81,14 @@ def check_market_coverage(history: History) -> Iterator[str]:
         state.get_rules(it.market).price_scale > 1 for state in states for it in state.trades
     )
     for transaction_id, receipt in history.replay.receipts.items():
-        for reason in ["not_filled", *(f"market_{status}" for status in STATUSES[1:])]:
+        for reason in [
+            "not_filled",
+            "insufficient_deposit",
+            *(f"market_{status}" for status in STATUSES[1:]),
+        ]:
             cases[f"failures with {reason}"] += receipt == encode_failure(reason)
         operation = history.transactions[transaction_id].payload["operation"]
+        cases["sponsored transactions"] += history.replay.parties[transaction_id][2] is not None
         cases["filled fok orders"] += operation.get("timeInForce") == "fok" and receipt[0] == SUCCESS_TAG
     cases["reads of an open order"] = sum(
         bool(call.result["value"]["order"]) for call, _ in list_answers(history, "getOrder")
@@ -82,5 +98,5 @@ def check_market_coverage(history: History) -> Iterator[str]:
     yield from (f"no order ended as {reason}" for reason in END_REASONS if reason not in reasons)
 
 
-MARKET_CHECKS = [check_market_rules, check_orders, check_order_ends, check_market_coverage]
+MARKET_CHECKS = [check_market_rules, check_orders, check_allowances, check_order_ends, check_market_coverage]
 """For the records with `has_market_rules`."""

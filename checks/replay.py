@@ -43,8 +43,8 @@ class Replay:
         """The results, without their links."""
         self.charges: dict[str, Charges] = {}
         """What the sender has paid, by transaction ID."""
-        self.parties: dict[str, tuple[str | None, str | None]] = {}
-        """The sender and the recipient, by transaction ID."""
+        self.parties: dict[str, tuple[str | None, ...]] = {}
+        """The sender, the recipient and the sponsor, by transaction ID."""
         self.entries: dict[str, list[Position]] = defaultdict(list)
         """The account history, oldest first, by address."""
         self.fills: dict[str, list[Position]] = defaultdict(list)
@@ -81,7 +81,7 @@ class Replay:
 
     def execute_transaction(self, state: State, transaction: Transaction, position: Position) -> None:
         if transaction.is_skip:
-            self.receipts[transaction.id], self.parties[transaction.id] = SUCCESS_RECEIPT, (None, None)
+            self.receipts[transaction.id], self.parties[transaction.id] = SUCCESS_RECEIPT, (None,) * 3
             return
         operation, delegation = transaction.payload["operation"], transaction.payload.get("delegation")
         if transaction.is_funding:
@@ -92,11 +92,12 @@ class Replay:
         state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)
         past_items = self.past_items[transaction.signer]
         state.later_items = [item for origin, item in past_items if origin.is_later_than(state.origin)]
-        old_deposits = state.sum_deposits(account)
+        payers = account, transaction.signer, transaction.payload.get("sponsor", account)
+        old_deposits = {payer: state.sum_deposits(payer) for payer in set(payers)}
         receipt = self.receipts[transaction.id] = state.execute_payload(
             transaction.signer, transaction.payload
         )
-        deposit_change = state.sum_deposits(account) - old_deposits
+        deposit_change = state.sum_deposits(state.payer) - old_deposits[state.payer]
         self.charges[transaction.id] = Charges(
             state.paid_fee, max(deposit_change, 0), max(-deposit_change, 0)
         )
@@ -108,10 +109,11 @@ class Replay:
             items = operation.get("items", [operation])
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
             past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
-        if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
+        sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None
+        if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] not in (sender, sponsor):
             recipient = operation["to"]
-        self.parties[transaction.id] = sender, recipient
-        for address in filter(None, (sender, recipient)):
+        self.parties[transaction.id] = sender, recipient, sponsor
+        for address in filter(None, (sender, recipient, sponsor)):
             self.entries[address].append(position)
 
     def get_state(self, height: int) -> State:
@@ -126,7 +128,7 @@ class Replay:
         return self.states[0] if state is self.get_state(height - 1) else state
 
     def build_links(self, transaction_id: str, position: Position) -> list[Link | None]:
-        """Returns the link of the sender and that of the recipient."""
+        """Returns the links of the sender, the recipient and the sponsor."""
         addresses = self.parties[transaction_id]
         return [build_link(self.entries[item], position) if item else None for item in addresses]
 

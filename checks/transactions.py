@@ -15,7 +15,7 @@ from formats import InvalidAnswerError, Json, Reader, build_signed_bytes, decode
 
 TRANSACTION_TAG = b"jonquil/transaction"
 ENVELOPE_LAYOUT = "<B32sQQQ"
-DELEGATION_TAG = 255
+SPONSOR_TAG, DELEGATION_TAG = 254, 255
 MAX_WINDOW_MICROSECONDS = 120_000_000
 MAX_MEMO_BYTES = 4096
 MAX_BATCH_ITEMS = 221
@@ -44,6 +44,8 @@ OPERATIONS = {
     "reduce": {"market": "u16", "orderId": "u64", "quantity": "u64"},
     "mint": {"to": "key", "asset": "u16", "amount": "u64"},
     "burn": {"asset": "u16", "amount": "u64"},
+    "grant_allowance": {"account": "key", "limit": "u64"},
+    "revoke_allowance": {"account": "key"},
 }
 ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all", "schedule_cancel", "reduce"}
 SKIP_PAYLOAD = {"operation": {"op": "skip"}}
@@ -104,9 +106,11 @@ def encode_payload(payload: Json) -> bytes:
     if payload == SKIP_PAYLOAD:
         return b""
     prefix, memo = b"", bytes.fromhex(payload.get("memo", ""))
+    if sponsor := payload.get("sponsor"):
+        prefix = bytes([SPONSOR_TAG]) + decode_address(sponsor)
     if delegation := payload.get("delegation"):
         account = decode_address(delegation["account"])
-        prefix = struct.pack("<B32sQ", DELEGATION_TAG, account, int(delegation["grantId"]))
+        prefix += struct.pack("<B32sQ", DELEGATION_TAG, account, int(delegation["grantId"]))
     return prefix + encode_operation(payload["operation"]) + struct.pack("<I", len(memo)) + memo
 
 
@@ -133,7 +137,9 @@ def check_operation(reader: Reader, allowed_names: set[str]) -> None:
         match kind:
             case "key":
                 is_weak = is_small_order(reader.read_fields("32s")[0])
-                require_valid(not is_weak or operation_name == "revoke_key", f"{name} has a small order")
+                require_valid(
+                    not is_weak or operation_name.startswith("revoke_"), f"{name} has a small order"
+                )
             case "enum":
                 require_valid(reader.read_integer("B") < len(ENUMERATIONS[name]), f"{name} is unknown")
             case "optional u16" | "optional u64":
@@ -149,7 +155,13 @@ def check_operation(reader: Reader, allowed_names: set[str]) -> None:
                 reader.read_fields(INTEGER_LAYOUTS[kind])
 
 
+def split_sponsor(payload: bytes) -> tuple[bytes, bytes]:
+    """Returns the key of the sponsor, which is empty without one, and the rest of `payload`."""
+    return (payload[1:33], payload[33:]) if payload.startswith(bytes([SPONSOR_TAG])) else (b"", payload)
+
+
 def check_payload(payload: bytes) -> None:
+    _, payload = split_sponsor(payload)
     reader = Reader(payload)
     if payload.startswith(bytes([DELEGATION_TAG])):
         reader.read_fields("<B32sQ")

@@ -216,6 +216,21 @@ class TradeKeys(Verified):
 
 
 @dataclass(frozen=True, slots=True)
+class Allowance:
+    limit: int
+    fees: int
+    """Paid since the grant."""
+    deposits: int
+    """Paid and not yet refunded."""
+    available: int
+
+
+@dataclass(frozen=True, slots=True)
+class AllowanceLookup(Verified):
+    allowance: Allowance | None
+
+
+@dataclass(frozen=True, slots=True)
 class CancelDeadline(Verified):
     address: str
     deadline_us: int | None
@@ -315,7 +330,7 @@ class NodeStatus:
 
 @dataclass(frozen=True, slots=True)
 class AccountEntry:
-    """A committed transaction that the account sent, or a successful transfer or mint to it."""
+    """A committed transaction that the account sent or sponsored, or a successful transfer or mint to it."""
 
     confirmation: Confirmation
     transaction: Transaction

@@ -239,3 +239,34 @@ def test_largest_batch_executes_and_a_sweep_pays_for_its_steps(exchange: Exchang
     exchange.submit_operation(maker, jonquil.Batch(items[1:]))
     assert len(exchange.place_order(taker, "buy", "221 ADA", "1 USDC").fills) == 221
     assert exchange.client.get_account_history(taker.address).entries[0].fee == 1000 + (221 - 16) * 100
+
+
+def test_sponsor_pays_within_its_limit_until_it_revokes(exchange: Exchange) -> None:
+    exchange.list_asset("LTC")
+    client, sponsor, key = exchange.client, exchange.create_trader("LTC"), SigningKey.generate_random()
+    user = Signer(key, client.chain_id, sponsor=sponsor.address)
+    exchange.mint_amount(user, "LTC", 2)
+    assert client.get_allowance(user.address, sponsor.address).allowance is None
+    exchange.submit_operation(sponsor, jonquil.GrantAllowance(account=user.address, limit=10**6))
+    assert exchange.place_order(user, "sell", "1 LTC", "90 USDC").resting_quantity == 10**8
+    assert exchange.place_order(user, "sell", "1 LTC", "90 USDC", order_id=2).reason == "insufficient_deposit"
+    assert client.get_allowance(user.address, sponsor.address).allowance == jonquil.Allowance(
+        10**6, 2000, 800_000, 198_000
+    )
+
+    cancel = user.sign_operation(jonquil.CancelAll(), nonce=1)
+    assert cancel.sponsor == sponsor.address
+    client.submit_transaction(cancel)
+    entries = [client.get_account_history(it.address).entries[0] for it in (sponsor, user)]
+    assert [(it.transaction, it.fee, it.refund) for it in entries] == [
+        (cancel, 1000, 800_000),
+        (cancel, 0, 0),
+    ]
+
+    exchange.run_command("tx", "revoke-allowance", f"--key={sponsor.address}", f"--to={user.address}")
+    assert "no allowance" in exchange.run_command(
+        "query", "allowance", user.address, f"--sponsor={sponsor.address}"
+    )
+    assert "0 99999.995 USDC 0 USDC" in exchange.run_command("query", "account", sponsor.address)
+    with pytest.raises(jonquil.TransactionRefusedError):
+        exchange.place_order(user, "sell", "1 LTC", "90 USDC")

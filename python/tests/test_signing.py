@@ -127,7 +127,9 @@ def test_package_reproduces_the_signing_vectors() -> None:
     key = SigningKey.from_bytes(bytes.fromhex(published["secretKey"]))
     for case in published["signing"]:
         expected = Transaction.from_bytes(b64decode(case["transaction"]))
-        actual = Signer(key, published["chainId"], delegation=expected.delegation).sign_operation(
+        actual = Signer(
+            key, published["chainId"], delegation=expected.delegation, sponsor=expected.sponsor
+        ).sign_operation(
             expected.operation,
             memo=bytes.fromhex(case["payload"]["memo"]),
             nonce=int(case["nonce"]),

@@ -79,7 +79,9 @@ fn format_entry(
     // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
     let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
     let charges = charges.map_or_else(|| "  fee unknown".into(), |it| format_charges(units, it));
-    format!("{}  {operation}  {result}{charges}{memo}", confirmation.transaction_id)
+    let sponsor = payload.as_ref().and_then(|payload| payload.sponsor);
+    let sponsor = sponsor.map(|sponsor| format!("  signer {signer}  sponsor {sponsor}")).unwrap_or_default();
+    format!("{}  {operation}  {result}{charges}{sponsor}{memo}", confirmation.transaction_id)
 }
 
 /// Returns the JSON members, and one line for each of `entries`.

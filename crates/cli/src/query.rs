@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
 use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified, VerifiedHeader};
-use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel};
+use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel, QUOTE_ASSET};
 use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -81,6 +81,17 @@ pub enum QueryCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
+    /// Show what a sponsor has paid for an account, and what remains of its allowance
+    #[command(after_help = "Example:\n  jonquil query allowance \"$ALICE\" --sponsor \"$BANK\"")]
+    Allowance {
+        /// Address, or index of a test account
+        account: AccountName,
+        /// The account that has granted the allowance
+        #[arg(long, value_name = "ACCOUNT")]
+        sponsor: AccountName,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
     /// Show when `tx schedule-cancel` cancels the orders of an account
     #[command(after_help = "Example:\n  jonquil query cancel-deadline 0")]
     CancelDeadline {
@@ -142,6 +153,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     | Book { session, .. }
     | Orders { session, .. }
     | Order { session, .. }
+    | Allowance { session, .. }
     | Keys { session, .. }
     | Parameters { session }
     | CancelDeadline { session, .. }
@@ -161,6 +173,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
         }
         Order { account, order_id, .. } => show_order(session, account, order_id).await,
+        Allowance { account, sponsor, .. } => show_allowance(session, account, sponsor).await,
         Keys { account, .. } => show_keys(session, account).await,
         CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
         Parameters { .. } => show_parameters(session).await,
@@ -305,6 +318,18 @@ async fn show_keys(session: &Session, name: AccountName) -> Result<()> {
     let answer = session.client.get_trade_keys(session.resolve_address(name)?).await?;
     let rows = answer.value.keys.iter().map(|trade_key| build_row![trade_key.key, trade_key.grant_id]);
     print_verified(session, &answer, format_table(["trade key", "grant ID"], rows))
+}
+
+async fn show_allowance(session: &Session, name: AccountName, sponsor: AccountName) -> Result<()> {
+    let (address, sponsor) = (session.resolve_address(name)?, session.resolve_address(sponsor)?);
+    let Verified { header, value } = session.client.get_allowance(address, sponsor).await?;
+    let units = session.get_output_units().await?;
+    let text = value.map_or("no allowance".to_owned(), |it| {
+        let amounts = [it.limit, it.fees, it.deposits, it.get_available_amount()];
+        let row = amounts.map(|amount| units.get_asset_unit(QUOTE_ASSET).format_amount(amount));
+        format_table(["limit", "fees", "deposits", "available"], [row])
+    });
+    print_verified(session, &Verified { header, value: json!({"allowance": value}) }, text)
 }
 
 async fn show_cancel_deadline(session: &Session, name: AccountName) -> Result<()> {

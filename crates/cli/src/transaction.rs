@@ -13,7 +13,8 @@ use clap::{Args, Subcommand};
 use jonquil_client::units::{Amount, Units};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
-    AssetId, BatchMode, Delegation, GrantId, Operation, OrderId, Payload, Receipt, Side, TimeInForce,
+    AssetId, BatchMode, Delegation, GrantId, Operation, OrderId, Payload, QUOTE_ASSET, Receipt, Side,
+    TimeInForce,
 };
 use jonquil_node::read_key_file;
 use jonquil_types::{Address, Timestamp, Transaction};
@@ -154,6 +155,30 @@ pub enum TransactionCommand {
     /// Revoke a trade key; its orders stay open
     #[command(after_help = "Example:\n  jonquil tx revoke-key --account 0 --trade-key \"$BOT_ADDRESS\"")]
     RevokeKey(TradeKeyArguments),
+    /// Pay the fees and deposits of another account, up to a limit. It replaces an earlier allowance
+    #[command(
+        after_help = "Example:\n  jonquil tx grant-allowance --key bank.key --to \"$ALICE\" --limit \"1 USDC\"\n  \
+        jonquil tx cancel-all --key alice.key --sponsor \"$BANK\""
+    )]
+    GrantAllowance {
+        /// The sponsored account
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountName,
+        /// Limit on the fees and the outstanding deposits together, in asset 0
+        #[arg(long, value_name = "AMOUNT")]
+        limit: Amount,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
+    /// Revoke an allowance; its deposits still return to the sponsor
+    #[command(after_help = "Example:\n  jonquil tx revoke-allowance --key bank.key --to \"$ALICE\"")]
+    RevokeAllowance {
+        /// The sponsored account
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountName,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
     /// Submit a signed transaction. It executes at most once, however often it is submitted
     #[command(after_help = "Example:\n  \
         jonquil tx submit \"$(jonquil tx transfer --account 0 --to 1 --amount 100 --sign-only)\"")]
@@ -222,6 +247,9 @@ pub struct SigningOptions {
     /// Grant ID of the trade key [default: read from the chain]
     #[arg(long, value_name = "ID", requires = "trade_for")]
     grant_id: Option<GrantId>,
+    /// Pay the fee and the deposits from the allowance of this account, if it covers the fee
+    #[arg(long, value_name = "ACCOUNT")]
+    sponsor: Option<AccountName>,
     /// Text of up to 4096 bytes
     #[arg(long)]
     memo: Option<String>,
@@ -329,6 +357,19 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
             })
             .await
         }
+        TransactionCommand::GrantAllowance { to, limit, options } => {
+            run_operation(options, |session, units| {
+                let limit = units.get_asset_unit(QUOTE_ASSET).convert_amount(&limit).context("limit")?;
+                Ok(Operation::GrantAllowance { account: session.resolve_address(to)?, limit })
+            })
+            .await
+        }
+        TransactionCommand::RevokeAllowance { to, options } => {
+            run_operation(options, |session, _| {
+                Ok(Operation::RevokeAllowance { account: session.resolve_address(to)? })
+            })
+            .await
+        }
         TransactionCommand::Submit { transaction, session } => {
             let bytes =
                 BASE64_STANDARD.decode(transaction.trim()).context("the transaction is not base64")?;
@@ -366,6 +407,9 @@ async fn run_operation(
             None => find_delegation(&session, account, signer.get_address()).await?,
         };
         signer = signer.with_delegation(delegation);
+    }
+    if let Some(name) = options.sponsor {
+        signer = signer.with_sponsor(session.resolve_address(name)?);
     }
     let (operation, units) = session.convert_input(|units| build_operation(&session, units)).await?;
     let memo = options.memo.unwrap_or_default();

@@ -246,6 +246,18 @@ impl NativeClient {
         self.start_read(py, async move |client| client.get_trade_keys(address).await)
     }
 
+    /// Return the allowance that `sponsor` has granted to the account, or the proof that there is none.
+    fn get_allowance(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        sponsor: &Bound<'_, PyAny>,
+    ) -> PyResult<Call> {
+        let (address, sponsor) =
+            (convert_argument("address", address)?, convert_argument("sponsor", sponsor)?);
+        self.start_read(py, async move |client| client.get_allowance(address, sponsor).await)
+    }
+
     /// Return the verified deadline of the account's last `ScheduleCancel`.
     fn get_cancel_deadline(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
         let address = convert_argument("address", address)?;

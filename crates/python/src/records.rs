@@ -5,8 +5,9 @@ use jonquil_client::{
     SignedOrder, TransactionLookup, Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
-    Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill, LevelChange,
-    Market, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
+    Account, Allowance, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill,
+    LevelChange, Market, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey,
+    TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -194,6 +195,15 @@ convert_records! {
         time_us: header.header.time,
         entries: value.entries,
         next_cursor: value.next_cursor,
+    }
+    Allowance: allowance @ Allowance { limit, fees, deposits } => Allowance {
+        limit, fees, deposits,
+        available: allowance.get_available_amount(),
+    }
+    Verified<Option<Allowance>>: Verified { header, value } => AllowanceLookup {
+        height: header.header.height,
+        time_us: header.header.time,
+        allowance: value,
     }
     Rules: Rules(Market { market, rules, .. }) => MarketRules {
         market,

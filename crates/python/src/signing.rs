@@ -28,6 +28,8 @@ use crate::errors::convert_file_error;
 pub struct SigningKey(jonquil_types::SigningKey);
 
 /// Signs operations with one key for one chain. With a `delegation`, it signs as a trade key.
+///
+/// A `sponsor` pays the fees and deposits while its allowance covers the fee.
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct Signer {
     signer: TransactionSigner,
@@ -129,13 +131,16 @@ impl SigningKey {
 #[pymethods]
 impl Signer {
     #[new]
-    #[pyo3(signature = (key, chain_id, *, delegation=None))]
+    #[pyo3(signature = (key, chain_id, *, delegation=None, sponsor=None))]
     fn new(
         key: &SigningKey,
         chain_id: &Bound<'_, PyAny>,
         delegation: Option<&Bound<'_, PyAny>>,
+        sponsor: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Self> {
         let signer = TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?);
+        let sponsor = sponsor.map(|sponsor| convert_argument("sponsor", sponsor)).transpose()?;
+        let signer = sponsor.into_iter().fold(signer, TransactionSigner::with_sponsor);
         let delegation = delegation.map(Delegation::from_python).transpose()?;
         Ok(Self { signer: delegation.into_iter().fold(signer, TransactionSigner::with_delegation) })
     }
@@ -297,6 +302,11 @@ impl Transaction {
     #[getter]
     fn get_delegation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         self.decode_payload()?.delegation.to_python(py)
+    }
+
+    #[getter]
+    fn get_sponsor<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.decode_payload()?.sponsor.to_python(py)
     }
 
     #[getter]

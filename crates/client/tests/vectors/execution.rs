@@ -1,4 +1,4 @@
-//! `execution.json`: consecutive blocks with a price scale, trading fees, each market status and each order end.
+//! `execution.json`: consecutive blocks with a price scale, trading fees, sponsors, each status and each order end.
 
 use jonquil_api::Base64;
 use jonquil_exchange::{
@@ -14,6 +14,7 @@ use crate::{GENESIS, START_TIME, get_address, read_vectors};
 
 const MAKER: u64 = 5;
 const TAKER: u64 = 6;
+const SPONSOR: u64 = 7;
 const FEE_ACCOUNT: u64 = 0;
 
 /// The signer's index and the payload.
@@ -36,6 +37,7 @@ fn build_rules(maker_fee_ppm: i32, status: MarketStatus) -> Vec<Setting> {
 /// The settings of a block apply after its transactions.
 fn list_blocks() -> Vec<(&'static str, Vec<Submission>, Vec<Setting>)> {
     let (as_maker, as_taker) = (|it| build_submission(MAKER, it), |it| build_submission(TAKER, it));
+    let as_sponsored = |it| (TAKER, json!({"sponsor": get_address(SPONSOR), "operation": it, "memo": ""}));
     let listing = [
         Setting::Market(MarketSizes { market: 0, tick_size: 10, lot_size: 100 }),
         Setting::Deposit(3),
@@ -46,6 +48,20 @@ fn list_blocks() -> Vec<(&'static str, Vec<Submission>, Vec<Setting>)> {
         "quantity": "500", "postOnly": false});
     vec![
         ("listing", vec![], [&listing[..], &build_rules(-1000, MarketStatus::Active)].concat()),
+        (
+            "an allowance for one deposit, which returns to the sponsor after the revocation",
+            vec![
+                build_submission(
+                    SPONSOR,
+                    json!({"op": "grant_allowance", "account": get_address(TAKER), "limit": "30"}),
+                ),
+                as_sponsored(build_order(1, "sell", 5000, 100, "gtc")),
+                as_sponsored(build_order(2, "sell", 5000, 100, "gtc")),
+                build_submission(SPONSOR, json!({"op": "revoke_allowance", "account": get_address(TAKER)})),
+                as_sponsored(json!({"op": "cancel", "market": 0, "orderId": "1"})),
+            ],
+            vec![],
+        ),
         (
             "fill-or-kill, and a rebate",
             vec![
@@ -112,7 +128,7 @@ fn execution_vectors_are_current() {
             "transactions": Vec::from_iter(block.get_transactions().iter().enumerate().map(describe_transaction)),
             "events": encode_topic(0), "orderEnds": encode_topic(get_order_ends_topic(0)),
             "charges": encode_topic(get_charges_topic(0)),
-            "accounts": ([FEE_ACCOUNT, MAKER, TAKER].map(read_account)),
+            "accounts": ([FEE_ACCOUNT, MAKER, TAKER, SPONSOR].map(read_account)),
         }));
     }
     read_vectors("execution.json", json!({"blocks": blocks}));

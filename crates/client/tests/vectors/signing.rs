@@ -60,6 +60,24 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
             json!({"operation": {"op": "mint", "to": account, "asset": 2, "amount": "500"}, "memo": ""}),
         ),
         ("burn", json!({"operation": {"op": "burn", "asset": 2, "amount": "500"}, "memo": ""})),
+        (
+            "fill-or-kill",
+            json!({"operation": {"op": "place", "market": 1, "orderId": "9", "side": "buy", "price": "65000100000",
+                "quantity": "1000", "timeInForce": "fok"}, "memo": ""}),
+        ),
+        (
+            "grant allowance",
+            json!({"operation": {"op": "grant_allowance", "account": account, "limit": "900"}, "memo": ""}),
+        ),
+        (
+            "revoke allowance",
+            json!({"operation": {"op": "revoke_allowance", "account": account}, "memo": ""}),
+        ),
+        ("sponsored transfer", json!({"sponsor": key, "operation": transfer, "memo": ""})),
+        (
+            "sponsored batch of a trade key",
+            json!({"sponsor": key, "delegation": delegation, "operation": batch, "memo": ""}),
+        ),
     ];
     payloads.into_iter().chain(others).collect()
 }
@@ -154,6 +172,10 @@ fn list_transaction_cases() -> Vec<Value> {
         ("memo of 4,097 bytes", sign_fields(1, 30, &append_memo(&transfer, 4097))),
         ("unknown operation", sign_operation(&[200])),
         ("small-order recipient", sign_operation(&encode_value(&(0u8, [0u8; 32], 0u16, 500u64)))),
+        (
+            "two sponsors",
+            sign_operation(&[&encode_value(&[(254u8, get_address(3)); 2])[..], &transfer].concat()),
+        ),
         ("empty batch", sign_operation(&encode_value(&(5u8, 0u8, 0u32)))),
         ("transfer in a batch", sign_operation(&[&encode_value(&(5u8, 0u8, 1u32))[..], &transfer].concat())),
         (
