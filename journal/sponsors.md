@@ -11,10 +11,19 @@
 **Fallback.** If the allowance or the sponsor's balance lacks the fee, the transaction executes without a sponsor. A failure would have cost the account the same fee, and let a sponsor stop its cancels.
 
 **Accounting.** With one remaining amount, placing and cancelling would use up 800 fees each time. If refunds restored it, the deposits of an earlier grant could be spent as fees beyond
-a lower limit. So fees and outstanding deposits are counted apart. A deposit for a third account's balance stays counted, also after its refund.
+a lower limit. So fees and outstanding deposits are counted apart.
 
 **No free transactions.** The proposer's bounds and the pool reserve each fee of both the allowance and the sponsor's balance. With the balance alone, one user could reserve all of it.
 With the allowance alone, many allowances would admit a multiple of the balance. The two random tests of the proposer's check have 4,000 more seeds each, with sponsors.
 
 **History.** The sponsor's balance must add up, so the receipt has a third link, and the charges are the sponsor's. Only sponsored receipts have it, and released clients cannot decode those.
 A grant is not in the history of its beneficiary: anyone could otherwise break a released client's history with it.
+
+## What a tester found in the first version
+
+| Find | Fix |
+|---|---|
+| After a revocation and a grant of 1,000, refunds of old orders paid for new accounts: 30,150 were spent | Deposits that no entry of the account can refund count as fees. An old refund can still fund a new order, which holds no more than the old one did |
+| 221 sponsored asks were cancelled in 221 free transactions, because their refunds went to the sponsor | Only a cancel-all of everything removes them unpaid. Charging the sponsor needs a history link, and the payload names none |
+| A sponsor with an allowance of one fee waived the step fees of a cancel-all | A sponsored cancel-all takes only paid steps |
+| A shop that sponsors a customer has that customer's failed payment in its history | None: the entry states a fee that the shop paid. The manual says to check the receipt |

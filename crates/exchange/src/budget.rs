@@ -69,6 +69,8 @@ pub(crate) struct WorkBudget {
     affordable_steps: [u32; 2],
     /// The steps beyond the allowance since the last [`Self::take_unpaid_steps`].
     unpaid_steps: u32,
+    /// A sponsor pays for every step, or a small allowance would waive the fees of a funded account.
+    pub is_sponsored: bool,
 }
 
 /// Returns the steps that one account can take in a block after `limit` is reached.
@@ -100,6 +102,7 @@ impl WorkBudget {
             guaranteed_steps: 0,
             affordable_steps: [u32::MAX; 2],
             unpaid_steps: 0,
+            is_sponsored: false,
         }
     }
 
@@ -146,7 +149,7 @@ impl WorkBudget {
         }
         count = match step {
             Step::PageRead => count,
-            Step::Cancel if !is_reversible => self.allowance + count,
+            Step::Cancel if !is_reversible && !self.is_sponsored => self.allowance + count,
             _ => self.allowance + self.affordable_steps.into_iter().fold(count, u32::min),
         };
         if is_write {

@@ -114,6 +114,9 @@ impl Ledger<'_, '_> {
     fn open_balance(&mut self, address: Address, asset: AssetId) {
         self.put_empty_balance(address, asset);
         self.hold_deposit(self.deposit.into());
+        if address != self.account || asset == QUOTE_ASSET {
+            self.count_deposit_as_fee(self.deposit);
+        }
     }
 
     /// Makes the current payer pay for the balances that `recipient` lacks to receive `asset`. It fails, and writes
@@ -161,10 +164,14 @@ impl Ledger<'_, '_> {
             + u128::from(self.compute_deposit(self.needs_bid_balance(order.level).into()))
     }
 
+    pub(crate) fn read_order_deposit(&self, order: Order) -> Deposit {
+        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
+        QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit
+    }
+
     /// Returns what the end of `order` refunds to `payer`, which is `None` for its owner.
     pub(crate) fn read_order_refund(&self, order: Order, payer: Option<Address>) -> u64 {
-        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        let deposit = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit;
+        let deposit = self.read_order_deposit(order);
         if deposit.payer == payer { deposit.amount } else { 0 }
     }
 

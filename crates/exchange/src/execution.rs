@@ -205,11 +205,15 @@ fn execute_request(
         require_condition(ledger.can_have_history(owner, false), FailureReason::NoAccount)?;
     }
     ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
+    ledger.budget.is_sponsored = ledger.sponsor.is_some();
     let mut voided_orders = VoidedOrders::default();
     if !ledger.is_version_1() {
         let grant_id = delegation.map_or(0, |delegation| delegation.grant_id);
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         voided_orders = ledger.find_voided_orders(operation.get_items());
+    }
+    if !is_fee_paid && ledger.has_version_5() {
+        ledger.find_removed_key(operation).ok_or(FailureReason::InsufficientFee)?;
     }
     let result =
         TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation, &[]);

@@ -5,7 +5,7 @@ use jonquil_types::Address;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::order_index::list_orders;
-use crate::schema::{InlineBytes, Order, build_allowance_key, build_grant_key, build_order_key};
+use crate::schema::{InlineBytes, ORDER_TAG, Order, build_allowance_key, build_grant_key, build_order_key};
 use crate::{
     Allowance, BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET,
     Receipt,
@@ -106,8 +106,8 @@ impl Ledger<'_, '_> {
         self.paid_fee >= self.fee
     }
 
-    /// Returns the state key of the first entry of the current account that `operation` removes, if it is a removal.
-    /// It writes nothing.
+    /// Returns the state key of the first entry of the current account that `operation` removes, if it is a removal
+    /// that needs no free balance. It writes nothing.
     pub fn find_removed_key(&mut self, operation: &Operation) -> Option<InlineBytes> {
         let items = operation.is_removal().then(|| operation.get_items())?;
         let mut search = RemovalSearch::default();
@@ -119,7 +119,21 @@ impl Ledger<'_, '_> {
         {
             return None;
         }
-        items.iter().find_map(|item| self.find_item_key(item, &mut search))
+        let key = items.iter().find_map(|item| self.find_item_key(item, &mut search))?;
+        let removes_all = *operation == Operation::CancelAll { market: None, from_order_id: 0 };
+        (removes_all || !self.is_unfunded_sponsored_order(&key)).then_some(key)
+    }
+
+    /// Whether `key` is that of an order whose deposit returns to a sponsor, and whose hold cannot pay the fee either.
+    fn is_unfunded_sponsored_order(&mut self, key: &[u8]) -> bool {
+        let Some(order) = (key[0] == ORDER_TAG).then(|| self.get_entry::<Order>(key)).flatten() else {
+            return false;
+        };
+        self.read_order_deposit(order).payer.is_some() && {
+            self.load_market(order.level.market);
+            let (asset, hold) = self.compute_hold(order.level, order.quantity);
+            asset != QUOTE_ASSET || hold < self.fee.into()
+        }
     }
 
     fn find_item_key(&mut self, item: &Operation, search: &mut RemovalSearch) -> Option<InlineBytes> {

@@ -24,10 +24,10 @@ pub struct Allowance {
     /// Limit on `fees + deposits`.
     #[serde_as(as = "DisplayFromStr")]
     pub limit: u64,
-    /// Paid since the last grant.
+    /// Paid since the last grant, with the deposits that no entry of the account can refund.
     #[serde_as(as = "DisplayFromStr")]
     pub fees: u64,
-    /// Paid, and not refunded for an entry of the account.
+    /// Paid for entries of the account, less their refunds.
     #[serde_as(as = "DisplayFromStr")]
     pub deposits: u64,
 }
@@ -87,6 +87,14 @@ impl Ledger<'_, '_> {
         }
     }
 
+    /// Follows the payment of a deposit that no entry of the current account refunds, so that no other refund offsets it.
+    pub(crate) fn count_deposit_as_fee(&mut self, amount: u64) {
+        self.update_allowance(self.account, self.sponsor, |it| Allowance {
+            fees: it.fees + amount,
+            ..it.apply_refund(amount)
+        });
+    }
+
     /// Returns what `sponsor` can pay for the current account after `refund`, if that has an allowance.
     pub(crate) fn find_sponsor_funds(&self, sponsor: Address, refund: u64) -> Option<u128> {
         let available =
@@ -111,6 +119,7 @@ impl Ledger<'_, '_> {
             self.record_entry_deposit(&key, deposit);
             if is_new_account {
                 self.put_empty_balance(account, QUOTE_ASSET);
+                self.count_deposit_as_fee(self.deposit);
             }
         }
         self.put_entry(&key, &Allowance { limit, fees: 0, ..old.unwrap_or_default() });

@@ -84,6 +84,7 @@ impl Ledger<'_, '_> {
         let counter_deposit = self.compute_deposit((last_grant_id == 0).into());
         let key_deposit = self.compute_deposit(TRADE_KEY_DEPOSIT_COUNT);
         self.pay_deposit(u128::from(counter_deposit) + u128::from(key_deposit))?;
+        self.count_deposit_as_fee(counter_deposit);
         self.record_entry_deposit(&build_grant_key(account, key), key_deposit);
         let grant_id = last_grant_id + 1;
         let counters = GrantCounters { key_count: key_count + 1, last_grant_id: grant_id };

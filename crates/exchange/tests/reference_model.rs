@@ -243,7 +243,13 @@ impl Model {
         };
         if !exists && self.compute_deposit(1) > 0 {
             self.entry_deposits.insert((owner, entry), (payer, self.compute_deposit(entry_count)));
-            self.draw_allowance(creator, self.compute_deposit(entry_count))?;
+            let amount = self.compute_deposit(entry_count);
+            self.draw_allowance(creator, amount)?;
+            let is_spent = owner != creator || matches!(entry, Entry::Balance(0) | Entry::GrantCounter);
+            if let Some(allowance) = self.get_allowance_mut(creator).filter(|_| is_spent) {
+                allowance.deposits -= amount as u64;
+                allowance.fees += amount as u64;
+            }
             if let Entry::Balance(asset) = entry {
                 self.totals.insert((owner, asset), 0);
             }
@@ -396,11 +402,33 @@ impl Model {
         receipt
     }
 
+    fn find_first_removed(&self, owner: Address, item: &Operation) -> Option<OpenOrder> {
+        let mut orders = self.orders.iter().filter(|it| it.0 == owner).map(|it| it.1);
+        let named = orders.clone().filter(|it| match *item {
+            Operation::Cancel { market, order_id } => (market, order_id) == (it.market, it.order_id),
+            Operation::CancelAll { market, from_order_id } => {
+                market.unwrap_or(it.market) == it.market && it.order_id >= from_order_id
+            }
+            _ => false,
+        });
+        let aliased_id = self.list_matched_ids(owner, item).pop();
+        named.min_by_key(|it| it.order_id).or_else(|| orders.find(|it| Some(it.order_id) == aliased_id))
+    }
+
     fn execute_unpaid(&mut self, owner: Address, fee: u64, operation: &Operation) -> Receipt {
         use Operation::{Cancel, CancelAll, RevokeAllowance, RevokeKey};
         if !operation.get_items().iter().all(|item| {
             matches!(item, Cancel { .. } | CancelAll { .. } | RevokeKey { .. } | RevokeAllowance { .. })
         }) {
+            return InsufficientFee.into();
+        }
+        if let Some(order) =
+            operation.get_items().iter().find_map(|item| self.find_first_removed(owner, item))
+            && self.order_deposits[&(owner, order.order_id)].0 != owner
+            && self.order_deposits[&(owner, order.order_id)].1 > 0
+            && (order.side == Side::Sell || self.compute_value(&order) < fee.into())
+            && *operation != (CancelAll { market: None, from_order_id: 0 })
+        {
             return InsufficientFee.into();
         }
         let count_entries =

@@ -1,0 +1,68 @@
+//! An allowance bounds the loss of its sponsor, and waives no fee.
+
+mod support;
+
+use jonquil_exchange::*;
+use support::*;
+
+const ORDER_COUNT: u64 = 50;
+const CANCEL_ALL: Operation = Operation::CancelAll { market: None, from_order_id: 0 };
+
+fn build_grant(limit: u64) -> Operation {
+    Operation::GrantAllowance { account: get_address(2), limit }
+}
+
+fn build_sponsored(operation: Operation) -> Payload {
+    Payload { sponsor: Some(get_address(1)), ..operation.into() }
+}
+
+/// Account 2 has `balance` of asset 0, and `ORDER_COUNT` asks that account 1 has sponsored.
+fn build_chain(balance: u64) -> Chain {
+    let mut chain =
+        Chain::with_deposit(1, StateLimits::DEFAULT, 100, [(1, 0, 1_000_000), (2, 0, balance), (2, 1, 1000)]);
+    let asks = Vec::from_iter((0..ORDER_COUNT).map(|order_id| build_order(order_id, Side::Sell, 9, 1)));
+    chain.commit_operations([
+        (1, build_grant(50_000).into()),
+        (2, build_sponsored(build_batch(BatchMode::AllOrNothing, &asks))),
+    ]);
+    chain
+}
+
+#[test]
+fn refunds_of_a_revoked_grant_pay_for_no_account_beyond_the_next_limit() {
+    let mut chain = build_chain(ORDER_COUNT);
+    chain.commit_operations([
+        (1, Operation::RevokeAllowance { account: get_address(2) }),
+        (1, build_grant(1000)),
+    ]);
+    let created = (0..ORDER_COUNT).filter(|&index| {
+        let transfer =
+            build_sponsored(Operation::Transfer { to: get_address(10 + index), asset: 1, amount: 1 });
+        chain.commit_operations([(2, transfer), (2, build_cancel(index).into())])[0] == Receipt::EMPTY_SUCCESS
+    });
+    assert_eq!(created.count(), 1000 / 201);
+}
+
+#[test]
+fn only_a_complete_cancel_all_removes_sponsored_orders_without_a_fee() {
+    let mut chain = build_chain(0);
+    let partial = Operation::CancelAll { market: None, from_order_id: ORDER_COUNT - 1 };
+    let payloads =
+        [build_cancel(0).into(), partial.into(), build_sponsored(build_cancel(0)), CANCEL_ALL.into()];
+    let unpaid = Receipt::from(FailureReason::InsufficientFee);
+    let complete = Receipt::CancelledAll { order_count: ORDER_COUNT as u32 - 1, next_order_id: None };
+    assert_eq!(
+        chain.commit_operations(payloads.map(|it| (2, it))),
+        [unpaid.clone(), unpaid, Receipt::EMPTY_SUCCESS, complete]
+    );
+}
+
+#[test]
+fn sponsored_cancel_all_takes_only_the_steps_that_its_allowance_pays() {
+    let mut chain = build_chain(1000);
+    chain.settings = Some(vec![Setting::StepFee(5)]);
+    chain.commit_operations([(1, build_grant(800 * ORDER_COUNT + 1 + 2 * 5))]);
+    let order_count = TRANSACTION_STEP_ALLOWANCE + 2;
+    let expected = Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) };
+    assert_eq!(chain.commit_operations([(2, build_sponsored(CANCEL_ALL))]), [expected]);
+}
