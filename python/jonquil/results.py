@@ -330,7 +330,10 @@ class NodeStatus:
 
 @dataclass(frozen=True, slots=True)
 class AccountEntry:
-    """A committed transaction that the account sent or sponsored, or a successful transfer or mint to it."""
+    """A committed transaction that the account sent or sponsored, or a successful transfer or mint to it.
+
+    A sponsored transfer moves the funds of `transaction.signer`, and is listed also if it has failed.
+    """
 
     confirmation: Confirmation
     transaction: Transaction

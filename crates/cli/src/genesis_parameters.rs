@@ -105,7 +105,8 @@ impl GenesisParameters {
         let defaults = ChainParametersQuery { genesis_interval }.read_state(&state)?;
         let change = proposal.build_change(&defaults)?;
         let mut parameters = defaults.clone().apply_change(&change)?;
-        check_listings(&defaults, &parameters)?;
+        // No order is pending yet, so every market is new.
+        check_listings(&ChainParameters { markets: Vec::new(), ..defaults }, &parameters)?;
         if proposal.deposit.is_none() {
             parameters.deposit = parameters.base.fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT);
         }

@@ -225,7 +225,7 @@ async fn show_history(
 ) -> Result<()> {
     let address = session.resolve_address(name)?;
     let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
-    let (value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
+    let (value, lines) = format_entries(&session.client, &session.get_output_units().await?, &page.entries);
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
     let text: String = headers
         .zip(lines)

@@ -246,12 +246,15 @@ pub fn check_listings(current: &ChainParameters, next: &ChainParameters) -> Resu
                 .with_context(|| format!("the market of {symbol} is unusable"))?;
         }
         // An order does not sign its scale, so a pending one would execute at a multiple of its price.
-        if let Some(old) = old.filter(|old| !old_units.get_price_unit(old.market).symbol.is_empty()) {
+        if let Some(old) = old {
             ensure!(
                 old.rules.price_scale == price_scale || old.rules.status == MarketStatus::Closed,
-                "the price scale of {symbol} would change from {} to {price_scale}, and with it the meaning of \
-                 pending orders; close the market in an earlier change",
-                old.rules.price_scale
+                "the price scale of market {} would change from {} to {price_scale}, and with it the meaning of \
+                 pending orders; close the market in an earlier change (asset={},status=closed), and reopen it \
+                 in this one (status=active)",
+                old.market,
+                old.rules.price_scale,
+                old.market + 1
             );
         }
     }

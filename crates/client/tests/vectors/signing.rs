@@ -176,6 +176,7 @@ fn list_transaction_cases() -> Vec<Value> {
             "two sponsors",
             sign_operation(&[&encode_value(&[(254u8, get_address(3)); 2])[..], &transfer].concat()),
         ),
+        ("allowance for a small-order account", sign_operation(&encode_value(&(12u8, [0u8; 32], 500u64)))),
         ("empty batch", sign_operation(&encode_value(&(5u8, 0u8, 0u32)))),
         ("transfer in a batch", sign_operation(&[&encode_value(&(5u8, 0u8, 1u32))[..], &transfer].concat())),
         (
