@@ -26,4 +26,6 @@ A grant is not in the history of its beneficiary: anyone could otherwise break a
 | After a revocation and a grant of 1,000, refunds of old orders paid for new accounts: 30,150 were spent | Deposits that no entry of the account can refund count as fees. An old refund can still fund a new order, which holds no more than the old one did |
 | 221 sponsored asks were cancelled in 221 free transactions, because their refunds went to the sponsor | Only a cancel-all of everything removes them unpaid. Charging the sponsor needs a history link, and the payload names none |
 | A sponsor with an allowance of one fee waived the step fees of a cancel-all | A sponsored cancel-all takes only paid steps |
+| Refunds for balances that the sponsor's own transfers had created offset sponsored deposits: 3,200 under a limit of 1,000 | A balance records whether an allowance paid for it |
+| With two fees of allowance left, 8 of 10 concurrent payments of a funded account are refused | None: the pool does not fall back to the account's balance |
 | A shop that sponsors a customer has that customer's failed payment in its history | None: the entry states a fee that the shop paid. The manual says to check the receipt |

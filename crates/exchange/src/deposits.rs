@@ -67,11 +67,13 @@ impl Ledger<'_, '_> {
         self.deposit_change += amount as i128;
     }
 
-    fn refund_deposit(&mut self, owner: Address, Deposit { amount, payer }: Deposit) {
+    fn refund_deposit(&mut self, owner: Address, Deposit { amount, payer }: Deposit, is_sponsored: bool) {
         let (credit, debit) =
             (Balance { free: amount.into(), held: 0 }, Balance { free: 0, held: amount.into() });
         self.change_balance(payer.unwrap_or(owner), QUOTE_ASSET, credit, debit);
-        self.update_allowance(owner, payer, |allowance| allowance.apply_refund(amount));
+        self.update_allowance(owner, payer.filter(|_| is_sponsored), |allowance| {
+            allowance.apply_refund(amount)
+        });
         if payer.unwrap_or(owner) == self.get_payer() {
             self.deposit_change -= i128::from(amount);
         }
@@ -91,9 +93,9 @@ impl Ledger<'_, '_> {
     pub(crate) fn delete_and_refund_entry(&mut self, key: &[u8]) {
         self.overlay.delete_value(key);
         let record_key = concatenate_parts(&[&[ENTRY_DEPOSIT_TAG], key]);
-        if let Some(deposit) = self.get_entry(&record_key) {
+        if let Some(deposit) = self.get_entry::<Deposit>(&record_key) {
             self.overlay.delete_value(&record_key);
-            self.refund_deposit(self.account, deposit);
+            self.refund_deposit(self.account, deposit, deposit.payer.is_some());
         }
     }
 
@@ -105,7 +107,8 @@ impl Ledger<'_, '_> {
     /// needs no record of that.
     pub(crate) fn put_empty_balance(&mut self, address: Address, asset: AssetId) {
         let payer = Some(self.get_payer()).filter(|payer| *payer != address);
-        let record = BalanceDeposit { amount: self.deposit, bid_count: 0, payer };
+        let is_sponsored = self.sponsor.is_some() && address == self.account;
+        let record = BalanceDeposit { amount: self.deposit, bid_count: 0, payer, is_sponsored };
         let suffix = if asset == QUOTE_ASSET { Default::default() } else { encode_trimmed(&record) };
         self.overlay.put_value(&build_balance_key(address, asset), &Balance::default().encode_value(&suffix));
     }
@@ -215,7 +218,7 @@ impl Ledger<'_, '_> {
 
     pub(crate) fn refund_order_deposit(&mut self, owner: Address, level: LevelId, deposit: Deposit) {
         if deposit.amount > 0 {
-            self.refund_deposit(owner, deposit);
+            self.refund_deposit(owner, deposit, deposit.payer.is_some());
             self.change_bid_count(owner, level, -1);
         }
     }
@@ -243,11 +246,13 @@ impl Ledger<'_, '_> {
     /// It runs only at the end of a transaction, so that a replacement or a batch keeps the balance of its bids.
     pub(crate) fn delete_unused_balances(&mut self) {
         while let Some((address, asset)) = self.emptied_balances.pop() {
-            if let Some((Balance { free: 0, held: 0 }, BalanceDeposit { amount, bid_count: 0, payer })) =
-                self.find_balance_deposit(address, asset)
+            if let Some((
+                Balance { free: 0, held: 0 },
+                BalanceDeposit { amount, bid_count: 0, payer, is_sponsored },
+            )) = self.find_balance_deposit(address, asset)
             {
                 self.overlay.delete_value(&build_balance_key(address, asset));
-                self.refund_deposit(address, Deposit { amount, payer });
+                self.refund_deposit(address, Deposit { amount, payer }, is_sponsored);
             }
         }
     }

@@ -97,6 +97,8 @@ pub struct BalanceDeposit {
     pub bid_count: u32,
     /// `None` for the owner of the balance.
     pub payer: Option<Address>,
+    /// Whether it counts in the `deposits` of an allowance of the owner.
+    pub is_sponsored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -68,6 +68,8 @@ struct Model {
     deposit: u64,
     /// The payer and the deposit of the newest order with each owner and ID. It counts only while that order is open.
     order_deposits: BTreeMap<(Address, OrderId), (Address, i128)>,
+    /// The entries whose deposit a transaction of their owner has paid.
+    own_entries: BTreeSet<(Address, Entry)>,
     /// By account and sponsor.
     allowances: BTreeMap<(Address, Address), Allowance>,
     /// That of the current transaction, if it pays.
@@ -214,7 +216,9 @@ impl Model {
     }
 
     fn delete_entry(&mut self, owner: Address, entry: Entry) {
-        if let Some(deposit) = self.entry_deposits.remove(&(owner, entry)) {
+        if let Some(deposit) = self.entry_deposits.remove(&(owner, entry))
+            && self.own_entries.remove(&(owner, entry))
+        {
             self.restore_allowance(owner, deposit);
         }
     }
@@ -245,6 +249,7 @@ impl Model {
             self.entry_deposits.insert((owner, entry), (payer, self.compute_deposit(entry_count)));
             let amount = self.compute_deposit(entry_count);
             self.draw_allowance(creator, amount)?;
+            self.own_entries.extend((owner == creator).then_some((owner, entry)));
             let is_spent = owner != creator || matches!(entry, Entry::Balance(0) | Entry::GrantCounter);
             if let Some(allowance) = self.get_allowance_mut(creator).filter(|_| is_spent) {
                 allowance.deposits -= amount as u64;

@@ -18,8 +18,12 @@ fn build_sponsored(operation: Operation) -> Payload {
 
 /// Account 2 has `balance` of asset 0, and `ORDER_COUNT` asks that account 1 has sponsored.
 fn build_chain(balance: u64) -> Chain {
-    let mut chain =
-        Chain::with_deposit(1, StateLimits::DEFAULT, 100, [(1, 0, 1_000_000), (2, 0, balance), (2, 1, 1000)]);
+    let mut chain = Chain::with_deposit(
+        1,
+        StateLimits::DEFAULT,
+        100,
+        [(1, 0, 1_000_000), (1, 2, 1), (2, 0, balance), (2, 1, 1000)],
+    );
     let asks = Vec::from_iter((0..ORDER_COUNT).map(|order_id| build_order(order_id, Side::Sell, 9, 1)));
     chain.commit_operations([
         (1, build_grant(50_000).into()),
@@ -65,4 +69,19 @@ fn sponsored_cancel_all_takes_only_the_steps_that_its_allowance_pays() {
     let order_count = TRANSACTION_STEP_ALLOWANCE + 2;
     let expected = Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) };
     assert_eq!(chain.commit_operations([(2, build_sponsored(CANCEL_ALL))]), [expected]);
+}
+
+#[test]
+fn refund_for_a_transfer_of_the_sponsor_restores_no_allowance() {
+    let mut chain = build_chain(1);
+    chain.commit_operations(
+        [(1, 2), (2, 1)]
+            .map(|(from, to)| (from, Operation::Transfer { to: get_address(to), asset: 2, amount: 1 })),
+    );
+    assert_eq!(
+        chain.run_query(AccountQuery { address: get_address(1) }).get_balance(0).held,
+        u128::from(800 * ORDER_COUNT + 100 * ALLOWANCE_DEPOSIT_COUNT)
+    );
+    let lookup = chain.run_query(AllowanceQuery { address: get_address(2), sponsor: get_address(1) });
+    assert_eq!(lookup.allowance.unwrap().deposits, 800 * ORDER_COUNT);
 }
