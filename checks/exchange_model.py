@@ -253,7 +253,10 @@ class State:
         if (owner, kind, name) not in self.entries:
             deposit = self.deposit * DEPOSIT_COUNTS[kind]
             self.entries[owner, kind, name] = self.payer, deposit
-            self.record_spending(self.payer, self.origin.account, deposit=deposit)
+            if owner != self.origin.account or (kind, name) in (("balance", 0), ("grant counter", 0)):
+                self.record_spending(self.payer, self.origin.account, fee=deposit)
+            else:
+                self.record_spending(self.payer, owner, deposit=deposit)
             require_condition(self.get_budget(self.payer) >= 0, "insufficient_deposit")
 
     def delete_entry(self, owner: str, kind: str, name: int | str = 0) -> None:
