@@ -39,7 +39,7 @@ Tests on real processes and the simulator found these after the first version ha
 | A discarded quote let a bid overtake a cancel-all | The session was renewed 1 s later | Renew after 1 s only if nothing was ever submitted | 0 of 8 |
 | 161 of 1,000 payments of 64 threads that store them first were skipped | A database lock outlasts 100 ms | 3 s while only payments wait. A payment behind a discarded transaction pays that once | 0 |
 | Workers could not submit 187 of 200 payments of their parent | It had closed its client, and still chained them | Version 2 needs an open client. With an open one, the problem remains, and the changelog says so | 0 |
-| An accepted cancel was skipped after a clock step (seed 1709) | Probably expiry judged by the clock of a later submission | Removed; a node's refusal decides | The seed passes |
+| An accepted cancel was skipped after a clock step (seed 1709) | Probably expiry judged by the clock of a later submission | Removed; a node's refusal decides | Not reproduced, since the workload has changed |
 
 A speculative skip instead of the fee check needs no node change, but one failed round would expire the accepted orders of every market maker. A notification
 from the node would be faster than polling, but only the proposer knows that a transaction is unpaid, so it needs an audit at the origin as well.
@@ -53,6 +53,7 @@ would remove newer orders.
 The first version kept orders per session, and signed the trailing cancel in the old one at submission. It missed six cases: explicit sessions on either side,
 version 1, a pruned session, a second client, and an exit after the confirmation. `RecentOrders` now logs every signed order with its signing time, 40 bytes for 125 s. A
 trailing cancel is version 1, so that no gap blocks it, and deterministic, so that repeated cancels pay once. Every submission of the cancel takes it along.
+An order that is signed after a small step back counts as signed at the earlier reading, which its `valid_from` follows; without that, a second step hid it (seed 3289).
 
 ## Cost
 
@@ -82,5 +83,5 @@ a cancel passed everything at 400 ms. The first timeout now ends the hold for al
 
 - A pool checks only the first transaction of a session, so unpaid ones are found one after another. A cancel behind 12 takes 2 s (`unpaid-run-delays-cancel`), and in random
   pipelines through a follower up to 7.5 s. A node that reports every unpaid transaction of a session at once would remove that.
-- A skipped replacement stores no alias. If it changes the ID, a later cancel of the new ID leaves the old order open. Cancelling the old ID for the caller could remove
-  an order that has reused it, so the library does not.
+- A skipped replacement stores no alias, so a cancel of its new ID left the old order open. The session now remembers abandoned renamings, and cancels the old ID after that
+  confirmation, unless the ID was reused. The order can fill in between, and stays if the process exits at once. Only a constant ID excludes both.

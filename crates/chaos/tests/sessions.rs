@@ -110,8 +110,6 @@ fn checker_catches_floors_that_a_start_loses() {
 }
 
 #[test]
-#[ignore = "expected to fail; see docs/known-issues.md"]
-#[should_panic(expected = "no trailing cancel")]
 fn order_between_two_clock_steps_gets_a_trailing_cancel() {
     let (mut orders, mut valid_from) = (RecentOrders::default(), Timestamp(0));
     let mut record_signing = |seconds: u64, operation| {

@@ -82,6 +82,11 @@ pub fn reserve_lifetime(lifetime: Duration) -> ValidityWindow {
     ValidityWindow { valid_from, expires_at: valid_from + CLOCK_SKEW_ALLOWANCE + lifetime }
 }
 
+/// Returns the reading of the clock that the last reserved window follows.
+pub(crate) fn get_reserved_time() -> Timestamp {
+    Timestamp(LAST_VALID_FROM.load(Ordering::Relaxed)) + CLOCK_SKEW_ALLOWANCE
+}
+
 /// Asks the operating system, because a generator in user space repeats its output in each forked process.
 pub(crate) fn draw_random_number() -> u64 {
     getrandom::u64().expect("the operating system provides random bytes")

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::routing::{Event, Router};
 use crate::session::{RecentOrders, SignedOrder};
+use crate::signing::get_reserved_time;
 use crate::{Client, SigningError, TransactionSigner, reserve_window};
 
 const SHARD_COUNT: usize = 64;
@@ -92,7 +93,9 @@ impl TransactionSigner {
         transaction: Transaction,
     ) -> Result<Transaction, SigningError> {
         let mut shard = lock_shard(self.get_address());
-        shard.record_transaction(self, payload, &transaction, Timestamp::read_system_clock())?;
+        let now = Timestamp::read_system_clock();
+        shard.orders.record_time(get_reserved_time().max(now));
+        shard.record_transaction(self, payload, &transaction, now)?;
         Ok(transaction)
     }
 

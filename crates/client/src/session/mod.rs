@@ -10,6 +10,7 @@
 mod order_log;
 mod recent_orders;
 pub(crate) mod registry;
+mod renamings;
 mod submissions;
 
 use std::fmt;
@@ -26,6 +27,7 @@ use jonquil_types::{
 
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
+use self::renamings::Renamings;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 
@@ -71,6 +73,7 @@ struct State {
     last_abandoned: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
+    renamings: Renamings,
 }
 
 struct Slot {
@@ -135,7 +138,8 @@ impl State {
     }
 
     fn abandon_slot(&mut self, valid_from: Timestamp) {
-        if self.retained.remove(&valid_from).is_some() {
+        if let Some(slot) = self.retained.remove(&valid_from) {
+            slot.transaction.iter().for_each(|transaction| self.renamings.record_abandonment(transaction));
             self.last_abandoned = self.last_abandoned.max(valid_from);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_exchange::Operation;
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation};
 use jonquil_types::{Timestamp, ValidityWindow};
 
 use super::order_log::{OrderLog, RETENTION, SignedOrder};
@@ -21,10 +21,18 @@ pub struct RecentOrders {
     ahead_orders: BTreeMap<u64, OrderLog>,
     /// The latest time of signing among `ahead_orders`.
     ahead_until: Timestamp,
+    /// The highest recent reading of the clock.
+    latest_time: Timestamp,
 }
 
 impl RecentOrders {
+    /// Takes a reading of the clock from another signing of the process.
+    pub fn record_time(&mut self, time: Timestamp) {
+        self.latest_time = self.latest_time.clamp(time, time + RETENTION);
+    }
+
     fn advance_clock(&mut self, now: Timestamp) {
+        self.record_time(now);
         // Their `valid_from` can exceed that of a cancel for 5 s more, and the clock can step back again.
         if self.ahead_until + RETENTION <= now {
             self.ahead_orders.clear();
@@ -54,8 +62,12 @@ impl RecentOrders {
         now: Timestamp,
     ) -> Vec<(Operation, ValidityWindow)> {
         self.advance_clock(now);
-        self.orders
-            .extend(SignedOrder::iter_orders(valid_from, operation).map(|order| (now, signer_id, order)));
+        // After a small step back, `valid_from` still follows the earlier reading.
+        let follows_earlier_time = valid_from <= now && now < self.latest_time;
+        let signed_at = if follows_earlier_time { now.max(valid_from + CLOCK_SKEW_ALLOWANCE) } else { now };
+        self.orders.extend(
+            SignedOrder::iter_orders(valid_from, operation).map(|order| (signed_at, signer_id, order)),
+        );
         // The orders stay, because this cancel may never be submitted.
         let Some(log) = self.ahead_orders.get(&signer_id) else { return Vec::new() };
         let mut cancelled = log.select_cancelled(valid_from, operation);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
+use jonquil_types::{SessionPosition, Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::{Session, Slot, State, Verdict};
 
@@ -74,6 +74,20 @@ impl Session {
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
         }
+    }
+
+    /// Returns the cancels of the orders that the confirmed `transaction` has missed, because their renaming was abandoned.
+    /// Each has its own session, so that it waits for nothing.
+    pub(crate) fn sign_missed_cancels(&self, transaction: &Transaction) -> Vec<Transaction> {
+        let payloads = self.0.state.lock().renamings.record_confirmation(transaction);
+        let valid_from = transaction.get_window().valid_from;
+        let window = ValidityWindow { valid_from, expires_at: valid_from + MAX_VALIDITY_WINDOW };
+        let first_id = u64::from_le_bytes(transaction.get_id().0.as_chunks().0[0]);
+        let cancels = payloads.iter().zip(0..).flat_map(|(payload, index)| {
+            let position = SessionPosition { session_id: first_id.wrapping_add(index), after: None };
+            (self.0.sign_transaction)(position, window, &payload.to_bytes())
+        });
+        cancels.collect()
     }
 
     pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {

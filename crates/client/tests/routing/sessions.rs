@@ -689,3 +689,31 @@ fn cancel_is_never_refused_for_a_missing_predecessor() {
     }
     assert!(fixture.resolutions.is_empty());
 }
+
+#[test]
+fn cancel_of_a_new_id_is_followed_by_one_of_the_old_id_if_the_renaming_was_abandoned() {
+    let build_renaming = |order_id, new_order_id| Operation::Replace {
+        market: 0,
+        order_id,
+        new_order_id,
+        price: 1,
+        quantity: 1,
+        post_only: false,
+    };
+    let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
+    for (second_operation, expected_ids) in [(PAYMENT, vec![2, 1]), (build_order(0, 1), vec![])] {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.submit_operation(build_renaming(1, 2));
+        fixture.refuse_call(&[InvalidTransaction]);
+        for (index, operation) in (1..).zip([second_operation, build_renaming(2, 3), build_cancel(3)]) {
+            fixture.submit_operation(operation);
+            fixture.accept_call();
+            fixture.confirm_transaction(index);
+        }
+        let list_items = |item: &Transaction| {
+            Payload::from_bytes(item.get_payload()).unwrap().operation.get_items().to_vec()
+        };
+        let items = Vec::from_iter(fixture.transactions[4..].iter().flat_map(list_items));
+        assert_eq!(items, Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
+    }
+}
