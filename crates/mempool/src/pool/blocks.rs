@@ -232,7 +232,7 @@ impl Mempool {
         });
     }
 
-    /// Calls `visit` for each of `transactions`, after prefetching the entry that has its nonce key.
+    /// Calls `visit` for each of `transactions`, after prefetching its entry.
     pub(super) fn visit_with_prefetched_holders(
         &mut self,
         transactions: &[Transaction],
@@ -244,10 +244,7 @@ impl Mempool {
             chunk.iter().for_each(Transaction::prefetch_envelope);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
-                if let Some(slot) = self
-                    .nonce_index
-                    .predict_slot(transaction.get_nonce_key(), transaction.get_window().valid_from)
-                {
+                if let Some(slot) = self.find_entry_slots(self.get_prefix(&transaction.get_id())).next() {
                     self.queues.entries.prefetch_value(slot);
                     if has_queued {
                         self.expiry_index.prefetch_slot(slot);

@@ -98,6 +98,7 @@ impl Mempool {
         }
         let slot = self.store_entry(entry);
         if let Some(key) = session_key
+            && self.nonce_index.is_first_or_second(key, slot)
             && let Some(first_slot) = self.find_next_slot(key, None)
             && (first_slot == slot || self.get_slot_transaction(first_slot).is_skip())
         {

@@ -374,6 +374,10 @@ impl Mempool {
 
     fn prefetch_indexes(&self, transaction: &Transaction) {
         self.nonce_index.prefetch_key(transaction.get_nonce_key());
+        self.prefetch_id(transaction);
+    }
+
+    fn prefetch_id(&self, transaction: &Transaction) {
         self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
     }
 
@@ -430,7 +434,7 @@ impl Mempool {
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
             let end = transactions.len().min(start + PREFETCH_COUNT);
             self.prefetch_nonces(&transactions[start..end]);
-            transactions[start..end].iter().for_each(|item| self.prefetch_indexes(item));
+            transactions[start..end].iter().for_each(|item| self.prefetch_id(item));
             for index in start..end {
                 if self.needs_verification(&transactions[index]) {
                     transactions.swap(kept_count, index);
@@ -447,13 +451,12 @@ impl Mempool {
     /// Returns the result of inserting `transaction` if no signature check can change it: `transaction` is
     /// expired or already stored, or its nonce is committed.
     pub fn find_known_result(&self, transaction: &Transaction) -> Option<Result<Inserted, AdmissionError>> {
-        match self.check_replay(transaction).and_then(|()| self.check_novelty(transaction)) {
-            Ok(Inserted::New) => None,
-            Err(AdmissionError::NonceConflict) if self.find_conflicting(&transaction.get_id()).is_none() => {
-                None
-            }
-            result => Some(result),
+        if let Err(error) = self.check_replay(transaction) {
+            return Some(Err(error));
         }
+        // Most transactions are new, and the lookup by ID is prefetched, unlike one in a client session.
+        self.get_transaction(&transaction.get_id())?;
+        Some(self.check_novelty(transaction)).filter(|result| *result != Ok(Inserted::New))
     }
 
     pub fn needs_verification(&self, transaction: &Transaction) -> bool {

@@ -27,9 +27,9 @@ impl NonceIndex {
         self.singles.prefetch_key(key);
     }
 
-    /// Returns a slot to prefetch for [`Self::find_exact`]. It may be that of another key.
-    pub fn predict_slot(&self, key: NonceKey, valid_from: Timestamp) -> Option<Slot> {
-        self.singles.find_slots(key).next().or_else(|| self.sessions.get(&key)?.get(&valid_from).copied())
+    /// Whether `slot`, which must be an entry of `key`, is its first or second. It reads no entry.
+    pub fn is_first_or_second(&self, key: NonceKey, slot: Slot) -> bool {
+        self.sessions.get(&key).is_none_or(|slots| slots.values().take(2).any(|other| *other == slot))
     }
 
     fn find_single(&self, key: NonceKey, entries: &Arena<Entry>) -> Option<Slot> {

@@ -33,7 +33,8 @@ impl Mempool {
                 let block = block.clone();
                 let transactions = &block.get_transactions()[start..start + count];
                 self.visit_with_prefetched_holders(transactions, |mempool, transaction| {
-                    if let Some(slot) = mempool.find_holder(transaction)
+                    if let Some(slot) =
+                        mempool.find_by_id(&transaction.get_id()).or_else(|| mempool.find_holder(transaction))
                         && mempool.withdraw_slot(slot)
                     {
                         mempool.undecided[index].slots.push(slot);
