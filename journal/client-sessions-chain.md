@@ -51,6 +51,8 @@ because the 150 ms of tolerance exceed the block interval.
 - A skip first used its signer's turn, so in a full block the cancel behind it lost its priority.
 - The pass for the 16 reserved matured transactions consumed those whose predecessor was still to be selected from a queue, which delayed them by a block. The randomized test found it.
 - Passing over blocked matured transactions had no bound. They leave only at a commit, so a million, at 0.57 µs each, could have made every proposal late. The limit is now 16,384 per pass.
+- A new skip gossiped its pending successor again and refunded that one's credit. Skips with a decreasing `after` replace each other, so before a successor of 8 kB they gossiped
+  3,813 units of work for a credit of 500. Each copy now takes credit. A limit on replacements was rejected: an honest client lowers `after` whenever it abandons another predecessor, and a refusal would block its cancel.
 
 ## Cost
 

@@ -277,16 +277,12 @@ impl Ingress {
         let mut follows_new_skip = false;
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
             let is_new_skip = transaction.is_skip() && result == Ok(Inserted::New);
-            if result == Ok(Inserted::New) {
+            // The other pools may have dropped a pending successor while it was blocked. Each copy takes credit.
+            if result == Ok(Inserted::New) || follows_new_skip {
                 self.publish_transaction(transaction.into_inner(), ticket, context);
-                self.calls.record_result(ticket, Ok(Inserted::New), context);
+                self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
-                // The other pools may have dropped a pending successor while it was blocked.
-                if follows_new_skip {
-                    self.gossip.publish_transaction(transaction.into_inner(), now);
-                } else {
-                    self.record_resend(&transaction, context);
-                }
+                self.record_resend(&transaction, context);
                 self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
             }
             follows_new_skip = is_new_skip;

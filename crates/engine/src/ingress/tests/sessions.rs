@@ -164,6 +164,31 @@ fn skip_is_gossiped_directly_before_a_successor_that_is_already_pending() {
 }
 
 #[test]
+fn skips_that_replace_each_other_gossip_no_more_than_their_credit() {
+    const WINDOW_COUNT: u64 = 100;
+    // The first is current, and the second post-dated.
+    for valid_from in [1001, 30_000_000] {
+        let (mut fixture, successor) =
+            (Fixture::new(WINDOW_COUNT), sign_at_position(Some(1000), valid_from, &[0; 8000]));
+        fixture.advance_time(TICK_INTERVAL);
+        fixture.commit_block(&[sign_at_position(None, WINDOW_COUNT, PAYLOAD)]);
+        for after in (1..=WINDOW_COUNT).rev() {
+            fixture
+                .submit_transactions(&[sign_at_position(Some(after), 1000, SKIP_PAYLOAD), successor.clone()]);
+        }
+        let gossiped = list_transactions(&fixture.publish_batches());
+        let compute_work = |transaction| fixture.ingress.mempool.compute_work(transaction);
+        let gossiped_work: u64 = gossiped.iter().map(compute_work).sum();
+        // The last pair may overdraw the credit.
+        let expected = WINDOW_COUNT * WORK..(WINDOW_COUNT + 1) * WORK + compute_work(&successor);
+        assert!(
+            expected.contains(&gossiped_work),
+            "gossiped_work {gossiped_work} is outside {expected:?} with valid_from {valid_from}"
+        );
+    }
+}
+
+#[test]
 fn resend_is_gossiped_again_after_2_s_and_then_whenever_its_age_has_doubled() {
     let (mut fixture, transactions) = (Fixture::new(100), sign_sequence(1..3));
     let mut publication_seconds = Vec::new();
