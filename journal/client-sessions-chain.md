@@ -64,7 +64,7 @@ The machine was shared, with a load average of 50 to 90 on 32 cores, so only rat
 | First build | 2,476 and 2,255 | 3,704 | 1,053 | 813 |
 | With exact lookups, prefetching, and no review of an unchanged first entry | 2,524 and 2,507 | 3,558 and 3,367 | 928 and 874 | 658 and 648 |
 
-The first and last rows alternated; the three changes of the last were not timed separately. Version 2 costs the pool about 40% more. The likely cause, not profiled, is that the map of
+The first and last rows alternated; the three changes of the last were not timed separately. Version 2 costs the pool about 40% more. [The cause](client-sessions-cost.md) is that the map of
 sessions with several entries cannot be prefetched. A selection took 532 and 546 ns against 372 and 354.
 
 `--bench session_backlog`, first build, medians of seven, for one session in blocks of 500:
