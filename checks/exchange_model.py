@@ -668,9 +668,11 @@ class State:
         if reason := self.find_delegation_error(signer, payload):
             return encode_failure(reason if self.charge_fee() else "insufficient_fee")
         sponsor = payload.get("sponsor", "")
-        is_sponsored = (sponsor, self.origin.account) in self.allowances and self.get_budget(
-            sponsor
-        ) >= self.fee
+        is_sponsored = (
+            payload["operation"].get("to") != sponsor
+            and (sponsor, self.origin.account) in self.allowances
+            and self.get_budget(sponsor) >= self.fee
+        )
         self.payer = sponsor if is_sponsored else self.origin.account
         if self.charge_fee():
             receipt = self.execute_operation(self.origin.account, payload["operation"])

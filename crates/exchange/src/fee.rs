@@ -66,7 +66,7 @@ impl Ledger<'_, '_> {
     /// revocation stops no cancel.
     pub fn select_payer(&mut self, request: &Request, (account, is_authorized): (Address, bool)) {
         self.account = account;
-        let sponsor = request.payload.as_ref().ok().and_then(|payload| payload.sponsor);
+        let sponsor = request.get_sponsor();
         self.sponsor =
             sponsor.filter(|it| is_authorized && self.find_sponsor_funds(*it, 0) >= Some(self.fee.into()));
     }

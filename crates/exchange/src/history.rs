@@ -18,7 +18,7 @@ pub struct LinkedReceipt {
     pub sender_link: Option<Link>,
     /// Only a successful transfer or mint to another account has one: a failed one could pass for a payment.
     pub recipient_link: Option<Link>,
-    /// Only if the sponsor has paid, which then has no link as a recipient. It has no tag, so that every other receipt
+    /// Only if the sponsor has paid, which is never the recipient. It has no tag, so that every other receipt
     /// keeps the encoding that released clients decode.
     #[borsh(serialize_with = "write_trailing_link", deserialize_with = "read_trailing_link")]
     pub sponsor_link: Option<Link>,
@@ -44,8 +44,13 @@ pub(crate) struct ReceiptList {
 }
 
 impl Request<'_> {
-    fn get_sponsor(&self) -> Option<Address> {
-        self.payload.as_ref().ok()?.sponsor
+    /// Ignores a sponsor that is also the recipient: its fee would put a failed payment into that account's history.
+    pub fn get_sponsor(&self) -> Option<Address> {
+        let payload = self.payload.as_ref().ok()?;
+        match (payload.sponsor?, &payload.operation) {
+            (sponsor, Operation::Transfer { to, .. } | Operation::Mint { to, .. }) if *to == sponsor => None,
+            (sponsor, _) => Some(sponsor),
+        }
     }
 
     /// Returns the account that the transaction acts for, and the other account whose history may have it.
@@ -136,7 +141,7 @@ impl ReceiptList {
         let recipient = recipient.filter(|_| failure.is_none() || ledger.has_version_3());
         let sponsor = ledger.sponsor;
         self.sponsors.extend(sponsor.map(|sponsor| (self.receipts.len(), sponsor)));
-        let addresses = [Some(sender), recipient.filter(|_| recipient != sponsor), sponsor];
+        let addresses = [Some(sender), recipient, sponsor];
         let [sender_link, recipient_link, sponsor_link] = addresses.map(|address| {
             let address = address?;
             let link = ledger.append_entry(AccountList::History, address, position, false).or_else(|| {

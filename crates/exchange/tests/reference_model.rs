@@ -356,6 +356,7 @@ impl Model {
                 self.allowances.get(&(payer, *sponsor)).filter(|_| owner.is_some() && !is_forbidden);
             allowance.is_some_and(|it| fee == 0 || it.fees + it.deposits + fee <= it.limit)
                 && self.get_balance(*sponsor, 0).0 >= fee.into()
+                && !matches!(payload.operation, Operation::Transfer { to, .. } | Operation::Mint { to, .. } if to == *sponsor)
         });
         self.get_allowance_mut(payer).into_iter().for_each(|allowance| allowance.fees += fee);
         let charged = self.sponsor.unwrap_or(payer);

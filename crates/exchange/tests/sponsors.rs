@@ -85,3 +85,19 @@ fn refund_for_a_transfer_of_the_sponsor_restores_no_allowance() {
     let lookup = chain.run_query(AllowanceQuery { address: get_address(2), sponsor: get_address(1) });
     assert_eq!(lookup.allowance.unwrap().deposits, 800 * ORDER_COUNT);
 }
+
+#[test]
+fn account_pays_the_fee_of_a_transfer_or_mint_to_its_sponsor() {
+    let mut chain = build_chain(10);
+    let query = AllowanceQuery { address: get_address(2), sponsor: get_address(1) };
+    let initial_allowance = chain.run_query(query);
+    let operations = [
+        Operation::Transfer { to: get_address(1), asset: 0, amount: 1500 },
+        Operation::Mint { to: get_address(1), asset: 0, amount: 1500 },
+        Operation::Transfer { to: get_address(1), asset: 0, amount: 5 },
+    ];
+    let receipts = chain.commit_operations(operations.map(|it| (2, build_sponsored(it))));
+    assert_eq!(Vec::from_iter(receipts.iter().map(|it| *it == Receipt::EMPTY_SUCCESS)), [false, false, true]);
+    assert_eq!(chain.run_query(query), initial_allowance);
+    assert_eq!(chain.run_query(AccountQuery { address: get_address(2) }).get_balance(0).free, 10 - 5 - 3);
+}

@@ -73,3 +73,20 @@ async fn history_of_a_sponsor_has_the_fees_that_its_allowance_has_paid() {
     assert_eq!(client.get_allowance(account, sponsor).await.unwrap().value.unwrap().fees, 2 * FEE);
     assert_eq!(client.get_allowance(sponsor, account).await.unwrap().value, None);
 }
+
+#[tokio::test]
+async fn history_of_a_sponsor_has_no_failed_transfer_to_it() {
+    let chain = Chain::with_fee(4, FEE);
+    let node = chain.start_node().await;
+    let sponsor = get_address(2);
+    let grant = Operation::GrantAllowance { account: get_address(3), limit: 2 * FEE };
+    let signer = chain.build_signer(3).with_sponsor(sponsor);
+    let payments = [u64::MAX, 1].map(|amount| Operation::Transfer { to: sponsor, asset: 0, amount });
+    chain.commit_block(vec![chain.build_signer(2).sign_operation(grant, &[]).unwrap()]);
+    chain.commit_block(payments.map(|payment| signer.sign_operation(payment, &[]).unwrap()).into());
+    let client = chain.build_client(&[node.get_endpoint()]);
+
+    // The successful payment, and the grant.
+    let entries = client.get_account_history(sponsor, None, 100).await.unwrap().value.entries;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.charges.unwrap().fee)), [0, FEE]);
+}
