@@ -37,3 +37,8 @@ The estimate for all features was 1-2%, and wrong. The final build recovers the 
 instead of three times, and a decoded request is no longer copied. The fee check took 3.5% longer in series 3, and the same in series 2.
 
 Instruction counts were not available: the machine has no counters, and the example crashes under Valgrind when it reads the clock.
+
+## Sweeps
+
+The benchmark above has no large account. A sweep of 50,000 orders of one maker (`sparse-queue-sweep`, limit 0.4 s) executes in 0.38-0.47 s, and exceeds the limit in 4 of 5 runs. Version da41a81
+takes 0.22-0.37 s in 4 runs, on the same overloaded machine. The probable cause, not bisected, is the index: each fill deletes three entries instead of two.

@@ -27,5 +27,22 @@ A grant is not in the history of its beneficiary: anyone could otherwise break a
 | 221 sponsored asks were cancelled in 221 free transactions, because their refunds went to the sponsor | Only a cancel-all of everything removes them unpaid. Charging the sponsor needs a history link, and the payload names none |
 | A sponsor with an allowance of one fee waived the step fees of a cancel-all | A sponsored cancel-all takes only paid steps |
 | Refunds for balances that the sponsor's own transfers had created offset sponsored deposits: 3,200 under a limit of 1,000 | A balance records whether an allowance paid for it |
-| With two fees of allowance left, 8 of 10 concurrent payments of a funded account are refused | None: the pool does not fall back to the account's balance |
-| A shop that sponsors a customer has that customer's failed payment in its history | None: the entry states a fee that the shop paid. The manual says to check the receipt |
+| With two fees of allowance left, 8 of 10 concurrent payments of a funded account are refused | The pool selected the payer from committed state alone. It now reserves the account's balance once pending fees have reserved the sponsor's funds, as execution does; all 10 confirm |
+| A shop that sponsors a customer has that customer's failed payment in its history | A transfer or mint to the sponsor is not sponsored |
+
+After the fixes, the scripts measured 603 spent and 800 held under the limit of 1,000, no free transaction, and no failed payment in the shop's history.
+The tester's two other finds, a repriced pending order and a misprinted old price, are in [display units](display-units.md#the-price-scale); their scripts pass too.
+
+### A failed payment to the sponsor
+
+| Option | Result |
+|---|---|
+| Tell readers to check the receipt | The first attempt. A program that credits each incoming transfer of its history would ship unpaid goods |
+| No link for a failed one | The sponsor's history no longer explains its balance |
+| Sponsor it only if it succeeds | The payer depends on the result, so an account without asset 0 fails for free |
+| **Never sponsor it** | The payload alone decides. A shop that pays its customers' fees needs a second account |
+
+## Open
+
+`sponsor-waives-step-fees` still fails, for another reason than at first. No fee is waived: the cancel-all stops after its 16 free steps of 2,210, and returns `nextOrderId`. The script expects the funded
+account to pay for the rest, but a transaction has one payer and one record of charges. The account can continue without the prefix.

@@ -3,7 +3,9 @@
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State};
-use jonquil_types::{Address, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts};
+use jonquil_types::{
+    Address, AllowanceFunding, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts,
+};
 
 use crate::budget::MAX_PAID_STEPS;
 use crate::execution::Request;
@@ -176,12 +178,15 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
     let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
     let mut items = Vec::with_capacity(transactions.len());
     visit_requests(&mut Ledger::new(&mut overlay), transactions, get_fee(state), |ledger, request| {
-        let (payer, allowance) = (ledger.get_payer(), read_allowance(ledger));
+        let (payer, account) = (ledger.get_payer(), ledger.account);
+        let allowance = read_allowance(ledger).map(|(address, available_amount)| {
+            let account_balance = ledger.get_balance(account, QUOTE_ASSET).free;
+            AllowanceFunding { address, available_amount, account, account_balance }
+        });
         let payload = request.payload.as_ref().ok().filter(|_| ledger.find_account(request).1);
         let operation = payload.map(|payload| &payload.operation);
         let transfer_amount = match operation {
-            _ if allowance.is_some() => 0,
-            Some(&Operation::Transfer { asset: QUOTE_ASSET, to, amount }) if to != payer => amount,
+            Some(&Operation::Transfer { asset: QUOTE_ASSET, to, amount }) if to != account => amount,
             Some(&Operation::Burn { asset: QUOTE_ASSET, amount }) => amount,
             _ => 0,
         };

@@ -7,10 +7,20 @@ pub struct Funding {
     pub payer: Address,
     /// The balance from which `payer` pays fees.
     pub balance: u128,
-    /// The amount that the transaction takes from `balance` after its fee, if enough is left.
+    /// The amount that the transaction takes from its account's balance after its fee, if enough is left.
     pub transfer_amount: u64,
     /// Identifies the existing entry whose removal is prepaid, if the transaction removes one.
     pub removal: Option<Hash>,
-    /// If `payer` is a sponsor: what identifies its allowance, and the amount that remains of it.
-    pub allowance: Option<(Address, u64)>,
+    /// Present if `payer` is a sponsor.
+    pub allowance: Option<AllowanceFunding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AllowanceFunding {
+    /// Identifies the allowance.
+    pub address: Address,
+    pub available_amount: u64,
+    /// Pays the fee once the sponsor cannot.
+    pub account: Address,
+    pub account_balance: u128,
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, MempoolConfig};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
-    Address, Block, BlockPosition, Funding, Height, ValidatorIndex, VerifiedTransaction, hash_parts,
+    Address, AllowanceFunding, Block, BlockPosition, Funding, Height, ValidatorIndex, VerifiedTransaction,
+    hash_parts,
 };
 
 use crate::fixture::*;
@@ -53,7 +54,12 @@ impl FeeFixture {
             let payer = self.grants.get(&signer).copied().unwrap_or(signer);
             Funding {
                 payer,
-                allowance: self.allowances.get(&signer).map(|amount| (signer, *amount)),
+                allowance: self.allowances.get(&signer).map(|&available_amount| AllowanceFunding {
+                    address: jonquil_types::PublicKey(hash_parts(&[&signer.0]).0),
+                    available_amount,
+                    account: signer,
+                    account_balance: self.balances.get(&signer).copied().unwrap_or(0),
+                }),
                 balance: self.balances.get(&payer).copied().unwrap_or(0),
                 transfer_amount: payload.try_into().map_or(0, u64::from_le_bytes),
                 removal: payload.starts_with(REMOVAL_PREFIX).then(|| hash_parts(&[payload])),
@@ -327,4 +333,13 @@ fn an_origin_counts_a_sponsored_fee_toward_the_allowance_and_the_balance_of_the_
         .zip([2, 2, 2, 3, 3])
         .map(|(nonce, account)| fixture.submit_transaction(sign_payload(account, nonce, NORMAL)));
     assert_eq!(Vec::from_iter(verdicts), [ACCEPTED, ACCEPTED, REFUSED, ACCEPTED, REFUSED]);
+}
+
+#[test]
+fn an_origin_reserves_the_balance_of_the_account_once_its_allowance_is_reserved() {
+    let mut fixture = FeeFixture::new(&[(1, 100 * FEE), (2, 2 * FEE)]);
+    fixture.grants.insert(derive_address(2), derive_address(1));
+    fixture.allowances.insert(derive_address(2), 2 * FEE as u64);
+    let verdicts = (0..5).map(|nonce| fixture.submit_transaction(sign_payload(2, nonce, NORMAL)));
+    assert_eq!(Vec::from_iter(verdicts), [ACCEPTED, ACCEPTED, ACCEPTED, ACCEPTED, REFUSED]);
 }

@@ -52,30 +52,32 @@ impl Reservations {
             self.sums.add_amount(key, 1);
             return Some(Reservation::new(key, NonZeroU64::MIN));
         };
-        let mut available =
-            funding.balance.saturating_sub(self.sum_reserved(funding.payer, key, is_post_dated));
-        let mut allowance_key = key;
-        if let Some((address, amount)) = funding.allowance {
-            allowance_key = self.sums.hash_key((address, is_post_dated));
-            available = available.min(u128::from(amount).saturating_sub(self.sum_reserved(
-                address,
-                allowance_key,
-                is_post_dated,
-            )));
-        }
-        let reservation = match available.checked_sub(fee.get().into()) {
-            // An overdraft fails, and costs only its fee.
-            Some(rest) if rest < funding.transfer_amount.into() => {
-                Reservation { key, allowance_key, amount: fee }
-            }
-            Some(_) => {
-                Reservation { key, allowance_key, amount: fee.saturating_add(funding.transfer_amount) }
-            }
-            None => {
-                let key = self.sums.hash_key((funding.payer, funding.removal?, is_post_dated));
-                (self.sums.get_sum(key) == 0).then_some(Reservation::new(key, NonZeroU64::MIN))?
-            }
+        let available = funding.balance.saturating_sub(self.sum_reserved(funding.payer, key, is_post_dated));
+        let find_available = |address, amount: u128| {
+            let key = self.sums.hash_key((address, is_post_dated));
+            (key, amount.saturating_sub(self.sum_reserved(address, key, is_post_dated)))
         };
+        let build_unsponsored = |(key, available): (SumKey, u128)| {
+            // An overdraft fails, and costs only its fee.
+            let is_overdraft = available.checked_sub(fee.get().into())? < funding.transfer_amount.into();
+            Some(Reservation::new(
+                key,
+                if is_overdraft { fee } else { fee.saturating_add(funding.transfer_amount) },
+            ))
+        };
+        let paid_reservation = match funding.allowance {
+            None => build_unsponsored((key, available)),
+            Some(allowance) => match find_available(allowance.address, allowance.available_amount.into()) {
+                (allowance_key, amount) if amount.min(available) >= fee.get().into() => {
+                    Some(Reservation { key, allowance_key, amount: fee })
+                }
+                _ => build_unsponsored(find_available(allowance.account, allowance.account_balance)),
+            },
+        };
+        let reservation = paid_reservation.or_else(|| {
+            let key = self.sums.hash_key((funding.payer, funding.removal?, is_post_dated));
+            (self.sums.get_sum(key) == 0).then_some(Reservation::new(key, NonZeroU64::MIN))
+        })?;
         reservation.iter_keys().for_each(|key| self.sums.add_amount(key, reservation.amount.get()));
         Some(reservation)
     }
