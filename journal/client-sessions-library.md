@@ -37,7 +37,7 @@ Tests on real processes and the simulator found these after the first version ha
 | A cancel-all expired behind 500 unanswered cancels of another client | 31 copies per send, with backoff | Fill the call, and resend at once on progress | 0.14 s |
 | With two clients, 30 of 256 cancels were refused | `PredecessorMissing` could be final, and only the owner checked an unpaid predecessor | It is never final for a removal; the fee check carries the other's transactions | 0 |
 | A discarded quote let a bid overtake a cancel-all | The session was renewed 1 s later | Renew after 1 s only if nothing was ever submitted | 0 of 8 |
-| 161 of 1,000 payments of 64 threads that store them first were skipped | A database lock outlasts 100 ms | 3 s while only payments wait. A payment behind a discarded transaction pays that once | 0 |
+| 161 of 1,000 payments of 64 threads that store them first were skipped | A database lock outlasts 100 ms | 3 s while only payments wait, also across a failover, but at most half of the remaining window. A payment behind a discarded transaction pays that once | 0 |
 | Workers could not submit 187 of 200 payments of their parent | It had closed its client, and still chained them | Version 2 needs an open client. With an open one, the problem remains, and the changelog says so | 0 |
 | An accepted cancel was skipped after a clock step (seed 1709) | Probably expiry judged by the clock of a later submission | Removed; a node's refusal decides | Not reproduced, since the workload has changed |
 

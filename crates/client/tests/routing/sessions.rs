@@ -717,3 +717,22 @@ fn cancel_of_a_new_id_is_followed_by_one_of_the_old_id_if_the_renaming_was_aband
         assert_eq!(items, Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
     }
 }
+
+#[test]
+fn wait_of_a_payment_outlasts_a_failover_and_leaves_half_of_its_window() {
+    for (lifetime, expected_times) in [(25_000, 3000..5000), (2500, 1250..2000)] {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.sign_operation(PAYMENT, fixture.build_window(0));
+        let window = ValidityWindow { expires_at: build_now(lifetime).wall, ..fixture.build_window(0) };
+        fixture.submit_in_window(PAYMENT, window);
+        let mut sends = fixture.handle_event(DISCONNECTION);
+        while sends != "skip(0) 1" && fixture.time < expected_times.end {
+            sends = if fixture.calls.is_empty() {
+                fixture.advance_time(1)
+            } else {
+                fixture.refuse_call(&[PredecessorMissing])
+            };
+        }
+        assert!(expected_times.contains(&fixture.time), "lifetime {lifetime}: {} ms", fixture.time);
+    }
+}

@@ -34,17 +34,17 @@ impl Stream {
                 .as_ref()
                 .is_some_and(|session| session.is_predecessor_unsubmitted(&entry.transaction));
         entry.submitted_at.monotonic
-            + match must_wait {
-                false => Duration::ZERO,
-                true if self.held_payment_count == self.held_ids.len() && entry.is_payment() => {
-                    UNSUBMITTED_PAYMENT_TIMEOUT
-                }
-                true => UNSUBMITTED_TIMEOUT,
-            }
+            + if must_wait { entry.get_unsubmitted_timeout() } else { Duration::ZERO }
     }
 }
 
 impl Entry {
+    /// Leaves a payment at least half of its remaining window.
+    pub(super) fn get_unsubmitted_timeout(&self) -> Duration {
+        let max_timeout = if self.is_payment() { UNSUBMITTED_PAYMENT_TIMEOUT } else { UNSUBMITTED_TIMEOUT };
+        ((self.get_window_end() - self.submitted_at.monotonic) / 2).clamp(UNSUBMITTED_TIMEOUT, max_timeout)
+    }
+
     pub(super) fn get_removal_deadline(&self) -> Option<MonotonicTime> {
         self.is_removal.then(|| self.submitted_at.monotonic + REMOVAL_TIMEOUT)
     }

@@ -45,7 +45,6 @@ struct Stream {
     session: Option<Session>,
     ids: SmallMap<Position, TransactionId>,
     held_ids: BTreeMap<Position, TransactionId>,
-    held_payment_count: usize,
     queued_count: usize,
     sent_count: usize,
     refused_count: usize,
@@ -94,7 +93,6 @@ impl Stream {
             session: None,
             ids: SmallMap::default(),
             held_ids: BTreeMap::new(),
-            held_payment_count: 0,
             queued_count: 0,
             sent_count: 0,
             refused_count: 0,
@@ -138,10 +136,9 @@ impl Stream {
             *count += 1;
         }
         if state == State::Held {
-            let is_new = self.held_ids.insert(entry.get_position(), entry.transaction.get_id()).is_none();
-            self.held_payment_count += usize::from(is_new && entry.is_payment());
-        } else if previous == State::Held && self.held_ids.remove(&entry.get_position()).is_some() {
-            self.held_payment_count -= usize::from(entry.is_payment());
+            self.held_ids.insert(entry.get_position(), entry.transaction.get_id());
+        } else if previous == State::Held {
+            self.held_ids.remove(&entry.get_position());
         }
         if self.refused_count == 0 {
             self.resume_at = None;

@@ -3,7 +3,6 @@
 use jonquil_types::{MonotonicTime, TransactionId};
 
 use super::entry::{Cause, Entry, Refusal, State};
-use super::replies::PREDECESSOR_TIMEOUT;
 use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{EndpointIndex, Resolution};
@@ -89,8 +88,7 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) -> Decision {
         let is_shed = routes.is_overloaded(entry.route, now) && !entry.is_priority_removal();
-        let has_timed_out =
-            must_wait && !entry.is_removal && now - entry.submitted_at.monotonic >= PREDECESSOR_TIMEOUT;
+        let has_timed_out = must_wait && !entry.is_removal && now >= self.get_predecessor_deadline(entry);
         if (is_shed || has_timed_out) && entry.history.is_unaccepted() {
             Decision::Refuse
         } else if must_wait {

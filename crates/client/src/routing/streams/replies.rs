@@ -14,7 +14,7 @@ use crate::session::Session;
 
 /// For this long after its submission, a transaction is resent while nodes lack its predecessor. Another process may be
 /// submitting that one.
-pub(super) const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn get_kind(error: &ClientError) -> Option<ErrorKind> {
     error.get_rpc_error().map(|error| error.kind)
@@ -281,6 +281,12 @@ impl<C> Streams<C> {
         }
     }
 
+    /// A session first waits for its own unsubmitted predecessors.
+    pub(super) fn get_predecessor_deadline(&self, entry: &Entry) -> MonotonicTime {
+        let own_timeout = self.get_session(entry).map_or(Duration::ZERO, |_| entry.get_unsubmitted_timeout());
+        entry.submitted_at.monotonic + own_timeout + PREDECESSOR_TIMEOUT
+    }
+
     fn is_provisional(&self, entry: &Entry, cause: Cause, now: MonotonicTime) -> bool {
         let mut earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
         let previous = earlier_ids.next_back().map(|(_, id)| &self.entries[id]);
@@ -293,7 +299,7 @@ impl<C> Streams<C> {
             Cause::MissingPredecessor => {
                 let awaits_other_sender = previous.map(Entry::get_valid_from)
                     != entry.transaction.get_after()
-                    && now - entry.submitted_at.monotonic < PREDECESSOR_TIMEOUT;
+                    && now < self.get_predecessor_deadline(entry);
                 awaits_other_sender || entry.history.refusal_count < self.config.max_refusal_count
             }
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
 use jonquil_types::{Backoff, MonotonicTime, Timestamp, Transaction, TransactionId};
 
-use super::abandonment::UNSUBMITTED_TIMEOUT;
 use super::entry::{Entry, State};
 use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
@@ -222,7 +221,8 @@ impl<C> Streams<C> {
                 self.iter_predecessors(entry).next_back().map(Entry::get_valid_from).unwrap_or_default();
             let gap = valid_from.min(start + Duration::from_micros(1))..valid_from;
             // Until a node lacks an unsubmitted predecessor, it may be pending through another channel.
-            if now - entry.submitted_at.monotonic >= UNSUBMITTED_TIMEOUT || valid_from <= stream.last_released
+            if now - entry.submitted_at.monotonic >= entry.get_unsubmitted_timeout()
+                || valid_from <= stream.last_released
             {
                 session.abandon_unsubmitted(gap.clone());
             }
