@@ -33,3 +33,16 @@ added. A replay of an account reads and hashes whole blocks, and has missed the 
 
 Of the two RPC tests, `expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive` failed again beside 2 busy loops per core. The client allows 10 ms for each link, so the test
 depended on the speed of the machine. It now runs on virtual time, still fails without that allowance, and passed once at that load. So did the other one, unchanged.
+
+## A cached forged header outlived the links that refuted it
+
+`retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance` failed once at a load average near 170, with `Unknown(InvalidReceiptProof)`. Twelve copies on three cores
+passed, so the cause was found by reading. Before the accumulator, a certificate suffices 64 or more heights below a retired epoch's end. If the lying endpoint answers a receipt lookup first, its
+forged header enters the cache, and each true receipt of that height is then checked against it. The scan's links had refuted that header, but reads did not consult them at that distance.
+Usually the scan suspends the liar, so the honest endpoint answers first. A timeout can suspend the honest one too, or fail the scan, which starts a lookup early. The failed run has no trace that shows which happened.
+
+A link that has arrived now refutes a header at any distance, cached or new. `links_of_an_expiry_scan_replace_a_cached_forged_header` forces the order. Without the fix it fails, and a
+lookup at the honest endpoint gives the same `InvalidReceiptProof`.
+
+Requiring the result of each linked height too was rejected, by reasoning: that needs whole blocks, and a pruned one marks all lower heights unlinkable, which weakens proofs of absence.
+So a forged result beside the true header still rests on its certificate there, and can still make true receipts fail.

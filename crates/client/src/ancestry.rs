@@ -102,6 +102,11 @@ impl Ancestry {
             && header.height + LINKED_HEIGHT_COUNT > self.last_height
     }
 
+    /// Whether a link that has arrived names another block at the height of `header`.
+    pub fn refutes_header(&self, header: &Header) -> bool {
+        self.get_block_id(header.height).is_some_and(|id| id != header.compute_id())
+    }
+
     /// Returns the height of the next link, unless the links prove or refute `block`.
     pub fn find_missing_height(&self, block: UnlinkedBlock) -> Option<Height> {
         let height = self.last_height - self.links.len() as u64;

@@ -113,11 +113,16 @@ impl Verifier {
         let retired_height = self.get_retired_height();
         let is_anchor = header.height > retired_height
             || header.height == retired_height && self.get_highest_height() <= retired_height;
-        if is_anchor
-            || self.check_leaf(header, result)?
-            || !self.ancestry.read().as_ref().is_some_and(|ancestry| ancestry.covers_header(header))
-        {
+        if is_anchor || self.check_leaf(header, result)? {
             return Ok(());
+        }
+        match self.ancestry.read().as_ref() {
+            Some(ancestry) if ancestry.covers_header(header) => {}
+            // A header that was cached on its certificate would otherwise fail every true answer at its height.
+            Some(ancestry) if ancestry.refutes_header(header) => {
+                return Err(CertificateError::ContradictsProof(header.height).into());
+            }
+            _ => return Ok(()),
         }
         self.check_ancestry(header, Some(result.compute_hash()))
     }

@@ -249,6 +249,25 @@ async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance()
 }
 
 #[tokio::test]
+async fn links_of_an_expiry_scan_replace_a_cached_forged_header() {
+    let retired = RetiredChain::new(RulesVersion::V4, 100).await;
+    let (chain, payment) = (&retired.chain, &retired.payment);
+    let forged = forge_header(chain, &retired.forge_block(2, Vec::new()));
+    let client = retired.build_client(forged.clone(), payment.get_id()).await;
+    // No links reach height 2 yet, so its certificate suffices.
+    wait_until(async || {
+        _ = client.with_endpoint_order(&[0]).get_transaction(payment.get_id()).await;
+        client.get_verifier().get_cached_header(Height(2)).is_some_and(|it| it.header == forged.header)
+    })
+    .await;
+    let unsent = chain.sign_expiring_transfer(2, payment.get_window().expires_at);
+    assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+    assert_eq!(client.get_verifier().get_cached_header(Height(2)), None);
+    let confirmation = expect_confirmed(client.resolve_transaction(payment).await);
+    assert_eq!(confirmation.get_block_id(), chain.get_block(Height(2)).block.get_id());
+}
+
+#[tokio::test]
 async fn expiry_in_a_retired_epoch_outlasts_its_timeout_while_links_arrive() {
     let retired = RetiredChain::new(RulesVersion::V4, 5500).await;
     // The links take at least 11 s.
