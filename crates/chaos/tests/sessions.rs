@@ -56,6 +56,15 @@ fn sessions_survive_the_faults_of_clients_and_the_follower() {
     assert_passing(40, |seed| build_options(seed, &[]), &effects);
 }
 
+/// The progress check allows further attempts only for the sake of faulty validators.
+#[test]
+fn final_cancel_needs_one_attempt_if_no_validator_is_faulty() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let run = simulate_seed(&build_options(seed, &[]));
+        assert_eq!(run.effects.get("sessions: refused final cancels"), None, "seed {seed}");
+    });
+}
+
 #[test]
 fn sessions_survive_all_faults_of_validators() {
     assert_passing(
