@@ -173,6 +173,8 @@ class State:
     """The payer and the deposit of each entry but the orders, by owner, kind, and asset or trade key."""
     allowances: dict[tuple[str, str], Allowance] = field(default_factory=dict)
     """By sponsor and account."""
+    refundable_entries: set[tuple[str, str, int | str]] = field(default_factory=set)
+    """Those of `entries` whose refund restores an allowance."""
     payer: str = ""
     """Of the fees and deposits of the current transaction."""
     paid_fee: int = 0
@@ -257,11 +259,14 @@ class State:
                 self.record_spending(self.payer, self.origin.account, fee=deposit)
             else:
                 self.record_spending(self.payer, owner, deposit=deposit)
+                self.refundable_entries.add((owner, kind, name))
             require_condition(self.get_budget(self.payer) >= 0, "insufficient_deposit")
 
     def delete_entry(self, owner: str, kind: str, name: int | str = 0) -> None:
         payer, deposit = self.entries.pop((owner, kind, name), (owner, 0))
-        self.record_spending(payer, owner, deposit=-deposit)
+        if (owner, kind, name) in self.refundable_entries:
+            self.refundable_entries.remove((owner, kind, name))
+            self.record_spending(payer, owner, deposit=-deposit)
 
     def delete_unused_balances(self) -> None:
         bids = (order for order in self.orders.values() if order.side == "buy" and order.deposit)
