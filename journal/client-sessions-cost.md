@@ -42,3 +42,14 @@ difference is 0.5 ms. It stays as it is.
 
 Four validators show no successor that waits an extra block. At a load average below 30, the time from submission to block time had a p50 / p99 of 125 / 232 ms at da41a81,
 with LTO, and 125 / 231 ms at 4aa3c897. The rest of the difference among 16 validators is unexplained.
+
+## Sixteen validators on an idle machine
+
+20,000 tx/s with a fee, three alternating runs each, without IFMA. The host was busy during the second series, so its medians show no gain.
+
+| Series | Commit | p99, ms | Cores per validator |
+|---|---|---|---|
+| No LTO, 20 s | da41a81's code | 470, 447, 441 | 1.01, 0.98, 1.00 |
+| | 353a6694, before the changes above | 498, 467, 459 | 1.07, 1.03, 1.04 |
+| Fat LTO, 30 s | da41a81 | 501, 492, 459 | 1.05, 1.01, 0.98 |
+| | 3ec36f32 | 721, 461, 440 | 1.05, 1.00, 0.94 |
