@@ -46,15 +46,3 @@ failed before, and none in three runs afterwards. The three set-ups of the last 
 5 s after the stop gets no answer.
 
 **Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.
-
-## Four later finds
-
-| Symptom | Cause | Change |
-|---|---|---|
-| A rolling restart failed reads of a client with two balancers | Retries required a single endpoint, but both connections reached one backend | A read whose connection ends is always repeated. Handshake retries and waiting searches apply once every other endpoint has failed within 3 s |
-| A restarted follower refused HTTP payments | It opened its port before it was active, and before the balancer had marked it down | Still open. With the port closed until it was active, or for 3 s, nine restarts behind HAProxy refused 0 of 6,223 payments. That was reverted: a halted follower reported its phase before it answered RPC |
-| A book stream began with an outdated snapshot, unmarked | Only reads checked the age | Streams have `get_outdated_header`, which the CLI and Python report |
-| Payments waited on a delayed backend that claimed to be active | Nothing started a search | A search starts when no block follows an accepted submission for 1 s and two block intervals, or a confirmation is outdated |
-
-Two attempts failed. Delaying the port of validators too hid their status during a recovery, which two tests rely on. Starting the search from the router's probes did nothing,
-because a route with one endpoint sends none.

@@ -82,14 +82,10 @@ impl<T: ToPython> ToPython for Result<T, ClientError> {
     }
 }
 
-pub fn warn_outdated_state(py: Python<'_>) -> PyResult<()> {
-    py.import(MODULE_NAME)?.call_method0("_warn_outdated_state").map(drop)
-}
-
 impl<T: ToPython> ToPython for ReadResult<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         if self.is_outdated {
-            warn_outdated_state(py)?;
+            py.import(MODULE_NAME)?.call_method0("_warn_outdated_state")?;
         }
         self.value.to_python(py)
     }

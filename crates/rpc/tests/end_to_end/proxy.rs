@@ -72,8 +72,7 @@ pub async fn start_proxy(
     let rewrite_result = Arc::new(rewrite_result);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            // A client abandons the slower of two handshakes.
-            let Ok(mut client) = accept_async(stream).await else { continue };
+            let mut client = accept_async(stream).await.unwrap();
             let mut node = RawConnection::connect_to(&target).await;
             let rewrite_result = rewrite_result.clone();
             tokio::spawn(async move {
