@@ -46,3 +46,16 @@ failed before, and none in three runs afterwards. The three set-ups of the last 
 5 s after the stop gets no answer.
 
 **Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.
+
+## Open bugs
+
+A model tester found these. Commit 96a2af10 has a draft for each but the last, and also CORS and health checks with OPTIONS. It was reverted, because its test
+`submission_leaves_an_active_backend_whose_blocks_are_outdated` times out, its Python test has not run, and its change to the signer has had no simulator seeds.
+
+| Symptom | Cause | Tried |
+|---|---|---|
+| A book stream begins with an outdated snapshot, unmarked | Only reads check the age | Streams report it. The new CLI test passes |
+| A rolling restart fails reads of a client with two balancers | Retries require a single endpoint, but both connections reach one backend | Always repeat a read whose connection ends. The new test passes |
+| Fsyncs of 600 to 800 ms cause recurring stalls | Consecutive writes of the two logs count as one hung write | A timer for each log: 0 of 437 payments refused, against 21 of 440 |
+| Payments wait on a delayed backend that claims to be active | Nothing starts a search | Search when no block follows a submission. Its test fails, for an unknown cause |
+| A restarted node refuses HTTP payments | Its port opens before it is active | Opening a follower's port once it is active, or after 3 s: 0 of 6,223 refused, against 14 of 6,684. But `follower_reports_its_health_and_halts` then found the port closed in one of two runs |
