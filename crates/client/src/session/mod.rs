@@ -13,13 +13,14 @@ pub(crate) mod registry;
 mod renamings;
 mod submissions;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
@@ -73,6 +74,8 @@ struct State {
     last_abandoned: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
+    /// The `expires_at` by `valid_from` of the abandoned orders above the floor that a node may have.
+    abandoned_orders: BTreeMap<Timestamp, Timestamp>,
     renamings: Renamings,
 }
 
@@ -113,6 +116,13 @@ impl Slot {
             is_valid_removal: false,
         }
     }
+
+    /// Whether its transaction is submitted, and can leave an order open.
+    fn has_order(&self) -> bool {
+        let is_order = |item: &Operation| matches!(item, Operation::Place { .. } | Operation::Replace { .. });
+        let mut payloads = self.transaction.iter().flat_map(|it| Payload::from_bytes(it.get_payload()));
+        payloads.any(|payload| payload.operation.get_items().iter().any(is_order))
+    }
 }
 
 impl State {
@@ -132,6 +142,7 @@ impl State {
         {
             self.abandon_slot(oldest);
         }
+        self.forget_abandoned_orders(window.valid_from - 2 * MAX_VALIDITY_WINDOW);
         self.retained.insert(window.valid_from, Slot::new(window.expires_at));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
         self.last_expires_at = self.last_expires_at.max(window.expires_at);
@@ -141,7 +152,14 @@ impl State {
         if let Some(slot) = self.retained.remove(&valid_from) {
             slot.transaction.iter().for_each(|transaction| self.renamings.record_abandonment(transaction));
             self.last_abandoned = self.last_abandoned.max(valid_from);
+            if slot.router_count > 0 && slot.has_order() {
+                self.abandoned_orders.insert(valid_from, slot.expires_at);
+            }
         }
+    }
+
+    fn forget_abandoned_orders(&mut self, last_valid_from: Timestamp) {
+        self.abandoned_orders.extract_if(..=last_valid_from, |_, _| true).for_each(drop);
     }
 }
 

@@ -74,6 +74,7 @@ impl Session {
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
         }
+        state.forget_abandoned_orders(valid_from);
     }
 
     /// Returns the cancels of the orders that the confirmed `transaction` has missed, because their renaming was abandoned.
@@ -128,10 +129,23 @@ impl Session {
         self.0.state.lock().get_floor()
     }
 
-    /// Whether a retained transaction before `valid_from` is accepted or unanswered.
+    /// Whether a retained transaction before `valid_from` is accepted or unanswered, or is an order, which may still be
+    /// failing over after a refusal.
     pub(crate) fn has_pending_predecessor(&self, valid_from: Timestamp) -> bool {
-        let is_pending = |slot: &Slot| slot.transaction.is_some() && slot.verdict != Verdict::Refused;
+        let is_pending =
+            |slot: &Slot| slot.transaction.is_some() && slot.verdict != Verdict::Refused || slot.has_order();
         self.0.state.lock().retained.range(..valid_from).any(|(_, slot)| is_pending(slot))
+    }
+
+    /// Whether an abandoned order before `valid_from` can still execute at `now`. Only a confirmed successor excludes that.
+    pub(crate) fn has_abandoned_order(&self, valid_from: Timestamp, now: Timestamp) -> bool {
+        self.0
+            .state
+            .lock()
+            .abandoned_orders
+            .range(..valid_from)
+            .rev()
+            .any(|(_, expires_at)| now < *expires_at)
     }
 
     pub(crate) fn is_predecessor_unsubmitted(&self, transaction: &Transaction) -> bool {

@@ -678,6 +678,48 @@ fn cancel_finds_and_passes_the_unpaid_cancel_of_another_route() {
 }
 
 #[test]
+fn unpaid_cancel_is_resent_while_another_client_fails_over_its_order() {
+    let (mut first, mut second) = (Fixture::new(&[0, 1]), Fixture::new(&[1]));
+    first.submit_operation(build_order(0, 1));
+    assert_eq!(first.refuse_call(&[InvalidTransaction]), "0");
+    (second.session, second.transactions) = (first.session.clone(), first.transactions.clone());
+    second.submit_operation(CANCEL);
+    second.refuse_call(&[InvalidTransaction]);
+    first.accept_call();
+    first.confirm_transaction(0);
+    assert_eq!(second.advance_time(125), "1");
+    assert!(second.resolutions.is_empty());
+}
+
+#[test]
+fn unpaid_cancel_is_resent_while_its_abandoned_order_can_execute() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(build_order(0, 1));
+    fixture.accept_call();
+    assert_eq!(fixture.handle_event(DISCONNECTION), "0");
+    fixture.refuse_call(&[InvalidTransaction]);
+    fixture.submit_operation(CANCEL);
+    fixture.submit_operation(CANCEL);
+    while fixture.time < 2000 {
+        match fixture.calls.first() {
+            Some((_, items)) => fixture.refuse_call(&vec![InvalidTransaction; items.len()]),
+            None => fixture.advance_time(1),
+        };
+    }
+    assert!(fixture.resolutions.is_empty());
+    assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(25), "1 2");
+}
+
+#[test]
+fn unpaid_cancel_is_refused_after_its_order() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(build_order(0, 1));
+    fixture.submit_operation(CANCEL);
+    (0..2).for_each(|_| _ = fixture.refuse_call(&[InvalidTransaction]));
+    assert_eq!(fixture.list_refused(), [0, 1]);
+}
+
+#[test]
 fn cancel_is_never_refused_for_a_missing_predecessor() {
     let mut fixture = Fixture::with_pending_payment();
     fixture.submit_operation(CANCEL);

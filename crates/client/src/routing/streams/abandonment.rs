@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, TransactionId};
 
-use super::entry::{Entry, Position, State};
+use super::entry::{Cause, Entry, Position, Refusal, State};
 use super::{Attempt, Stream, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallPurpose, Resolution, TICK_INTERVAL};
@@ -132,7 +132,7 @@ impl<C> Streams<C> {
                 continue;
             } else if entry.state == State::Pending {
                 self.check_first_fee(id, routes, now);
-            } else {
+            } else if !self.is_invalid_without_predecessor(entry) {
                 let passes_accepted =
                     entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
                 let position = overdue_removals.entry((entry.get_stream_key(), passes_accepted)).or_default();
@@ -142,6 +142,12 @@ impl<C> Streams<C> {
         for ((key, passes_accepted), position) in overdue_removals {
             self.release_removal(key, position, passes_accepted, routes, now);
         }
+    }
+
+    /// Such a removal gains nothing by passing the refused ones before it, whose orders may still execute.
+    fn is_invalid_without_predecessor(&self, entry: &Entry) -> bool {
+        matches!(entry.state, State::Refused(Refusal { cause: Cause::Invalid, .. }))
+            && self.get_session(entry).is_some_and(|it| !it.has_pending_predecessor(entry.get_valid_from()))
     }
 
     /// Resends the transaction that the accepted, overdue removal `id` waits for. If it has become unpaid, only the refusal

@@ -142,6 +142,10 @@ impl Entry {
         self.submitted_at.monotonic + (time - self.submitted_at.wall)
     }
 
+    pub fn get_wall_time(&self, now: MonotonicTime) -> Timestamp {
+        self.submitted_at.wall + (now - self.submitted_at.monotonic)
+    }
+
     pub fn get_window_end(&self) -> MonotonicTime {
         self.convert_time(self.transaction.get_window().expires_at)
     }

@@ -309,8 +309,7 @@ impl<C> Streams<C> {
         let Some(entry) = self.entries.get(&id) else { return };
         let (key, history) = (entry.get_stream_key(), &entry.history);
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
-        let (wall, mut missed_cancels) =
-            (entry.submitted_at.wall + (now - entry.submitted_at.monotonic), Vec::new());
+        let (wall, mut missed_cancels) = (entry.get_wall_time(now), Vec::new());
         if let Some(session) = &stream.session {
             session.record_confirmation(&entry.transaction);
             missed_cancels = session.sign_missed_cancels(&entry.transaction);

@@ -291,7 +291,13 @@ impl<C> Streams<C> {
         let mut earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
         let previous = earlier_ids.next_back().map(|(_, id)| &self.entries[id]);
         match cause {
-            Cause::Invalid => false,
+            // An account without a balance can pay for a cancel only once the order exists.
+            Cause::Invalid => {
+                let session = self.get_session(entry).filter(|_| entry.is_removal);
+                session.is_some_and(|it| {
+                    it.has_abandoned_order(entry.get_valid_from(), entry.get_wall_time(now))
+                })
+            }
             // Its confirmation is the prompt way to the outcome of the transaction that it has passed.
             Cause::Unavailable => entry.is_removal && previous.is_some_and(|it| it.state == State::Abandoned),
             // Its timeouts abandon the predecessor.
