@@ -193,6 +193,24 @@ async fn a_false_predecessor_decides_neither_another_submission_nor_a_resend() {
     assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_pending_transaction_is_resent_without_its_named_predecessor() {
+    let mut forwarder = Forwarder { read_clock: || SESSION_START, ..build_connected_forwarder(1) };
+    let mut silent_session = forwarder.dispatcher.upstreams.connect_test_session(0);
+    let mut reply = submit_nonces(&mut forwarder, &[(1, Some(0))]);
+    let (sent, _unanswered) = silent_session.take_submission().unwrap();
+    assert_eq!(sent[0].1, Some(PredecessorId::from_nonce(0)));
+    let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
+    forwarder.complete_batch(batch, delivery);
+    forwarder.replies.next().await;
+    assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED]);
+
+    forwarder.read_clock = || SESSION_START + Duration::from_secs(1);
+    (0..4).for_each(|_| commit_transactions(&mut forwarder, &[]));
+    let resent = silent_session.take_submission().unwrap().0;
+    assert_eq!((&resent[0].0, resent[0].1), (&sent[0].0, None));
+}
+
 #[tokio::test]
 async fn a_refusal_for_a_nonce_is_final_only_if_this_node_has_seen_another_transaction_with_it() {
     use AdmissionError::{NonceConflict, NonceUnverified, NonceUsed, NotYetValid};

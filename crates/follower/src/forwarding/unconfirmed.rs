@@ -33,7 +33,8 @@ pub(super) enum Tracking {
 }
 
 struct Entry {
-    /// The first accepted delivery, or a later one whose skip has lowered the required floor.
+    /// The first accepted delivery, or a later one whose skip has lowered the required floor. Once accepted, it names no
+    /// predecessor: its client has heard `pending`, and an expired or invalid one would get every resend refused.
     item: Item,
     /// The position in the order of submission.
     number: u64,
@@ -134,7 +135,7 @@ impl UnconfirmedSet {
         if entry.upstream.is_none() || has_new_skip {
             let byte_count = &mut self.byte_counts[usize::from(entry.is_post_dated)];
             *byte_count = *byte_count + item.get_charged_size() - entry.item.get_charged_size();
-            entry.item = item;
+            entry.item = Item { predecessor: None, ..item };
         }
         entry.upstream = upstream.or(entry.upstream);
         if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
