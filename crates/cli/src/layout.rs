@@ -1,7 +1,7 @@
 //! The addresses, regions and upstreams of the nodes of a test network. A node index counts the validators
 //! first, and then the followers.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
@@ -29,8 +29,8 @@ struct NodeAddress {
 pub fn select_listen_ip(dialed_ip: Option<IpAddr>) -> IpAddr {
     match dialed_ip {
         Some(ip) if ip.is_loopback() => ip,
-        Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // It covers IPv4 too.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     }
 }
 

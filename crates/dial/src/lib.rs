@@ -1,6 +1,7 @@
 //! Connects to a `host:port`, for validators, followers and clients. Neither a slow name lookup nor an
 //! unresponsive IP address consumes the timeout of another address.
 
+mod sockets;
 #[cfg(test)]
 mod tests;
 
@@ -10,10 +11,12 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+
+pub use crate::sockets::{CongestionControl, bind_listener, bind_socket, select_congestion_control};
 
 /// How long an attempt or a repeated lookup runs alone before the next address is tried.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -41,7 +44,9 @@ pub async fn connect_socket(address: SocketAddr, connect_timeout: Duration) -> i
     let build_error = |_| {
         io::Error::new(ErrorKind::TimedOut, format!("no connection to {address} within {connect_timeout:?}"))
     };
-    timeout(connect_timeout, TcpStream::connect(address)).await.map_err(build_error)?
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    select_congestion_control((&socket).into(), CongestionControl::Cubic);
+    timeout(connect_timeout, socket.connect(address)).await.map_err(build_error)?
 }
 
 impl HostDialer {

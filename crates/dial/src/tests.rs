@@ -1,4 +1,4 @@
-//! The resolver and the connections are mocks, and the time is virtual.
+//! In the tests of dials, the resolver and the connections are mocks, and the time is virtual.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -84,4 +84,25 @@ async fn lookup_of_a_cancelled_dial_serves_the_next_dial() {
     assert!(timeout(ATTEMPT_TIMEOUT, measure_dial(&dialer)).await.is_err());
     let expected_duration = SLOW_LOOKUP_DURATION - ATTEMPT_TIMEOUT + CONNECT_DURATION;
     assert_eq!(measure_dial(&dialer).await, (Ok(OPEN_PORT), expected_duration));
+}
+
+#[tokio::test]
+async fn wildcard_listener_accepts_ipv4() {
+    let listener = bind_listener("[::]:0".parse().unwrap()).unwrap();
+    let address = SocketAddr::from(([127, 0, 0, 1], listener.local_addr().unwrap().port()));
+    let _client = connect_socket(address, Duration::MAX).await.unwrap();
+    assert_eq!(listener.accept().await.unwrap().1.ip().to_canonical(), address.ip());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn both_ends_are_established_with_cubic_where_it_is_allowed() {
+    let get_algorithm = |socket: socket2::SockRef<'_>| socket.tcp_congestion().unwrap();
+    let reference = TcpSocket::new_v4().unwrap();
+    let _ = socket2::SockRef::from(&reference).set_tcp_congestion(b"cubic");
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let client = connect_socket(listener.local_addr().unwrap(), Duration::MAX).await.unwrap();
+    for stream in [client, listener.accept().await.unwrap().0] {
+        assert_eq!(get_algorithm((&stream).into()), get_algorithm((&reference).into()));
+    }
 }

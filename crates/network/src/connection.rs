@@ -1,7 +1,7 @@
 //! One established connection: a non-blocking socket, its TLS state and its frames.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 
@@ -55,6 +55,14 @@ impl Connection {
             last_queued_at: Instant::now(),
             failure_sender,
         })
+    }
+
+    pub(crate) fn set_user_timeout(&self, timeout: Duration) -> io::Result<()> {
+        // The kernel takes a signed 32-bit count of milliseconds.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.socket)
+            .set_tcp_user_timeout(Some(timeout.min(Duration::from_millis(i32::MAX as u64))))?;
+        Ok(())
     }
 
     /// Performs one read into `buffer`, which all connections share, and passes on the completed frames.

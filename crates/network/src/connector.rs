@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_dial::bind_listener;
 use jonquil_types::{ChainId, PublicKey, ValidatorIndex};
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
@@ -26,7 +26,6 @@ const PENDING_HANDSHAKES_PER_PEER: usize = 4;
 /// Pending handshakes allowed beyond those of the peers. At the limit the oldest is closed, so
 /// connections that stay silent cannot lock validators out.
 const SPARE_PENDING_HANDSHAKES: usize = 128;
-const LISTEN_BACKLOG: u32 = 2048;
 /// `accept` fails at once while the process has no free file descriptor.
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(100);
 
@@ -138,13 +137,6 @@ impl Supervisor {
         self.tasks.insert(index, PeerTask { sessions, handle });
         Ok(())
     }
-}
-
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Authenticates inbound connections and passes each to the task of its peer.

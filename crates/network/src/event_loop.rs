@@ -27,7 +27,12 @@ pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A third of the default `peer_timeout`, and no shorter because with relayed votes most connections carry
 /// nothing else. It is constant, because the receiver's `peer_timeout` may differ from the sender's.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1333);
-/// With more peers, that interval and `peer_timeout` grow in proportion, which bounds the rate of heartbeats.
+/// Keeps an idle bulk connection in the tables of firewalls and NATs. Unlike a TCP keepalive, it is retransmitted
+/// for the whole of `TCP_USER_TIMEOUT`.
+const BULK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
+/// Sent data may stay unacknowledged, or blocked by a closed receive window, for this multiple of `peer_timeout`.
+const USER_TIMEOUT_FACTOR: f64 = 1.25;
+/// With more peers, those intervals and `peer_timeout` grow in proportion, which bounds the rate of heartbeats.
 const MAX_UNSCALED_PEER_COUNT: f64 = 100.0;
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
 const TIMER_ROUNDING: Duration = Duration::from_micros(500);
@@ -57,8 +62,7 @@ pub(crate) struct EventLoop<Handler> {
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     send_queue_bytes: usize,
-    /// Set on the consensus channel, which carries the heartbeats for the whole session.
-    peer_timeout: Option<Duration>,
+    peer_timeout: Duration,
     next_maintenance_at: Instant,
 }
 
@@ -96,7 +100,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             read_buffer: vec![0; read_quantum_bytes],
             write_buffer: Vec::new(),
             send_queue_bytes,
-            peer_timeout: (channel == Channel::Consensus).then_some(transport.peer_timeout),
+            peer_timeout: transport.peer_timeout,
             next_maintenance_at: Instant::now(),
         })
     }
@@ -173,11 +177,17 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         self.slots[peer.to_usize()].emulated_delay = emulated_delay.saturating_sub(TIMER_ROUNDING);
     }
 
+    fn get_timeout_scale(&self) -> f64 {
+        (self.slots.len() as f64 / MAX_UNSCALED_PEER_COUNT).max(1.0)
+    }
+
     fn set_connection(&mut self, index: usize, connection: Option<Box<Connection>>) {
+        let user_timeout = self.peer_timeout.mul_f64(USER_TIMEOUT_FACTOR * self.get_timeout_scale());
         self.slots[index].connection = connection;
         let Some(connection) = &mut self.slots[index].connection else { return };
         let interest = Interest::READABLE | Interest::WRITABLE;
-        match self.poll.registry().register(&mut connection.socket, Token(index), interest) {
+        let result = self.poll.registry().register(&mut connection.socket, Token(index), interest);
+        match result.and_then(|()| connection.set_user_timeout(user_timeout)) {
             Ok(()) => self.schedule_read(index),
             Err(error) => self.close_connection(index, error),
         }
@@ -298,15 +308,18 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
     fn maintain_connection(&mut self, index: usize, now: Instant) {
         self.slots[index].quota.advance_throttle();
         self.schedule_read(index);
-        let scale = (self.slots.len() as f64 / MAX_UNSCALED_PEER_COUNT).max(1.0);
+        let (scale, peer_timeout) = (self.get_timeout_scale(), self.peer_timeout);
         let Some(connection) = &mut self.slots[index].connection else { return };
         connection.send_queue.release_idle_memory();
-        let Some(peer_timeout) = self.peer_timeout else { return };
+        // The consensus channel proves the liveness of the whole session.
+        let is_consensus = self.channel == Channel::Consensus;
+        let heartbeat_interval = if is_consensus { HEARTBEAT_INTERVAL } else { BULK_HEARTBEAT_INTERVAL };
+        let is_silent = (now - connection.last_received_at).div_f64(scale) > peer_timeout;
         // Unread data is this node's backpressure, not the peer's silence.
-        if (now - connection.last_received_at).div_f64(scale) > peer_timeout && !connection.is_readable {
+        if is_consensus && is_silent && !connection.is_readable {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
-        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL.mul_f64(scale) {
+        } else if now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale) {
             self.queue_frame(index, Bytes::new(), now);
         }
     }

@@ -17,7 +17,6 @@ use jonquil_dial::{HostDialer, connect_socket};
 use jonquil_types::{ChainId, Channel, Epoch, PublicKey, ValidatorIndex};
 use rustls::ServerConfig;
 use rustls::server::NoClientAuth;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -32,11 +31,6 @@ pub(crate) const WIRE_VERSION: u32 = 5;
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds how long sent data may stay unacknowledged or blocked by a closed receive window.
-const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Keeps an idle bulk connection in the tables of firewalls and NATs.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(1));
 
 /// Boxed, because the TLS state is over a kilobyte and passes through channels and futures.
 pub(crate) type Stream = Box<TlsStream<TcpStream>>;
@@ -64,24 +58,6 @@ pub(crate) struct AcceptedConnection {
 
 fn build_protocol_name(chain_id: ChainId, channel: Channel) -> Vec<u8> {
     format!("jonquil/{WIRE_VERSION}/{chain_id}/{}", channel as usize).into_bytes()
-}
-
-fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(stream);
-    socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&KEEPALIVE)?;
-    #[cfg(target_os = "linux")]
-    {
-        socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
-        // BBR paces the bursts of a mostly idle connection. The kernel may reserve CUBIC for root.
-        if let Err(error) = socket.set_tcp_congestion(b"cubic") {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING.call_once(|| {
-                tracing::warn!("cannot select CUBIC ({error}); see net.ipv4.tcp_allowed_congestion_control");
-            });
-        }
-    }
-    Ok(())
 }
 
 async fn limit_duration<T>(
@@ -125,7 +101,7 @@ impl Dialer {
 
     pub(crate) async fn dial_introduction(&self, introductions: &Introductions) -> io::Result<Epoch> {
         let send_proofs = |socket: TcpStream| async {
-            configure_socket(&socket)?;
+            socket.set_nodelay(true)?;
             let server_name = socket.peer_addr()?.ip().into();
             introductions.send_proofs(self.introduction_connector.connect(server_name, socket).await?).await
         };
@@ -144,7 +120,7 @@ impl Dialer {
     }
 
     async fn open_channel(&self, socket: TcpStream, channel: Channel, session_id: u64) -> io::Result<Stream> {
-        configure_socket(&socket)?;
+        socket.set_nodelay(true)?;
         let handshake = async {
             let server_name = socket.peer_addr()?.ip().into();
             let mut stream = self.connectors[channel as usize].connect(server_name, socket).await?;
@@ -182,7 +158,7 @@ impl Acceptor {
         socket: TcpStream,
         introductions: Option<&Introductions>,
     ) -> io::Result<Option<AcceptedConnection>> {
-        configure_socket(&socket)?;
+        socket.set_nodelay(true)?;
         let handshake = async {
             let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
             let is_introduction = (start.client_hello().alpn())

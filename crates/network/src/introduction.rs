@@ -1,7 +1,8 @@
 //! Sends change proofs to a peer that rejects this node's key, because it may have missed the change that added it.
 //!
 //! The dialer is anonymous, since a proof needs no trusted sender. The listener sends its epoch, and the dialer answers
-//! with the length and the bytes of the proofs from that epoch on.
+//! with the length and the bytes of the proofs from that epoch on. The listener closes the connection once it has
+//! handled them, so the next introduction starts from its new epoch.
 
 use std::io;
 use std::sync::Arc;
@@ -57,7 +58,10 @@ impl Introductions {
         let bytes = self.proofs.encode_proofs(epoch);
         stream.write_u32_le(bytes.len() as u32).await?;
         stream.write_all(&bytes).await?;
-        stream.shutdown().await?;
+        stream.flush().await?;
+        if stream.read(&mut [0]).await? > 0 {
+            return Err(io::Error::other("expected the end of the stream after the epoch"));
+        }
         Ok(epoch.min(self.proofs.get_epoch()))
     }
 
@@ -80,6 +84,7 @@ impl Introductions {
         let started_at = Instant::now();
         self.proofs.handle_proofs(&bytes);
         *next_verification_at = started_at + started_at.elapsed() * VERIFICATION_TIME_DIVISOR;
-        Ok(())
+        drop(next_verification_at);
+        stream.shutdown().await
     }
 }

@@ -224,6 +224,18 @@ fn unconsumed_frames_slow_only_their_sender_and_channel() {
 }
 
 #[test]
+fn closed_receive_window_ends_no_session_before_peer_timeout() {
+    let nodes = start_mesh(2, |config| {
+        config.transport.peer_timeout = Duration::from_secs(3600);
+        config.transport.bulk_inbound_quota_bytes = 1;
+    });
+    (0..15).for_each(|_| nodes[0].send_frame(&[SECOND], Channel::Bulk, vec![7; 1 << 20]));
+    let default_timeout = TransportConfig::default().peer_timeout;
+    assert_eq!(nodes[0].events.recv_timeout(default_timeout * 2).ok(), None);
+    (0..15).for_each(|_| assert_eq!(nodes[1].receive_frame(Channel::Bulk).1.len(), 1 << 20));
+}
+
+#[test]
 fn emulated_delay_is_a_lower_bound_and_keeps_the_order() {
     let delay = Duration::from_millis(50);
     let nodes = start_mesh(2, |config| config.peers[1].emulated_delay = delay);
@@ -468,6 +480,10 @@ impl ProofExchange for ProofRecorder {
     }
 
     fn handle_proofs(&self, bytes: &[u8]) {
+        // The rate limit of the verification then delays the next page beyond the next dial.
+        if self.get_epoch() == Epoch(5) {
+            thread::sleep(Duration::from_millis(30));
+        }
         self.epoch.fetch_add(1, Ordering::Relaxed);
         _ = self.received.send(bytes.to_vec());
     }

@@ -1,7 +1,7 @@
 //! The content of `config.toml`. Every key has a default, and an unknown key is an error.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -100,7 +100,7 @@ impl Default for NodeConfig {
 impl Default for NetworkSection {
     fn default() -> Self {
         Self {
-            listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            listen_address: (Ipv6Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             emulate_latency: false,
             transport: TransportConfig::default(),
             peers: BTreeMap::new(),

@@ -77,7 +77,7 @@ pub(crate) fn log_membership(table: &PeerTable) {
 impl Mesh {
     pub(crate) fn set_table(&mut self, table: Arc<PeerTable>) {
         self.verifier.update_history(table.get_history());
-        *self.proofs.history.write() = table.get_history().clone();
+        self.proofs.advance_history(table.get_history());
         self.membership.set_peers(list_peers(&self.section, &table));
         let (old_peers, new_peers) = (self.table.get_quarantined_peers(), table.get_quarantined_peers());
         for (peer, misbehavior) in new_peers.iter().filter(|(peer, _)| !old_peers.contains_key(peer)) {

@@ -12,19 +12,29 @@ use parking_lot::RwLock;
 use crate::inbox::Inbox;
 
 pub(crate) struct MeshProofs {
-    /// The history of the engine, which that of the message verifier can be ahead of.
+    /// The history of the engine, and the proofs on their way to it. That of the message verifier can be ahead.
     pub(crate) history: RwLock<Arc<ValidatorHistory>>,
     pub(crate) inbox: Arc<Inbox>,
 }
 
-/// Returns the proofs in `bytes` that extend `history`, up to the first invalid one.
-fn verify_new_proofs(mut bytes: &[u8], mut history: Arc<ValidatorHistory>) -> Vec<ChangeProof> {
+/// Returns the proofs in `bytes` that extend `history`, up to the first invalid one, and adds them to it.
+fn verify_new_proofs(mut bytes: &[u8], history: &mut Arc<ValidatorHistory>) -> Vec<ChangeProof> {
     let first_epoch = history.get_epoch();
     std::iter::from_fn(|| ChangeProof::deserialize(&mut bytes).ok())
         .take(MAX_PROOFS_PER_PAGE)
         .skip_while(|proof| proof.change.epoch < first_epoch)
-        .take_while(|proof| Arc::make_mut(&mut history).add_proof(proof) == Ok(true))
+        .take_while(|proof| Arc::make_mut(history).add_proof(proof) == Ok(true))
         .collect()
+}
+
+impl MeshProofs {
+    /// Ignores a `history` of an earlier epoch.
+    pub(crate) fn advance_history(&self, history: &Arc<ValidatorHistory>) {
+        let mut current = self.history.write();
+        if history.get_epoch() >= current.get_epoch() {
+            *current = history.clone();
+        }
+    }
 }
 
 impl ProofExchange for MeshProofs {
@@ -44,10 +54,11 @@ impl ProofExchange for MeshProofs {
     }
 
     fn handle_proofs(&self, bytes: &[u8]) {
-        let history = self.history.read().clone();
-        let proofs = verify_new_proofs(bytes, history);
+        let mut history = self.history.read().clone();
+        let proofs = verify_new_proofs(bytes, &mut history);
         if !proofs.is_empty() {
             self.inbox.push_event(Event::ChangeProofs(proofs));
+            self.advance_history(&history);
         }
     }
 }
@@ -78,7 +89,7 @@ mod tests {
         let (proofs, sender) =
             (histories[3].list_proofs(Epoch(0)), MeshProofs { history, inbox: Arc::default() });
         let verify_at =
-            |epoch: usize, bytes: &[u8]| verify_new_proofs(bytes, Arc::new(histories[epoch].clone()));
+            |epoch: usize, bytes: &[u8]| verify_new_proofs(bytes, &mut Arc::new(histories[epoch].clone()));
 
         let mut bytes = sender.encode_proofs(Epoch(0));
         assert_eq!(verify_at(0, &bytes), proofs);
@@ -90,5 +101,12 @@ mod tests {
         // The encoding ends with a signature.
         *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
         assert_eq!(verify_at(0, &bytes), proofs[..2]);
+
+        // The next introduction does not wait for the engine.
+        let receiver =
+            MeshProofs { history: RwLock::new(Arc::new(histories[0].clone())), inbox: Arc::default() };
+        receiver.handle_proofs(&bytes);
+        receiver.advance_history(&Arc::new(histories[1].clone()));
+        assert_eq!(receiver.get_epoch(), Epoch(2));
     }
 }
