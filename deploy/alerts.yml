@@ -42,6 +42,17 @@ groups:
         annotations:
           summary: Set storage.retained_blocks, or add space.
           runbook: docs/operations.md#full-disk
+      - alert: DiskFullWithinAWeek
+        expr: jonquil_disk_full_days < 7
+        for: 30m
+        annotations:
+          summary: At the rate of the last hour, the disk is full within 7 days.
+          runbook: docs/operations.md#full-disk
+      - alert: MemoryNearLimit
+        expr: jonquil_memory_used_bytes > 0.8 * jonquil_memory_limit_bytes
+        annotations:
+          summary: At the memory limit of its machine, container or process, the node is killed.
+          runbook: docs/operations.md#full-state
       - alert: BackfillStuck
         expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
         for: 10m

@@ -22,6 +22,7 @@ mod inbound;
 mod inbox;
 mod logging;
 mod memory_check;
+mod memory_limit;
 mod mesh;
 mod monitoring;
 mod node;

@@ -1,29 +1,30 @@
-//! Tells the operator at a start if users can make the state outgrow the memory of this machine.
+//! Tells the operator at a start if users can make the state outgrow the memory limit.
 
 use jonquil_exchange::{BALANCE_RESERVE_DIVISOR, Query, StateLimitsQuery};
 use jonquil_state::State;
 
+use crate::memory_limit::{MemoryLimit, read_memory_limit};
+
 /// The most that an entry takes in one copy of the state. A validator has two copies.
 const MAX_ENTRY_BYTES: u64 = 200;
 
-fn find_shortage(max_state_entries: u64, is_validator: bool, memory_bytes: u64) -> Option<String> {
+fn find_shortage(max_state_entries: u64, is_validator: bool, limit: MemoryLimit) -> Option<String> {
+    let MemoryLimit { source, limit_bytes: memory_bytes, .. } = limit;
     let entry_count = max_state_entries.saturating_add(max_state_entries / BALANCE_RESERVE_DIVISOR);
     let state_bytes = entry_count.saturating_mul(MAX_ENTRY_BYTES * (1 + u64::from(is_validator)));
     let [state_megabytes, memory_megabytes] = [state_bytes, memory_bytes].map(|bytes| bytes / 1_000_000);
     (state_bytes > memory_bytes).then(|| {
         format!(
-            "with max_state_entries = {max_state_entries}, the state can take {state_megabytes} MB, and this machine has \
-             {memory_megabytes} MB; add memory, or lower the limit by a parameter change"
+            "with max_state_entries = {max_state_entries}, the state can take {state_megabytes} MB, and the limit of {source} \
+             is {memory_megabytes} MB; add memory, or lower max_state_entries by a parameter change"
         )
     })
 }
 
 pub(crate) fn check_state_limit(state: &State, is_validator: bool) {
-    let system = rustix::system::sysinfo();
-    let memory_bytes = system.totalram * u64::from(system.mem_unit);
     let limits = StateLimitsQuery.read_state(state).ok();
     if let Some(message) =
-        limits.and_then(|it| find_shortage(it.max_state_entries, is_validator, memory_bytes))
+        limits.and_then(|it| find_shortage(it.max_state_entries, is_validator, read_memory_limit()))
     {
         tracing::warn!("{message}");
     }
@@ -35,9 +36,15 @@ mod tests {
 
     #[test]
     fn default_limit_exceeds_8_gigabytes_only_on_a_validator() {
-        let find_default_shortage = |is_validator| find_shortage(30_000_000, is_validator, 8_000_000_000);
-        assert!(find_default_shortage(true).unwrap().contains("15000 MB, and this machine has 8000 MB"));
+        let build_limit = |limit_bytes| MemoryLimit { source: "the machine", limit_bytes, used_bytes: 0 };
+        let find_default_shortage =
+            |is_validator| find_shortage(30_000_000, is_validator, build_limit(8_000_000_000));
+        assert!(
+            find_default_shortage(true)
+                .unwrap()
+                .contains("15000 MB, and the limit of the machine is 8000 MB")
+        );
         assert_eq!(find_default_shortage(false), None);
-        assert!(find_shortage(u64::MAX, true, 1 << 60).is_some());
+        assert!(find_shortage(u64::MAX, true, build_limit(1 << 60)).is_some());
     }
 }

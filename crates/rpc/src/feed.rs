@@ -81,9 +81,14 @@ impl Feed {
         Some(self.service.upgrade()?.get_status())
     }
 
-    /// Whether the transaction index makes this node refuse new transactions. May block.
+    /// Whether the transaction index makes this node refuse new transactions.
     pub fn lacks_recent_index(&self) -> bool {
         self.service.upgrade().is_some_and(|service| service.submissions.lacks_recent_index())
+    }
+
+    /// Returns the height that a rebuild of the transaction index has reached, or `None` if the index is complete.
+    pub fn get_index_rebuild_height(&self) -> Option<Height> {
+        self.service.upgrade()?.blocks.get_index_rebuild_height()
     }
 
     /// Returns the block interval of the latest epoch, or `None` once the server has stopped.

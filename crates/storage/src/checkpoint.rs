@@ -113,6 +113,10 @@ impl Checkpoint {
         &self.metadata
     }
 
+    pub fn get_size(&self) -> u64 {
+        self.reader.get_size()
+    }
+
     pub fn get_chunk_count(&self) -> usize {
         self.chunk_offsets.len()
     }

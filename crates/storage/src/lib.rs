@@ -25,7 +25,7 @@ mod vote_marker;
 pub use accumulator::{AccumulatorReader, AccumulatorStore};
 pub use block_log::{
     BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
-    remove_segments_below,
+    measure_unsealed_bytes, remove_segments_below,
 };
 pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;

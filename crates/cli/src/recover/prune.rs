@@ -3,12 +3,32 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jonquil_node::{DATA_DIRECTORY_NAME, load_config};
-use jonquil_storage::{CheckpointStore, FileSystemDisk, remove_segments_below};
+use jonquil_storage::{
+    CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments_below,
+};
 use serde_json::json;
 
 use crate::output::print_output;
+
+/// Room for the blocks that a node stores until its next checkpoint lets it delete older ones.
+const MIN_GROWTH_BYTES: u64 = 32_000_000;
+
+fn check_free_space(free_bytes: u64, required_bytes: u64, can_delete_more: bool) -> Result<()> {
+    ensure!(
+        free_bytes >= required_bytes,
+        "only {} MB are free, and the node needs {} MB to start and to write a checkpoint; {}",
+        free_bytes / 1_000_000,
+        required_bytes.div_ceil(1_000_000),
+        if can_delete_more {
+            "lower --keep-blocks, or add space"
+        } else {
+            "add space, because a start reads all remaining blocks"
+        }
+    );
+    Ok(())
+}
 
 pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result<()> {
     // Fails unless `home` is a home, before anything is created in it.
@@ -22,6 +42,15 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     let first_kept_height = history_start.min(newest_height + 1 - kept_block_count);
     let segment_count = remove_segments_below(&*disk, first_kept_height)?;
     let text = format!("deleted {segment_count} segments below height {first_kept_height}");
+    let mut checkpoint_bytes = 0;
+    for height in checkpoints.list_heights() {
+        let checkpoint = discard_damage(checkpoints.open_checkpoint(height))?;
+        checkpoint_bytes = checkpoint_bytes.max(checkpoint.map_or(0, |it| it.get_size()));
+    }
+    let volume = rustix::fs::statvfs(home.join(DATA_DIRECTORY_NAME))?;
+    let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+    let required_bytes = measure_unsealed_bytes(&*disk)? + checkpoint_bytes + MIN_GROWTH_BYTES;
+    check_free_space(free_bytes, required_bytes, first_kept_height < history_start).context(text.clone())?;
     print_output(
         is_json,
         &json!({"deletedSegmentCount": segment_count, "firstKeptHeight": first_kept_height}),

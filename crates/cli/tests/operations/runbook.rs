@@ -322,6 +322,13 @@ fn prune_keeps_the_blocks_that_a_start_needs() {
     network.operators[0].stop_node();
     let result = network.workspace.run_json("recover prune --home v0 --keep-blocks 0");
     assert_eq!(result, serde_json::json!({"deletedSegmentCount": 0, "firstKeptHeight": 1}));
+
+    // A start copies a segment without an index, and this sparse one exceeds the size of the volume.
+    let path = network.workspace.get_path("v0/data/blocks/9000000999.log");
+    let file = fs::File::create(&path).unwrap();
+    let volume = rustix::fs::statvfs(&path).unwrap();
+    file.set_len(volume.f_blocks * volume.f_frsize).unwrap();
+    network.workspace.assert_failure("recover prune --home v0 --keep-blocks 0", "add space, because a start");
 }
 
 /// Whether the name of a backfilled segment of validator `index` covers `height`.

@@ -22,6 +22,8 @@ pub(super) struct Health {
     pub(super) is_stopping: bool,
     /// Whether the transaction index makes this follower refuse every submission.
     pub(super) lacks_recent_index: bool,
+    /// The height that a rebuild of the transaction index has reached, while it lasts.
+    pub(super) index_rebuild_height: Option<Height>,
     /// The heights by which the newest own vote of a ready validator may trail its chain.
     pub(super) max_vote_lag: u64,
     pub(super) role: NodeRole,
@@ -61,6 +63,11 @@ impl Health {
         if self.role != NodeRole::Follower && backfill.as_ref().is_none_or(|it| it.backfill_pending > 0) {
             let missing_count = backfill.unwrap_or_default().backfill_missing_blocks;
             return Err(format!("backfilling: height {height}, {missing_count} missing blocks"));
+        }
+        if let Some(indexed_height) = self.index_rebuild_height {
+            return Err(format!(
+                "indexing: height {height}, the transaction index is at height {indexed_height}"
+            ));
         }
         Ok(())
     }
@@ -145,11 +152,15 @@ mod tests {
                 clock_fault: None,
                 is_stopping: false,
                 lacks_recent_index: false,
+                index_rebuild_height: None,
                 max_vote_lag: 4,
                 role,
             };
             let verdict = health.check_readiness().err().unwrap_or("ok".into());
             assert!(verdict.starts_with(expected), "expected {expected}, found {verdict}");
+            let health = Health { index_rebuild_height: Some(Height(1)), ..health };
+            let rebuild_verdict = health.check_readiness().unwrap_err();
+            assert!(rebuild_verdict.starts_with(&expected.replace("ok", "indexing")), "{rebuild_verdict}");
             let health = Health { clock_fault: Some("description".into()), ..health };
             assert_eq!(health.check_readiness(), Err("clock: description".into()));
             assert_eq!(health.check_serving(), Ok(()));
@@ -166,6 +177,7 @@ mod tests {
             clock_fault: None,
             is_stopping: false,
             lacks_recent_index: false,
+            index_rebuild_height: None,
             max_vote_lag: 4,
             role: NodeRole::Validator,
         };

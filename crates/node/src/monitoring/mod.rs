@@ -4,14 +4,14 @@
 mod clock_offset;
 mod health;
 mod metrics;
+mod resources;
 mod status_collector;
 mod timed_disk;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -37,6 +37,7 @@ use tokio::task::JoinHandle;
 use self::clock_offset::ClockOffsetCheck;
 use self::health::{Health, NodeRole};
 pub(crate) use self::metrics::Metrics;
+use self::resources::ResourceMetrics;
 use self::status_collector::StatusCollector;
 use self::timed_disk::TimedDisk;
 use crate::Home;
@@ -66,7 +67,7 @@ pub(crate) struct Monitor {
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
     role: NodeRole,
-    data_directory: PathBuf,
+    resources: ResourceMetrics,
 }
 
 /// Serves a [`Monitor`] until it is dropped.
@@ -74,6 +75,7 @@ pub(crate) struct MonitoringServer {
     pub(crate) monitor: Arc<Monitor>,
     shutdown_delay: Duration,
     _runtime: Option<Runtime>,
+    _sampler_stop_signal: mpsc::Sender<()>,
 }
 
 impl Monitor {
@@ -110,6 +112,7 @@ impl Monitor {
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             lacks_recent_index: self.feed.get().is_some_and(Feed::lacks_recent_index),
+            index_rebuild_height: self.feed.get().and_then(Feed::get_index_rebuild_height),
             max_vote_lag: compute_max_active_lag(self.get_block_interval()),
             role: self.role,
         }
@@ -133,11 +136,17 @@ impl MonitoringServer {
                 Some(follower) if follower.archive => NodeRole::ArchiveFollower,
                 Some(_) => NodeRole::Follower,
             },
-            data_directory: home.get_data_directory(),
+            resources: ResourceMetrics::default(),
         });
+        let stop_signal = monitor.resources.clone().start_sampling(home.get_data_directory())?;
         let section = &home.config.monitoring;
         let runtime = section.listen_address.map(|address| serve_monitor(address, &monitor)).transpose()?;
-        Ok(Self { monitor, shutdown_delay: section.shutdown_delay, _runtime: runtime })
+        Ok(Self {
+            monitor,
+            shutdown_delay: section.shutdown_delay,
+            _runtime: runtime,
+            _sampler_stop_signal: stop_signal,
+        })
     }
 
     /// After `signal`, fails `/readyz` for `monitoring.shutdown_delay`, so that a load balancer can
@@ -158,6 +167,7 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
         .with_context(|| format!("cannot listen on monitoring.listen_address {address}"))?;
     let mut registry = Registry::default();
     monitor.metrics.register_metrics(registry.sub_registry_with_prefix("jonquil"));
+    monitor.resources.clone().register_metrics(registry.sub_registry_with_prefix("jonquil"));
     registry.register_collector(Box::new(StatusCollector(monitor.clone())));
     let router = Router::new()
         .route("/metrics", get(encode_metrics).with_state(Arc::new(registry)))

@@ -44,10 +44,6 @@ impl Collector for StatusCollector {
         encode_metric(&mut encoder, "ready", "1 if /readyz succeeds.", ConstGauge::new(is_ready))?;
         let dropped_lines = ConstCounter::new(count_dropped_lines());
         encode_metric(&mut encoder, "dropped_log_lines", "Log lines that were not written.", dropped_lines)?;
-        if let Ok(volume) = rustix::fs::statvfs(&self.0.data_directory) {
-            let free_bytes = ConstGauge::new(volume.f_bavail as f64 * volume.f_frsize as f64);
-            encode_metric(&mut encoder, "disk_free_bytes", "Free space for the data directory.", free_bytes)?;
-        }
         health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
     }
 }

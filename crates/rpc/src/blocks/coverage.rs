@@ -35,6 +35,10 @@ impl HistoryStart {
 }
 
 impl BlockStore {
+    pub fn get_index_rebuild_height(&self) -> Option<Height> {
+        self.index.get_rebuild_height()
+    }
+
     /// Returns the height from which neither the block log nor the index has a gap.
     pub fn get_earliest_height(&self) -> Height {
         self.backend.get_earliest_height().max(self.index.get_first_block_height())

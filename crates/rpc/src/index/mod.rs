@@ -188,6 +188,12 @@ impl TransactionIndex {
         self.memory.read().indexed_height
     }
 
+    /// Returns the indexed height while the writer has yet to read later blocks from the block log.
+    pub fn get_rebuild_height(&self) -> Option<Height> {
+        let memory = self.memory.read();
+        Some(memory.indexed_height).filter(|height| *height + 1 < memory.live_heights.start)
+    }
+
     /// Returns the height above the highest unreadable block. Fails unless `height`, and every readable block below it,
     /// is indexed.
     pub fn get_first_readable_height(&self, height: Height) -> Result<Height, RpcError> {

@@ -224,6 +224,15 @@ pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<u
     Ok(BTreeSet::from_iter(removed.iter().map(|range| range.sequence)).len())
 }
 
+/// Returns the size of the largest segment without an index, which `BlockLog::open_log` copies.
+pub fn measure_unsealed_bytes(disk: &dyn Disk) -> StorageResult<u64> {
+    let names = prepare_directory(disk, DIRECTORY)?;
+    let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
+    let sealed = BTreeSet::from_iter(ranges.map(|range| range.sequence));
+    let mut unsealed = names.iter().filter_map(|name| parse_log_name(name)).filter(|it| !sealed.contains(it));
+    unsealed.try_fold(0, |size, sequence| Ok(size.max(open_log(disk, sequence)?.get_size())))
+}
+
 /// Makes a segment that has no index durable, and scans it.
 fn recover_segment(disk: &dyn Disk, sequence: u64) -> StorageResult<UnsealedSegment> {
     open_log(disk, sequence)?.copy_file(disk, &format_log_path(sequence))?;

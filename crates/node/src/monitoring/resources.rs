@@ -1,0 +1,159 @@
+//! Warns before the disk or the memory is exhausted, in metrics and in the log.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::memory_limit::{MemoryLimit, read_memory_limit};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_FORECAST_WINDOW: Duration = Duration::from_secs(60);
+const MAX_FORECAST_WINDOW: Duration = Duration::from_secs(3600);
+/// A warning needs a disk that is full within this multiple of the observed window: 7 days for the longest. The first
+/// checkpoints of a node would otherwise look like steady growth.
+const WARNING_WINDOW_MULTIPLE: f64 = 168.0;
+const MEMORY_WARNING_FRACTION: f64 = 0.8;
+const WARNING_INTERVAL: Duration = Duration::from_secs(600);
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
+#[derive(Clone, Default)]
+pub(super) struct ResourceMetrics {
+    disk_free_bytes: Gauge<f64, AtomicU64>,
+    disk_full_days: Gauge<f64, AtomicU64>,
+    memory_used_bytes: Gauge<f64, AtomicU64>,
+    memory_limit_bytes: Gauge<f64, AtomicU64>,
+}
+
+#[derive(Default)]
+struct ResourceSampler {
+    metrics: ResourceMetrics,
+    /// The free bytes of the disk, oldest first.
+    disk_samples: VecDeque<(Instant, u64)>,
+}
+
+impl ResourceMetrics {
+    pub(super) fn register_metrics(self, registry: &mut Registry) {
+        for (name, help, gauge) in [
+            ("disk_free_bytes", "Free space for the data directory", self.disk_free_bytes),
+            (
+                "disk_full_days",
+                "Days until that space is used up, at the rate of the last hour",
+                self.disk_full_days,
+            ),
+            ("memory_used_bytes", "Memory that counts toward the limit", self.memory_used_bytes),
+            (
+                "memory_limit_bytes",
+                "Nearest limit: machine, control group or rlimit",
+                self.memory_limit_bytes,
+            ),
+        ] {
+            registry.register(name, help, gauge);
+        }
+    }
+
+    /// Starts a thread that samples until the result is dropped.
+    pub(super) fn start_sampling(self, data_directory: PathBuf) -> io::Result<mpsc::Sender<()>> {
+        self.disk_full_days.set(f64::INFINITY);
+        let (stop_signal, receiver) = mpsc::channel();
+        let mut sampler = ResourceSampler { metrics: self, disk_samples: VecDeque::new() };
+        let (mut delay, mut next_warning_times) = (Duration::ZERO, [Instant::now(); 2]);
+        std::thread::Builder::new().name("resources".into()).spawn(move || {
+            while receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                let (now, volume) = (Instant::now(), rustix::fs::statvfs(&data_directory).ok());
+                let warnings = [
+                    volume.and_then(|it| sampler.record_disk(now, it.f_bavail.saturating_mul(it.f_frsize))),
+                    sampler.record_memory(read_memory_limit()),
+                ];
+                for (warning, next_time) in warnings.into_iter().zip(&mut next_warning_times) {
+                    if let Some(warning) = warning.filter(|_| now >= *next_time) {
+                        tracing::warn!("{warning}");
+                        *next_time = now + WARNING_INTERVAL;
+                    }
+                }
+                delay = SAMPLE_INTERVAL;
+            }
+        })?;
+        Ok(stop_signal)
+    }
+}
+
+impl ResourceSampler {
+    /// Returns a warning if the disk is full soon. The rate compares the minima of the two halves of the window, which
+    /// cancels the oscillation that checkpoints and retention cause.
+    fn record_disk(&mut self, now: Instant, free_bytes: u64) -> Option<String> {
+        self.metrics.disk_free_bytes.set(free_bytes as f64);
+        let samples = &mut self.disk_samples;
+        samples.push_back((now, free_bytes));
+        while samples.pop_front_if(|(time, _)| now - *time > MAX_FORECAST_WINDOW).is_some() {}
+        let window_seconds = Some(now - samples[0].0).filter(|it| *it >= MIN_FORECAST_WINDOW)?.as_secs_f64();
+        let middle = samples.len() / 2;
+        let [older_bytes, newer_bytes] = [0..middle, middle..samples.len()]
+            .map(|indexes| samples.range(indexes).map(|sample| sample.1).min().unwrap_or(0));
+        let bytes_per_second = older_bytes.saturating_sub(newer_bytes) as f64 / (window_seconds / 2.0);
+        let remaining_seconds = free_bytes.max(1) as f64 / bytes_per_second;
+        let days = remaining_seconds / SECONDS_PER_DAY;
+        self.metrics.disk_full_days.set(days);
+        (remaining_seconds < WARNING_WINDOW_MULTIPLE * window_seconds).then(|| {
+            format!(
+                "the disk is full in {days:.3} days: {} MB are free, and {:.1} MB/s are added; add space, or set \
+                 storage.retained_blocks",
+                free_bytes / 1_000_000,
+                bytes_per_second / 1e6
+            )
+        })
+    }
+
+    /// Returns a warning if the process is close to its limit.
+    fn record_memory(&self, MemoryLimit { source, limit_bytes, used_bytes }: MemoryLimit) -> Option<String> {
+        self.metrics.memory_used_bytes.set(used_bytes as f64);
+        self.metrics.memory_limit_bytes.set(limit_bytes as f64);
+        let [used_megabytes, limit_megabytes] = [used_bytes, limit_bytes].map(|bytes| bytes / 1_000_000);
+        (used_bytes as f64 > MEMORY_WARNING_FRACTION * limit_bytes as f64).then(|| {
+            format!(
+                "the node uses {used_megabytes} MB of memory, and is killed at {limit_megabytes} MB, the limit of {source}"
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Samples two hours with a checkpoint of 100 MB every 30 s. Returns the last forecast and the second of the first warning.
+    fn simulate_disk(free_bytes: u64, bytes_per_second: u64) -> (f64, Option<u64>) {
+        let (mut sampler, start) = (ResourceSampler::default(), Instant::now());
+        let has_warning = |second: &u64| {
+            let used_bytes = second * bytes_per_second + if second % 30 < 4 { 100_000_000 } else { 0 };
+            sampler.record_disk(start + Duration::from_secs(*second), free_bytes - used_bytes).is_some()
+        };
+        let first_warning_second = (0..7200).filter(has_warning).min();
+        (sampler.metrics.disk_full_days.get(), first_warning_second)
+    }
+
+    #[test]
+    fn forecast_follows_the_growth_and_ignores_checkpoints() {
+        let (days, first_warning_second) = simulate_disk(2_000_000_000_000, 7_000_000);
+        assert!((3.2..3.25).contains(&days), "{days}");
+        assert!(first_warning_second.unwrap() < 1800);
+        assert_eq!(simulate_disk(51_000_000_000, 7_000_000).1, Some(60));
+        assert_eq!(simulate_disk(200_000_000, 0), (f64::INFINITY, None));
+        assert_eq!(simulate_disk(2_000_000_000_000, 1_000_000).1, None);
+    }
+
+    #[test]
+    fn memory_warning_names_the_limit() {
+        let record_memory = |used_bytes| {
+            let limit = MemoryLimit { source: "RLIMIT_DATA", limit_bytes: 6_000_000_000, used_bytes };
+            ResourceSampler::default().record_memory(limit)
+        };
+        assert_eq!(record_memory(4_000_000_000), None);
+        assert!(record_memory(5_000_000_000).unwrap().ends_with("6000 MB, the limit of RLIMIT_DATA"));
+    }
+}
