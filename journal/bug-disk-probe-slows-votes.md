@@ -38,8 +38,13 @@ A write counts only if two ticks of 50 ms see it, and the median of three ignore
 **Hung disks.** A longer stall timeout would hide disks that are first slow and then hang. So a write that is pending for 2 s now withdraws its validator from the quorum at every block interval.
 Two hung disks of four were noticed after 2.3 s at an interval of 10 s, and after 2.8 s at 1 s.
 
-**Limits.** With slow disks, withheld votes and wrong clocks are noticed eight write durations later. A follower does not learn the durations, and says `stalled` when a block is 2 s late;
-its upstream could claim any value. A vote that waits 2 s for its fsyncs counts as a hung disk.
+**Limits.** With slow disks, withheld votes and wrong clocks are noticed eight write durations later.
+
+**Consecutive writes.** At 800 ms per fsync, stalls recurred: one timer covered a vote's wait for the block log and the vote log, and the sum passed for a hung disk. Each log now has its own timer.
+One run on a shared machine then refused 0 of 437 payments, with 11 blocks and 3 failed rounds in 45 s.
+
+**Followers.** Believing any `active` upstream would let a hung one hide a stall. Instead an upstream sends its disk delay with each heartbeat. The claim is unverified, so it is capped at 16 s,
+and ignored while any upstream says `stalled`. A follower relays 7/8 of it, so that a cycle of followers cannot sustain it.
 
 **Tests.** `validator_with_a_slow_disk_waits_longer_for_a_proposal`, `only_more_than_f_slow_disks_extend_the_stall_timeout_and_hung_ones_end_it` and `checks/reproductions/disk-probe-slows-votes`.
 The simulator seeds 7,100,000 to 7,109,999 passed with 4 to 7 validators. Two of its Byzantine behaviours claim the longest duration.

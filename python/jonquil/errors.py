@@ -135,7 +135,7 @@ class OutcomeUnknownError(SubmissionError):
 
 
 class OutdatedStateWarning(UserWarning):
-    """A read of the latest state returned a block that is older than `max_block_age` by the local clock."""
+    """A read or stream of the latest state has a block older than `max_block_age` by the local clock."""
 
 
 def _warn_outdated_state() -> None:

@@ -270,6 +270,27 @@ with warnings.catch_warnings(record=True, action="always") as records:
     assert lines == ["True 0", " ".join(["OutdatedStateWarning@<string>"] * 3)]
 
 
+def test_outdated_stream_warns_unless_it_replays_history(localnet: Localnet, tmp_path: Path) -> None:
+    script = """
+import warnings
+def count_warnings(subscribe, *arguments, **options):
+    with warnings.catch_warnings(record=True, action="always") as records:
+        subscribe(*arguments, **options).receive_update()
+    return len(records)
+print(count_warnings(client.subscribe_book, 0), count_warnings(client.subscribe_blocks))
+print(count_warnings(client.subscribe_blocks, from_height=1))
+with warnings.catch_warnings(action="ignore"):
+    stream = client.subscribe_book(0)
+with warnings.catch_warnings(action="error"):
+    try:
+        stream.receive_update()
+    except UserWarning:
+        print(client.is_outdated(stream.receive_update()))
+"""
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(compile_clock_offset(tmp_path, offset_seconds=60))):
+        assert run_script(localnet, script) == ["2 2", "0", "True"]
+
+
 def test_error_of_a_later_release_keeps_its_code_and_retry_hint(localnet: Localnet) -> None:
     error = {"code": 1099, "message": "text", "data": {"name": "FutureKind", "retry": "never"}}
 

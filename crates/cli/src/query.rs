@@ -193,12 +193,15 @@ fn print_latest(session: &Session, header: &VerifiedHeader, mut value: Value, te
     let (Header { height, time, .. }, is_outdated) = (&header.header, session.client.is_outdated(header));
     (value["height"], value["time"], value["outdated"]) = (json!(height), json!(time), json!(is_outdated));
     if is_outdated {
-        let age = (Timestamp::read_system_clock() - *time).as_secs();
-        eprintln!(
-            "warning: block {height} is {age} s old; the chain has stalled, or no endpoint is up to date"
-        );
+        warn_outdated_block(header);
     }
     session.print_result(&value, text)
+}
+
+pub fn warn_outdated_block(header: &VerifiedHeader) {
+    let (height, age) =
+        (header.get_height(), (Timestamp::read_system_clock() - header.header.time).as_secs());
+    eprintln!("warning: block {height} is {age} s old; the chain has stalled, or no endpoint is up to date");
 }
 
 async fn show_account(session: &Session, name: AccountName) -> Result<()> {

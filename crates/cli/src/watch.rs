@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
 use jonquil_client::{
-    AccountFill, AccountOrderEnd, BookUpdate, ClientError, Stream, Verified, VerifiedHeader,
+    AccountFill, AccountOrderEnd, BookStream, BookUpdate, ClientError, Stream, Verified, VerifiedHeader,
 };
 use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade};
 use jonquil_types::Height;
@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::account_entries::{format_entries, format_order_end, format_terms};
 use crate::output::ignore_closed_output;
+use crate::query::warn_outdated_block;
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::receipt::format_fill_fees;
 
@@ -153,8 +154,15 @@ async fn watch_topic(
                     })
                     .await
             } else {
-                let mut stream = client.subscribe_book(market).await?;
-                printer.print_updates(async || stream.receive_update().await, format_update).await
+                let stream = client.subscribe_book(market).await?;
+                printer
+                    .print_updates(
+                        stream,
+                        BookStream::receive_update,
+                        BookStream::get_outdated_header,
+                        format_update,
+                    )
+                    .await
             }
         }
     }
@@ -169,20 +177,27 @@ struct Printer<'a> {
 impl Printer<'_> {
     async fn print_stream<T>(
         self,
-        mut stream: Stream<T>,
+        stream: Stream<T>,
         format: impl Fn(&Units, &VerifiedHeader, T) -> Output,
     ) -> Result<()> {
-        self.print_updates(async || stream.receive_update().await, format).await
+        self.print_updates(stream, Stream::receive_update, Stream::get_outdated_header, format).await
     }
 
-    async fn print_updates<T>(
+    async fn print_updates<S, T>(
         mut self,
-        mut receive_update: impl AsyncFnMut() -> Result<Verified<T>, ClientError>,
+        mut stream: S,
+        receive_update: impl AsyncFn(&mut S) -> Result<Verified<T>, ClientError>,
+        get_outdated_header: fn(&S) -> Option<&VerifiedHeader>,
         format: impl Fn(&Units, &VerifiedHeader, T) -> Output,
     ) -> Result<()> {
         let (mut units, mut units_epoch) = (Units::default(), None);
+        let mut is_outdated = get_outdated_header(&stream).map(warn_outdated_block).is_some();
         while self.count > 0 {
-            let Verified { header, value } = receive_update().await?;
+            let Verified { header, value } = receive_update(&mut stream).await?;
+            let was_outdated = std::mem::replace(&mut is_outdated, get_outdated_header(&stream).is_some());
+            if is_outdated && !was_outdated {
+                warn_outdated_block(&header);
+            }
             let epoch = Some(self.session.client.get_verifier().get_epoch());
             // A failed read must not end the stream. Until one succeeds, the lines have integers without symbols.
             if self.needs_units && units_epoch != epoch {
@@ -195,6 +210,7 @@ impl Printer<'_> {
             if !lines.is_empty() {
                 let height = header.get_height();
                 (value["height"], value["time"]) = (json!(height), json!(header.header.time));
+                value["outdated"] = json!(is_outdated);
                 let text: String = lines.iter().map(|line| format!("{height}  {line}\n")).collect();
                 self.session.print_result(&value, text)?;
                 self.count -= 1;

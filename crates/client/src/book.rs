@@ -1,12 +1,13 @@
 //! A local order book: a verified snapshot, then the verified changes of every later height.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use jonquil_exchange::{LevelChange, MAX_QUERY_LIMIT, MarketId, OrderBook, PriceLevel, Side};
 use jonquil_types::Height;
 use serde::Serialize;
 
-use crate::{Client, ClientError, Stream, Verified};
+use crate::{Client, ClientError, Stream, Verified, VerifiedHeader};
 
 /// Once fewer levels of a side with unknown deeper ones are left, a new snapshot is read.
 const MIN_KNOWN_LEVEL_COUNT: usize = MAX_QUERY_LIMIT as usize / 2;
@@ -26,6 +27,8 @@ pub struct BookStream {
     changes: Stream<Vec<LevelChange>>,
     /// A snapshot that `receive_update` has not returned yet.
     pending_snapshot: Option<Verified<OrderBook>>,
+    /// The block of the local book.
+    header: Arc<VerifiedHeader>,
     bids: BookSide,
     asks: BookSide,
 }
@@ -83,6 +86,7 @@ impl Client {
             changes: self.subscribe_book_changes(market, Some(snapshot.get_height() + 1)).await?,
             bids: BookSide::new(Side::Buy, &book.bids, book.has_more_bids),
             asks: BookSide::new(Side::Sell, &book.asks, book.has_more_asks),
+            header: snapshot.header.clone(),
             pending_snapshot: Some(snapshot),
         })
     }
@@ -99,6 +103,7 @@ impl BookStream {
                 return Ok(Verified { header, value: BookUpdate::Snapshot(value) });
             }
             let Verified { header, value: mut changes } = self.changes.receive_update().await?;
+            self.header = header.clone();
             changes.retain(|change| {
                 if change.side == Side::Buy { &mut self.bids } else { &mut self.asks }.apply_change(change)
             });
@@ -111,6 +116,11 @@ impl BookStream {
 
     fn needs_snapshot(&self) -> bool {
         self.bids.needs_snapshot() || self.asks.needs_snapshot()
+    }
+
+    /// Returns the block that [`Self::get_book`] shows if it [is outdated](Client::is_outdated).
+    pub fn get_outdated_header(&self) -> Option<&VerifiedHeader> {
+        Some(&*self.header).filter(|header| self.client.is_outdated(header))
     }
 
     /// Returns the height that [`Self::get_book`] shows.

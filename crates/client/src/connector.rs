@@ -15,8 +15,8 @@ use jsonrpsee::core::client::Subscription;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
-use crate::client::Context;
 use crate::connection::{ConnectError, Connection, GatewayError, Purpose};
+use crate::endpoint::Endpoint;
 
 /// The pause before a handshake is repeated.
 const HANDSHAKE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(800));
@@ -100,7 +100,7 @@ impl Connector {
     pub async fn get_connection(
         &self,
         purpose: Purpose,
-        context: &Context,
+        endpoint: &Endpoint,
         start_receiver: impl FnOnce(&Arc<Connection>, Confirmations),
     ) -> Result<Arc<Connection>, ClientError> {
         let slot = &self.slots[purpose as usize];
@@ -116,7 +116,7 @@ impl Connector {
             return Err(error.clone());
         }
         // Boxed, so that this rare path does not enlarge the future of every read.
-        let result = Box::pin(self.open_connection(purpose, context)).await;
+        let result = Box::pin(self.open_connection(purpose, endpoint)).await;
         let (connection, confirmations) =
             result.inspect_err(|error| *last_failure = Some((Instant::now(), error.clone())))?;
         *slot.connection.lock() = Some(connection.clone());
@@ -127,12 +127,12 @@ impl Connector {
     /// Returns the interactive connection if it is open, or else one that closes when the caller drops it.
     pub async fn borrow_connection(
         &self,
-        context: &Context,
+        endpoint: &Endpoint,
     ) -> Result<(Arc<Connection>, Option<Confirmations>), ClientError> {
         if let Some(connection) = self.get_open_connection(Purpose::Interactive) {
             return Ok((connection, None));
         }
-        let (connection, confirmations) = self.open_connection(Purpose::Interactive, context).await?;
+        let (connection, confirmations) = self.open_connection(Purpose::Interactive, endpoint).await?;
         Ok((connection, Some(confirmations)))
     }
 
@@ -140,30 +140,31 @@ impl Connector {
     pub async fn open_connection(
         &self,
         purpose: Purpose,
-        context: &Context,
+        endpoint: &Endpoint,
     ) -> Result<(Arc<Connection>, Confirmations), ClientError> {
-        self.dial_with_retries(purpose, context).await.map_err(|reason| match reason.downcast::<RpcError>() {
-            Ok(error) => ClientError::ConnectionRefused { endpoint: self.name.clone(), error: *error },
-            Err(reason) => {
-                ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() }
+        self.dial_with_retries(purpose, endpoint).await.map_err(|reason| {
+            match reason.downcast::<RpcError>() {
+                Ok(error) => ClientError::ConnectionRefused { endpoint: self.name.clone(), error: *error },
+                Err(reason) => {
+                    ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() }
+                }
             }
         })
     }
 
     /// A load balancer that has yet to notice a stopped backend fails a handshake, or holds it while it retries that
     /// backend. So further attempts start within `connect_timeout`: after a failure, and beside a slow one. A client
-    /// with another endpoint fails over instead.
+    /// that can fail over does so instead.
     async fn dial_with_retries(
         &self,
         purpose: Purpose,
-        context: &Context,
+        endpoint: &Endpoint,
     ) -> Result<(Arc<Connection>, Confirmations), ConnectError> {
-        let connect_timeout = context.config.connect_timeout;
+        let connect_timeout = endpoint.context.config.connect_timeout;
         let (started_at, mut backoff) = (Instant::now(), HANDSHAKE_BACKOFF);
-        let can_retry_after = |delay| {
-            context.has_single_endpoint() && started_at.elapsed().saturating_add(delay) < connect_timeout
-        };
-        let mut attempts = FuturesUnordered::from_iter([self.dial_node(purpose, context)]);
+        let can_retry_after =
+            |delay| !endpoint.can_fail_over() && started_at.elapsed().saturating_add(delay) < connect_timeout;
+        let mut attempts = FuturesUnordered::from_iter([self.dial_node(purpose, endpoint)]);
         let mut delay = SLOW_HANDSHAKE_DELAY;
         loop {
             tokio::select! {
@@ -176,7 +177,7 @@ impl Connector {
                     }
                 }
                 () = sleep(delay), if attempts.is_empty() || can_retry_after(delay) => {
-                    attempts.push(self.dial_node(purpose, context));
+                    attempts.push(self.dial_node(purpose, endpoint));
                     delay = SLOW_HANDSHAKE_DELAY.max(started_at.elapsed());
                 }
             }
@@ -186,13 +187,13 @@ impl Connector {
     async fn dial_node(
         &self,
         purpose: Purpose,
-        context: &Context,
+        endpoint: &Endpoint,
     ) -> Result<(Arc<Connection>, Confirmations), ConnectError> {
-        let connect_timeout = context.config.connect_timeout;
+        let connect_timeout = endpoint.context.config.connect_timeout;
         let handshake = |stream| async {
             timeout(
                 connect_timeout,
-                Connection::connect_to(stream, &self.url, &self.name, purpose, &context.config),
+                Connection::connect_to(stream, &self.url, &self.name, purpose, &endpoint.context.config),
             )
             .await
             .unwrap_or_else(|_| Err(format!("no handshake within {:?}", connect_timeout).into()))

@@ -3,13 +3,14 @@
 mod backends;
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
 use jonquil_api::{
     Base64, BlockDetail, GetBlockParameters, GetTransactionParameters, NodeStatus,
-    SendTransactionsParameters, SubmissionResult, TransactionResult, TransactionStatus, methods,
+    SendTransactionsParameters, SubmissionResult, TransactionResult, TransactionStatus, locks, methods,
 };
 use jonquil_types::{Height, Timestamp, Transaction};
 use serde::Serialize;
@@ -34,12 +35,18 @@ const MAX_CONCURRENT_READS: usize = 1024;
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
 /// A retry hint covers one call, but all concurrent lookups wait for it.
 const MIN_LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Connections on which one read is tried, if the client has no other endpoint.
+/// Connections to one endpoint on which one read is tried.
 const MAX_READ_CONNECTION_COUNT: usize = 3;
 
 pub(crate) struct EndpointState {
     pub connector: Connector,
     backend_search: BackendSearch,
+    /// The time of the last fault or unhealthy answer.
+    failed_at: locks::Mutex<Option<Instant>>,
+    /// Held by the task of `Endpoint::watch_progress`.
+    progress_lock: Arc<Mutex<()>>,
+    /// The highest height whose certificate this endpoint has shown.
+    shown_height: AtomicU64,
     pauses: MethodPauses,
     read_permits: Semaphore,
     pub linking_lock: Mutex<()>,
@@ -62,6 +69,9 @@ impl EndpointState {
         Ok(Self {
             connector: Connector::new(name)?,
             backend_search: BackendSearch::new(),
+            failed_at: locks::Mutex::default(),
+            progress_lock: Arc::default(),
+            shown_height: 0.into(),
             pauses: MethodPauses::default(),
             read_permits,
             linking_lock: Mutex::default(),
@@ -79,11 +89,13 @@ impl Endpoint {
     }
 
     pub fn report_fault(&self, fault: Fault) {
+        self.record_failure();
         self.context.handle_event(Event::Failed { endpoint: self.index, fault });
     }
 
     /// Reports that the node has shown the certificate of `height`.
     pub fn report_height(&self, height: Height) {
+        self.get_state().shown_height.fetch_max(height.0, Ordering::Relaxed);
         self.context.handle_event(Event::Certified { endpoint: self.index, height });
     }
 
@@ -124,7 +136,7 @@ impl Endpoint {
     pub async fn get_connection(&self, purpose: Purpose) -> Result<Arc<Connection>, ClientError> {
         let start_receiver =
             |connection: &Arc<Connection>, confirmations| self.start_receiver(connection, confirmations);
-        let result = self.get_state().connector.get_connection(purpose, &self.context, start_receiver).await;
+        let result = self.get_state().connector.get_connection(purpose, self, start_receiver).await;
         result.inspect_err(|_| self.report_fault(Fault::Unresponsive))
     }
 
@@ -153,10 +165,7 @@ impl Endpoint {
                 // A call that has timed out has used up its time.
                 is_unanswered && error != connection.build_timeout_error()
             };
-            if can_repeat
-                && self.context.has_single_endpoint()
-                && connection_count < MAX_READ_CONNECTION_COUNT
-            {
+            if can_repeat && connection_count < MAX_READ_CONNECTION_COUNT {
                 connection = self.get_connection(purpose).await.map_err(|_| error)?;
                 connection_count += 1;
                 continue;
@@ -217,7 +226,9 @@ impl Endpoint {
             .verify_answer(|verifier| verifier.verify_block(None, min_height, detail, Clone::clone(&result)));
         let header = block.await?.header;
         let newest = self.context.chain.verifier.get_highest_header();
-        if newest.is_some_and(|newest| self.context.is_superseded(&header, &newest)) {
+        if self.context.is_outdated_time(header.header.time)
+            || newest.is_some_and(|newest| self.context.is_superseded(&header, &newest))
+        {
             self.start_backend_search();
         }
         Ok(header)
@@ -230,7 +241,7 @@ impl Endpoint {
 
     /// Leaves no new connection open, because most of the nodes that are asked become no standby.
     pub async fn fetch_region(&self) -> Result<String, ClientError> {
-        let (connection, _subscription) = self.get_state().connector.borrow_connection(&self.context).await?;
+        let (connection, _subscription) = self.get_state().connector.borrow_connection(self).await?;
         Ok(connection.call_method::<NodeStatus>(methods::GET_STATUS, [(); 0]).await?.region)
     }
 
@@ -279,6 +290,9 @@ impl Endpoint {
         let (mut replies, mut headers) = (Vec::with_capacity(results.len()), HeaderMap::new());
         for (transaction, result) in transactions.iter().zip(results) {
             replies.push(self.verify_reply(transaction, result, &mut headers).await?);
+        }
+        if replies.iter().any(|reply| matches!(reply, Reply::Pending { .. })) {
+            self.watch_progress();
         }
         Ok(replies)
     }

@@ -35,6 +35,10 @@ type TipPoll = watch::Receiver<Result<Option<Tip>, ClientError>>;
 pub(crate) struct TipPolls(Mutex<VecDeque<(Instant, TipPoll)>>);
 
 impl Context {
+    pub fn is_outdated_time(&self, block_time: Timestamp) -> bool {
+        Timestamp::read_system_clock() - block_time > self.get_max_block_age()
+    }
+
     /// Whether `tip` is newer than `header` by more than `max_block_age`.
     pub fn is_superseded(&self, header: &VerifiedHeader, tip: &VerifiedHeader) -> bool {
         tip.header.time - header.header.time > self.get_max_block_age()
@@ -50,7 +54,7 @@ impl Client {
 
     /// [`Self::is_outdated`] for the time of a block.
     pub fn is_outdated_time(&self, block_time: Timestamp) -> bool {
-        Timestamp::read_system_clock() - block_time > self.context.get_max_block_age()
+        self.context.is_outdated_time(block_time)
     }
 
     /// Runs `read`, which reads at the latest height. Repeats it if its answer is outdated, and another endpoint or

@@ -16,7 +16,7 @@ use crate::endpoint::is_unhealthy_answer;
 use crate::notification_queue::{NotificationQueue, SubscriptionEnd};
 use crate::routing::{EndpointIndex, Fault};
 use crate::topics::Topic;
-use crate::{Client, ClientError, VerificationError, Verified};
+use crate::{BlockDetail, Client, ClientError, VerificationError, Verified, VerifiedHeader};
 
 /// The pause after every endpoint has failed, unless a node asks for a longer one, up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -34,6 +34,10 @@ pub struct Stream<T> {
     client: Client,
     topic: Topic<T>,
     next_height: Height,
+    /// The block of the last update, or before the first one the latest block at the subscription.
+    last_header: Option<Arc<VerifiedHeader>>,
+    /// Blocks before this time are history that the caller has requested.
+    live_from: Timestamp,
     source: Option<Source>,
     /// `None` while the last attempt succeeded.
     outage: Option<Outage>,
@@ -141,8 +145,28 @@ impl Source {
 }
 
 impl<T> Stream<T> {
-    pub(crate) fn new(client: Client, topic: Topic<T>, next_height: Height) -> Self {
-        Self { client, topic, next_height, source: None, outage: None }
+    /// Starts at `from_height`, or else after the latest block.
+    pub(crate) async fn new(
+        client: Client,
+        topic: Topic<T>,
+        from_height: Option<Height>,
+    ) -> Result<Self, ClientError> {
+        let (next_height, last_header, live_from) = match from_height {
+            Some(height) => (height.max(Height(1)), None, Timestamp::read_system_clock()),
+            None => {
+                let header = client.get_block(None, BlockDetail::Header).await?.header;
+                (header.get_height() + 1, Some(header), Timestamp(0))
+            }
+        };
+        Ok(Self { client, topic, next_height, last_header, live_from, source: None, outage: None })
+    }
+
+    /// Returns the block that the stream has reached if it [is outdated](Client::is_outdated), unless it is part of
+    /// the history that `from_height` has requested.
+    pub fn get_outdated_header(&self) -> Option<&VerifiedHeader> {
+        self.last_header
+            .as_deref()
+            .filter(|it| it.header.time >= self.live_from && self.client.is_outdated(it))
     }
 
     /// Returns the `from_height` with which a later stream continues this one.
@@ -190,6 +214,7 @@ impl<T> Stream<T> {
         };
         Ok(update.inspect(|update| {
             (self.next_height, self.outage) = (update.get_height() + 1, None);
+            self.last_header = Some(update.header.clone());
             self.client.raise_highest_height(update.get_height());
         }))
     }

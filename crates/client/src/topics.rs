@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{BlockDetail, EventBatch, Notification, PROGRESS_INTERVAL, ProvenTopic};
+use jonquil_api::{EventBatch, Notification, PROGRESS_INTERVAL, ProvenTopic};
 use jonquil_exchange::{
     AccountList, EventError, FEE_INCOME_TOPIC, FeeIncome, LevelChange, ListHeadsQuery, MarketEvents,
     MarketId, Position, Trade, verify_market_events,
@@ -197,11 +197,7 @@ impl Client {
         topic: Topic<T>,
         from_height: Option<Height>,
     ) -> Result<Stream<T>, ClientError> {
-        let next_height = match from_height {
-            Some(height) => height.max(Height(1)),
-            None => self.get_block(None, BlockDetail::Header).await?.header.get_height() + 1,
-        };
-        Ok(Stream::new(self.clone(), topic, next_height))
+        Stream::new(self.clone(), topic, from_height).await
     }
 
     /// Yields the header of every height.

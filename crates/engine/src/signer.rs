@@ -26,6 +26,12 @@ pub(crate) enum SignedMessage {
     Proposal(SignedProposal, Box<EncodedAnnouncement>, Arc<Block>),
 }
 
+pub(crate) struct LogProgress {
+    pub(crate) synced_sequence: u64,
+    /// Whether the signer waits for a later write of this log.
+    pub(crate) is_awaited: bool,
+}
+
 struct WaitingWrite {
     block_log_sequence: u64,
     state: SigningState,
@@ -51,6 +57,7 @@ pub(crate) struct Signer {
     awaiting_vote_log: VecDeque<(u64, SignedMessage)>,
     /// The block log write that must be durable before `state` is. The state is cumulative, so it never falls.
     block_log_sequence: u64,
+    synced_block_log_sequence: u64,
     vote_log_sequence: u64,
     synced_vote_log_sequence: u64,
     /// The content of the write with `vote_log_sequence`.
@@ -106,6 +113,7 @@ impl Signer {
             awaiting_block_log: VecDeque::new(),
             awaiting_vote_log: VecDeque::new(),
             block_log_sequence: 0,
+            synced_block_log_sequence: 0,
             vote_log_sequence: 0,
             synced_vote_log_sequence: 0,
             last_written_state: None,
@@ -297,6 +305,7 @@ impl Signer {
 
     /// Returns the next vote log write whose block log prerequisite is durable.
     pub(crate) fn pop_write(&mut self, synced_block_log_sequence: u64) -> Option<Action> {
+        self.synced_block_log_sequence = synced_block_log_sequence;
         let write = self
             .awaiting_block_log
             .pop_front_if(|write| write.block_log_sequence <= synced_block_log_sequence)?;
@@ -316,12 +325,22 @@ impl Signer {
         Some(Action::WriteVoteLog { sequence: self.vote_log_sequence, state })
     }
 
-    pub(crate) fn has_pending_write(&self) -> bool {
-        !self.awaiting_block_log.is_empty() || self.synced_vote_log_sequence < self.vote_log_sequence
+    fn has_pending_write(&self) -> bool {
+        self.get_log_progress().iter().any(|log| log.is_awaited)
     }
 
-    pub(crate) fn get_synced_sequence(&self) -> u64 {
-        self.synced_vote_log_sequence
+    /// Returns the progress of the block log and of the vote log.
+    pub(crate) fn get_log_progress(&self) -> [LogProgress; 2] {
+        [
+            LogProgress {
+                synced_sequence: self.synced_block_log_sequence,
+                is_awaited: !self.awaiting_block_log.is_empty(),
+            },
+            LogProgress {
+                synced_sequence: self.synced_vote_log_sequence,
+                is_awaited: self.synced_vote_log_sequence < self.vote_log_sequence,
+            },
+        ]
     }
 
     pub(crate) fn record_sync(&mut self, sequence: u64) {

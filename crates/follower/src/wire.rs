@@ -78,6 +78,8 @@ pub enum Reply {
     /// The random IDs of the followers from the sender to an active validator. The routes between two heartbeats replace
     /// all earlier ones, and the last is the shortest. A validator sends none.
     Route(Vec<u64>),
+    /// `EngineStatus::disk_delay_ms`, before each heartbeat.
+    DiskDelay(u32),
 }
 
 pub(crate) fn is_page_request(request: &SyncRequest) -> bool {

@@ -82,10 +82,14 @@ impl<T: ToPython> ToPython for Result<T, ClientError> {
     }
 }
 
+pub fn warn_outdated_state(py: Python<'_>) -> PyResult<()> {
+    py.import(MODULE_NAME)?.call_method0("_warn_outdated_state").map(drop)
+}
+
 impl<T: ToPython> ToPython for ReadResult<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         if self.is_outdated {
-            py.import(MODULE_NAME)?.call_method0("_warn_outdated_state")?;
+            warn_outdated_state(py)?;
         }
         self.value.to_python(py)
     }

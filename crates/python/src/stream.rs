@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use jonquil_api::locks::Mutex;
 use jonquil_client::{BookStream, BookUpdate, ClientError, Stream, Verified};
@@ -13,7 +14,7 @@ use tokio::task::AbortHandle;
 use crate::call::Call;
 use crate::conversion::{PythonResult, ToPython};
 use crate::delivery::guard_delivery;
-use crate::errors::{build_closed_error, convert_error};
+use crate::errors::{ReadResult, build_closed_error, convert_error, warn_outdated_state};
 use crate::executor::Executor;
 use crate::process_local::ProcessLocal;
 
@@ -54,6 +55,22 @@ pub struct OpenedStream(Mutex<Option<NativeStream>>);
 /// A stream of the client library whose updates convert to Python objects.
 pub trait UpdateSource: Send + 'static {
     fn receive_boxed_update(&mut self) -> impl Future<Output = Update> + Send;
+    fn is_outdated(&self) -> bool;
+}
+
+/// Warns only at its first conversion, so that a stream continues after a warning that was raised as an exception.
+struct OutdatedUpdate {
+    value: UpdateValue,
+    has_warned: AtomicBool,
+}
+
+impl ToPython for OutdatedUpdate {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        if !self.has_warned.swap(true, Ordering::Relaxed) {
+            warn_outdated_state(py)?;
+        }
+        self.value.to_python(py)
+    }
 }
 
 /// A [`BookStream`] whose updates come with the best `depth` levels of each side.
@@ -69,12 +86,20 @@ where
     async fn receive_boxed_update(&mut self) -> Update {
         Ok(Box::new(self.receive_update().await?))
     }
+
+    fn is_outdated(&self) -> bool {
+        self.get_outdated_header().is_some()
+    }
 }
 
 impl UpdateSource for BookSource {
     async fn receive_boxed_update(&mut self) -> Update {
         let update = self.stream.receive_update().await?;
         Ok(Box::new(BookState(update, self.stream.get_book(self.depth))))
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.stream.get_outdated_header().is_some()
     }
 }
 
@@ -86,7 +111,12 @@ impl QueueWriter {
             .await
             .is_ok()
         {
-            let update = source.receive_boxed_update().await;
+            let update: Update = match source.receive_boxed_update().await {
+                Ok(value) if source.is_outdated() => {
+                    Ok(Box::new(OutdatedUpdate { value, has_warned: false.into() }))
+                }
+                update => update,
+            };
             self.0.send_modify(|queue| {
                 queue.is_requested = update.is_ok();
                 queue.updates.push_back(update);
@@ -104,11 +134,15 @@ impl Drop for QueueWriter {
 pub async fn open_stream<S: UpdateSource>(
     executor: Arc<Executor>,
     subscription: impl Future<Output = Result<S, ClientError>>,
-) -> Result<OpenedStream, ClientError> {
+) -> Result<ReadResult<OpenedStream>, ClientError> {
     let (source, queue) = (subscription.await?, watch::Sender::default());
+    let is_outdated = source.is_outdated();
     let task = tokio::spawn(QueueWriter(queue.clone()).receive_updates(source)).abort_handle();
     let (queue, task) = (ProcessLocal::new(queue), ProcessLocal::new(task));
-    Ok(OpenedStream(Mutex::new(Some(NativeStream { queue, task, executor }))))
+    Ok(ReadResult {
+        value: OpenedStream(Mutex::new(Some(NativeStream { queue, task, executor }))),
+        is_outdated,
+    })
 }
 
 impl ToPython for OpenedStream {

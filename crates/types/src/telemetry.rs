@@ -48,6 +48,9 @@ pub struct EngineStatus {
     pub selectable_transaction_count: usize,
     /// Transactions that this validator would now put into a block at most.
     pub block_transaction_limit: usize,
+    /// What slow disks of the validators add to the stall timeout. Only followers are told.
+    #[serde(skip)]
+    pub disk_delay_ms: u32,
     pub counters: Counters,
 }
 

@@ -157,6 +157,9 @@ fn follower_without_an_upstream_serves_reads_that_are_marked_as_outdated() {
     cluster.localnet.kill_node(0).unwrap();
     wait_until("the answer is outdated", || is_outdated(&cluster));
     assert_eq!(cluster.run_json(1, "query block")["outdated"], true);
+    assert_eq!(cluster.run_json(1, "watch book 0 --count 1")["outdated"], true);
+    let output = cluster.workspace.run_command(&cluster.add_endpoint(1, "watch book 0 --count 1"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no endpoint is up to date"), "{output:?}");
 }
 
 /// Each follower has a lying upstream first, and an honest one that answers only once the lie has had its effect.

@@ -127,7 +127,7 @@ impl Proxy {
             (Behavior::StalledPhase, Reply::Heartbeat(phase)) if self.is_triggered.load(SeqCst) => {
                 *phase = NodePhase::Stalled;
             }
-            (Behavior::Stall, Reply::Heartbeat(_)) => return Some(reply),
+            (Behavior::Stall, Reply::Heartbeat(_) | Reply::DiskDelay(_)) => return Some(reply),
             (Behavior::Stall, _) if self.is_triggered.load(SeqCst) => {
                 self.altered_count.fetch_add(1, SeqCst);
                 return None;

@@ -90,6 +90,9 @@ fn node_exports_what_the_dashboard_queries_and_reports_a_stall() {
     network.operators[2].stop_node();
     network.operators[0].wait_for_readiness("stalled");
     assert_eq!(network.operators[0].fetch_page("/livez").unwrap().0, 200);
+    for (path, expected_code) in [("/livez", 200), ("/healthz", 503)] {
+        assert_eq!(network.operators[0].send_request("OPTIONS", path).unwrap().0, expected_code);
+    }
     network.start_nodes([2, 3]);
     network.wait_for_readiness("ok");
 }

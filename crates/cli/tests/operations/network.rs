@@ -106,9 +106,13 @@ impl Operator {
 
     /// Returns the status code and the body, or `None` while the port is closed.
     pub fn fetch_page(&self, path: &str) -> Option<(u16, String)> {
+        self.send_request("GET", path)
+    }
+
+    pub fn send_request(&self, method: &str, path: &str) -> Option<(u16, String)> {
         let (mut stream, mut response) =
             (TcpStream::connect(("127.0.0.1", self.monitoring_port)).ok()?, String::new());
-        stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).ok()?;
+        stream.write_all(format!("{method} {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).ok()?;
         stream.read_to_string(&mut response).ok()?;
         let (head, body) = response.split_once("\r\n\r\n")?;
         Some((head.split(' ').nth(1)?.parse().unwrap(), body.to_owned()))

@@ -6,6 +6,7 @@
 //! only selects a connection, whose answers are verified like any others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -16,16 +17,17 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::ClientError;
-use crate::client::Context;
 use crate::connection::{Connection, Purpose};
 use crate::endpoint::Endpoint;
 
 /// The pause after a search that replaced nothing. Up to half of it is added at random, which spreads the clients.
 const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), MAX_SEARCH_PAUSE);
 const MAX_SEARCH_PAUSE: Duration = Duration::from_secs(16);
-/// Trial connections per search of a client's only endpoint. A balancer without health checks may select the same
+/// An endpoint is no target of a failover for this long after a failure.
+const MAX_FAILURE_AGE: Duration = Duration::from_secs(3);
+/// Trial connections per search if no failover is possible. A balancer without health checks may select the same
 /// backend again.
-const SINGLE_ENDPOINT_TRIAL_COUNT: usize = 3;
+const MAX_TRIAL_COUNT: usize = 3;
 /// A backend is better if it is ahead by the blocks of more than this time, whatever the other one claims.
 const MAX_LAG: Duration = Duration::from_secs(1);
 
@@ -80,16 +82,43 @@ async fn fetch_status(connection: &Connection) -> Result<NodeStatus, ClientError
     connection.call_method(methods::GET_STATUS, [(); 0]).await
 }
 
-impl Context {
-    /// Without another endpoint, a failed call can only continue on a new connection.
-    pub fn has_single_endpoint(&self) -> bool {
-        self.endpoints.len() == 1
-    }
-}
-
 impl Endpoint {
+    pub(super) fn record_failure(&self) {
+        *self.get_state().failed_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether another endpoint has not failed recently. Otherwise a failed call can only continue on a new connection:
+    /// the connections to several load balancers may all reach the same backend.
+    pub fn can_fail_over(&self) -> bool {
+        self.context.endpoints.iter().enumerate().any(|(index, state)| {
+            index != self.index && state.failed_at.lock().is_none_or(|time| time.elapsed() > MAX_FAILURE_AGE)
+        })
+    }
+
+    /// Starts a search if no block follows an accepted submission. A backend whose blocks are delayed claims to be active,
+    /// and the router compares only different endpoints.
+    pub(super) fn watch_progress(&self) {
+        if self.can_fail_over() {
+            return;
+        }
+        let Ok(guard) = self.get_state().progress_lock.clone().try_lock_owned() else { return };
+        let (context, index, shown_height) =
+            (Arc::downgrade(&self.context), self.index, self.get_state().shown_height.load(Relaxed));
+        let delay = MAX_LAG + self.context.get_block_interval() * 2;
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            drop(guard);
+            if let Some(context) = context.upgrade()
+                && context.endpoints[index].shown_height.load(Relaxed) == shown_height
+            {
+                context.get_endpoint(index).start_backend_search();
+            }
+        });
+    }
+
     /// Starts a search, unless one is running or the last one has failed too recently.
     pub fn start_backend_search(&self) {
+        self.record_failure();
         let Ok(mut schedule) = self.get_state().backend_search.0.clone().try_lock_owned() else { return };
         let closed_count = self.get_state().connector.get_closed_count();
         let is_same_connection = std::mem::replace(&mut schedule.closed_count, closed_count) == closed_count;
@@ -114,12 +143,12 @@ impl Endpoint {
         });
     }
 
-    /// As [`Self::start_backend_search`]. A client without another endpoint also waits for the end of the search.
+    /// As [`Self::start_backend_search`]. A call that cannot fail over also waits for the end of the search.
     /// Returns whether that has made it worth repeating a call.
     pub async fn search_backends(&self) -> bool {
         let requested_at = Instant::now();
         self.start_backend_search();
-        self.context.has_single_endpoint()
+        !self.can_fail_over()
             && self.get_state().backend_search.0.lock().await.succeeded_at >= Some(requested_at)
     }
 
@@ -140,8 +169,8 @@ impl Endpoint {
         let Some(current) = connector.get_open_connection(purpose) else { return Ok(SearchResult::Failed) };
         // They stay open until the search ends, so that a balancer that counts connections selects another backend.
         let (mut rejected_trials, mut is_active) = (Vec::new(), false);
-        for _ in 0..if self.context.has_single_endpoint() { SINGLE_ENDPOINT_TRIAL_COUNT } else { 1 } {
-            let (candidate, confirmations) = connector.open_connection(purpose, &self.context).await?;
+        for _ in 0..if self.can_fail_over() { 1 } else { MAX_TRIAL_COUNT } {
+            let (candidate, confirmations) = connector.open_connection(purpose, self).await?;
             let (candidate_status, current_status) =
                 tokio::try_join!(fetch_status(&candidate), fetch_status(&current))?;
             if is_better(&candidate_status, &current_status, self.context.get_block_interval()) {

@@ -7,7 +7,7 @@ use jonquil_types::MonotonicTime;
 
 use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
-use crate::signer::Signer;
+use crate::signer::{LogProgress, Signer};
 
 /// Up to this block interval, the writes of the next block reveal hung disks soon enough.
 const MAX_UNPROBED_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,30 +18,51 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROPOSAL_WRITE_COUNT: u32 = 3;
 /// The prevote, the body and the precommit follow, and each vote may wait for a probe.
 const COMMIT_WRITE_COUNT: u32 = PROPOSAL_WRITE_COUNT + 5;
+/// The longest time that slow disks add to the stall timeout.
+pub(crate) const MAX_COMMIT_DISK_DELAY: Duration = WRITE_TIMEOUT.saturating_mul(COMMIT_WRITE_COUNT);
 
 #[derive(Default)]
 pub(super) struct DiskProbe {
     next_probe_at: MonotonicTime,
-    /// The sequence number of the vote log that was synced at the last tick.
+    /// One for each log. A vote waits for several writes in sequence, whose sum says nothing about a hang.
+    timers: [WriteTimer; 2],
+    /// Of a write of this validator or of the fastest quorum, whichever is longer.
+    expected_duration: Duration,
+}
+
+#[derive(Default)]
+struct WriteTimer {
+    /// The sequence number that was synced at the last tick.
     synced_sequence: u64,
     /// The first and the last tick that saw a pending write after `synced_sequence`.
     pending_ticks: Option<(MonotonicTime, MonotonicTime)>,
     /// Of the last writes, oldest first. It is zero for a write that was not pending at two ticks.
     write_durations: [Duration; 3],
-    /// Of a write of this validator or of the fastest quorum, whichever is longer.
-    expected_duration: Duration,
-    is_write_overdue: bool,
 }
 
-impl DiskProbe {
-    pub(super) fn handle_tick(&mut self, signer: &mut Signer, context: &mut Context) {
-        let (now, sequence) = (context.now.monotonic, signer.get_synced_sequence());
-        if std::mem::replace(&mut self.synced_sequence, sequence) != sequence {
+impl WriteTimer {
+    fn handle_tick(&mut self, log: LogProgress, now: MonotonicTime) {
+        if std::mem::replace(&mut self.synced_sequence, log.synced_sequence) != log.synced_sequence {
             let ticks = self.pending_ticks.take().filter(|(first, last)| first < last);
             self.write_durations[0] =
                 ticks.map_or(Duration::ZERO, |(first, last)| last - first + TICK_INTERVAL);
             self.write_durations.rotate_left(1);
         }
+        let first_tick = self.pending_ticks.map_or(now, |(first, _)| first);
+        self.pending_ticks = log.is_awaited.then_some((first_tick, now));
+    }
+
+    /// The median ignores a single slow write.
+    fn get_median_duration(&self) -> Duration {
+        let mut durations = self.write_durations;
+        durations.sort_unstable();
+        durations[durations.len() / 2]
+    }
+}
+
+impl DiskProbe {
+    pub(super) fn handle_tick(&mut self, signer: &mut Signer, context: &mut Context) {
+        let now = context.now.monotonic;
         if context.block_interval > MAX_UNPROBED_BLOCK_INTERVAL
             && self.next_probe_at <= now
             && let Some(write) = signer.repeat_last_write()
@@ -49,21 +70,22 @@ impl DiskProbe {
             self.next_probe_at = now + PROBE_INTERVAL;
             context.push_action(write);
         }
-        let first_tick = self.pending_ticks.map_or(now, |(first, _)| first);
-        self.pending_ticks = signer.has_pending_write().then_some((first_tick, now));
-        self.is_write_overdue = now - first_tick >= WRITE_TIMEOUT;
+        for (timer, log) in self.timers.iter_mut().zip(signer.get_log_progress()) {
+            timer.handle_tick(log, now);
+        }
         self.update_expected_duration(context);
     }
 
     pub(super) fn is_write_overdue(&self) -> bool {
-        self.is_write_overdue
+        self.timers
+            .iter()
+            .filter_map(|timer| timer.pending_ticks)
+            .any(|(first, last)| last - first >= WRITE_TIMEOUT)
     }
 
-    /// The median ignores a single slow write.
     pub(super) fn get_own_duration_ms(&self) -> u16 {
-        let mut durations = self.write_durations;
-        durations.sort_unstable();
-        durations[durations.len() / 2].min(WRITE_TIMEOUT).as_millis() as u16
+        let [block_log, vote_log] = self.timers.each_ref().map(WriteTimer::get_median_duration);
+        block_log.max(vote_log).min(WRITE_TIMEOUT).as_millis() as u16
     }
 
     /// Every quorum includes one of the `f + 1` slowest validators, and one of those is honest.

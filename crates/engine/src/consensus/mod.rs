@@ -24,6 +24,7 @@ use jonquil_types::{
 };
 
 use self::disk_probe::DiskProbe;
+pub(crate) use self::disk_probe::MAX_COMMIT_DISK_DELAY;
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
 use self::pending_change::PendingChange;

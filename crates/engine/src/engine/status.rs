@@ -126,6 +126,7 @@ impl Engine {
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {
             phase: self.get_phase(),
+            disk_delay_ms: self.consensus.estimate_commit_disk_delay().as_millis() as u32,
             height: pipeline.get_executed_height(),
             halt_height: context.config.halt_height,
             round: consensus.get_round_offset(),

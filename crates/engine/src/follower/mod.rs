@@ -40,6 +40,8 @@ pub enum FollowerEvent {
     Body(Arc<Block>),
     /// The phase that an upstream claims.
     Heartbeat(ValidatorIndex, NodePhase),
+    /// What an upstream claims that slow disks of the validators add to the stall timeout.
+    DiskDelay(ValidatorIndex, std::time::Duration),
 }
 
 jonquil_types::define_counters! {
@@ -145,6 +147,7 @@ impl Follower {
             FollowerEvent::Engine(event) => self.route_event(event),
             FollowerEvent::Body(block) => self.insert_body(block),
             FollowerEvent::Heartbeat(upstream, phase) => self.upstreams.set_phase(upstream, phase),
+            FollowerEvent::DiskDelay(upstream, delay) => self.upstreams.set_disk_delay(upstream, delay),
         }
         while !self.context.is_halted() && self.advance_chain() {}
         self.execute_pushed_bodies();
@@ -337,6 +340,7 @@ impl Follower {
         .add_counters(&mut counters);
         self.sync.get_backfill().add_counters(&mut counters, height);
         EngineStatus {
+            disk_delay_ms: self.upstreams.get_relayed_disk_delay().as_millis() as u32,
             phase: self.phase.get_phase(),
             height,
             halt_height: self.context.config.halt_height,

@@ -41,10 +41,12 @@ impl PhaseTracker {
     ) {
         let (height, target_height, now) =
             (pipeline.get_executed_height(), get_target_height(context), context.now);
-        let stall_timeout = compute_stall_timeout(context.block_interval);
+        let disk_delay = upstreams.get_disk_delay();
+        let stall_timeout = compute_stall_timeout(context.block_interval) + disk_delay;
         let synchronized_count = upstreams.count_synchronized(context);
+        // The time of a block precedes its own writes, so its age includes `disk_delay` twice.
         let is_fresh = pipeline.get_commit_gap(now.monotonic).is_some_and(|gap| gap < stall_timeout)
-            && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + CLOCK_TOLERANCE;
+            && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + disk_delay + CLOCK_TOLERANCE;
         // An upstream that lags can confirm a tip from the disk, although another has shown later blocks.
         let has_heard_enough = is_fresh && !pipeline.is_tip_loaded()
             || synchronized_count == context.peers.get_member_count()

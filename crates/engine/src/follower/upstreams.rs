@@ -1,8 +1,11 @@
 //! What the upstreams of a follower claim, and the choice of the one that pushes bodies.
 
+use std::time::Duration;
+
 use jonquil_types::{Height, NodePhase, ValidatorIndex};
 
 use crate::compute_max_active_lag;
+use crate::consensus::MAX_COMMIT_DISK_DELAY;
 use crate::context::Context;
 
 /// A height whose body was not pushed in time, or not alone, adds this to the score; any other subtracts 1.
@@ -13,6 +16,7 @@ const MAX_MISS_SCORE: u32 = 10;
 #[derive(Default)]
 pub(super) struct Upstreams {
     phases: Vec<NodePhase>,
+    disk_delays: Vec<Duration>,
     body_source: Option<ValidatorIndex>,
     /// The source may have published the bodies up to this height before it was selected.
     handover_height: Height,
@@ -30,11 +34,38 @@ fn is_outdated(height: Height, context: &Context) -> bool {
 
 impl Upstreams {
     pub(super) fn new(count: usize) -> Self {
-        Self { phases: vec![NodePhase::Recovering; count], ..Self::default() }
+        Self {
+            phases: vec![NodePhase::Recovering; count],
+            disk_delays: vec![Duration::ZERO; count],
+            ..Self::default()
+        }
     }
 
     pub(super) fn set_phase(&mut self, upstream: ValidatorIndex, phase: NodePhase) {
         self.phases[upstream.to_usize()] = phase;
+    }
+
+    pub(super) fn set_disk_delay(&mut self, upstream: ValidatorIndex, delay: Duration) {
+        self.disk_delays[upstream.to_usize()] = delay.min(MAX_COMMIT_DISK_DELAY);
+    }
+
+    /// Returns what slow disks of the validators add to the stall timeout. The claims are unverified, so one upstream
+    /// that reports a stall overrides them all.
+    pub(super) fn get_disk_delay(&self) -> Duration {
+        if self.phases.contains(&NodePhase::Stalled) {
+            return Duration::ZERO;
+        }
+        let claims = self.phases.iter().zip(&self.disk_delays);
+        claims
+            .filter(|(phase, _)| **phase == NodePhase::Active)
+            .map(|(_, delay)| *delay)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Each follower relays less than it has received, so that a cycle of them does not sustain a delay that has ended.
+    pub(super) fn get_relayed_disk_delay(&self) -> Duration {
+        self.get_disk_delay() * 7 / 8
     }
 
     /// Counts the upstreams that have proven a height, and claim that it is the newest one.

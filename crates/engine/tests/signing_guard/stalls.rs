@@ -126,6 +126,26 @@ fn validator_reports_a_disk_that_hangs_between_two_blocks_within_three_seconds()
     }
 }
 
+#[test]
+fn consecutive_slow_writes_of_both_logs_are_no_hung_disk() {
+    for (is_block_log_hung, expected_halted) in [(false, false), (true, true)] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        finish_handshake(&mut node, 0);
+        (node.is_block_log_paused, node.is_vote_log_paused) = (true, true);
+        node.sync_chain(1);
+        node.deliver_certificate(Vote {
+            height: Height(2),
+            round: Round(0),
+            ballot: Ballot::Precommit(None),
+        });
+        deliver_heartbeats(&mut node, &[], Duration::from_millis(1750));
+        node.is_block_log_paused = is_block_log_hung;
+        deliver_heartbeats(&mut node, &[], Duration::from_millis(1750));
+        assert!(node.sent_votes.is_empty());
+        assert_eq!(node.last_sent_progress.is_halted, expected_halted);
+    }
+}
+
 /// Returns the time from a commit until the nil prevote of a validator that gets no proposal.
 fn measure_proposal_wait(is_disk_slow: bool) -> Duration {
     const WRITE_DURATION: Duration = Duration::from_millis(550);

@@ -274,6 +274,7 @@ impl FeedServer {
                 }
                 _ = heartbeats.tick() => {
                     last_heartbeat_at = Instant::now();
+                    writer.write_message(&Reply::DiskDelay(backend.get_status().disk_delay_ms)).await?;
                     let mut phase = backend.get_phase();
                     match self.upstreams.get().map(|upstreams| upstreams.list_routes()) {
                         // The phase of a follower trails that of its upstreams.

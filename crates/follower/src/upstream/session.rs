@@ -128,6 +128,10 @@ impl Upstreams {
                     route_set = next_route_set.take().unwrap_or(route_set);
                     self.record_heartbeat(index, phase, &route_set);
                 }
+                Reply::DiskDelay(delay_ms) => {
+                    let delay = Duration::from_millis(delay_ms.into());
+                    _ = self.events.try_send(FollowerEvent::DiskDelay(ValidatorIndex(index as u16), delay));
+                }
                 Reply::Route(route) => {
                     next_route_set.get_or_insert_with(RouteSet::default).insert_route(route, self.follower_id)
                 }

@@ -20,7 +20,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use jonquil_engine::compute_max_active_lag;
@@ -171,21 +171,18 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
     registry.register_collector(Box::new(StatusCollector(monitor.clone())));
     let router = Router::new()
         .route("/metrics", get(encode_metrics).with_state(Arc::new(registry)))
-        .route(
-            "/livez",
-            get(async |State::<Arc<Monitor>>(it)| format_check(it.read_health().check_liveness())),
-        )
-        .route(
-            "/healthz",
-            get(async |State::<Arc<Monitor>>(it)| format_check(it.read_health().check_serving())),
-        )
-        .route(
-            "/readyz",
-            get(async |State::<Arc<Monitor>>(it)| format_check(it.read_health().check_readiness())),
-        )
+        .route("/livez", route_check(Health::check_liveness))
+        .route("/healthz", route_check(Health::check_serving))
+        .route("/readyz", route_check(Health::check_readiness))
         .with_state(monitor.clone());
     runtime.spawn(accept_connections(listener, router));
     Ok(runtime)
+}
+
+/// OPTIONS is the default method of HAProxy's health check.
+fn route_check(check: fn(&Health) -> Result<(), String>) -> MethodRouter<Arc<Monitor>> {
+    let answer = move |State::<Arc<Monitor>>(it)| async move { format_check(check(&it.read_health())) };
+    get(answer).options(answer)
 }
 
 async fn accept_connections(listener: TcpListener, router: Router) {

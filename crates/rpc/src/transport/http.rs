@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
-use hyper::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
+use hyper::header::{self, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::upgrade::{OnUpgrade, Upgraded};
@@ -32,6 +32,8 @@ use crate::service::Service;
 
 /// In a shutdown, an idle connection stays open this long for a request that is already on its way.
 const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+
+const ALLOWED_METHODS: &str = "POST, OPTIONS";
 
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>>;
@@ -61,6 +63,8 @@ pub async fn serve_requests(
         connection.set_options(ConnectionOptions::from_query(request.uri().query().unwrap_or_default()));
         let result = if is_upgrade_request(&request) {
             accept_websocket(request, &upgrade)
+        } else if request.method() == Method::OPTIONS {
+            Ok(answer_preflight(connection))
         } else {
             answer_post(request, service, connection).await.map(|mut response| {
                 if drain_signal.is_cancelled() {
@@ -100,6 +104,18 @@ pub async fn serve_requests(
 
 fn build_refusal(status: StatusCode, message: impl ToString) -> Refusal {
     (status, CallError::new(INVALID_REQUEST, message))
+}
+
+fn answer_preflight(connection: &Connection) -> HttpResponse {
+    let mut response = build_response(StatusCode::OK, connection.create_message());
+    for (name, value) in [
+        (header::ACCESS_CONTROL_ALLOW_METHODS, ALLOWED_METHODS),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization"),
+        (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
 }
 
 fn accept_websocket(
@@ -169,5 +185,10 @@ fn build_response(status: StatusCode, message: Message) -> HttpResponse {
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json; charset=utf-8"));
     response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());
+    // RPC has no cookies or ambient credentials, and a page of any origin can already open a WebSocket.
+    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    if status == StatusCode::METHOD_NOT_ALLOWED {
+        response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(ALLOWED_METHODS));
+    }
     response
 }

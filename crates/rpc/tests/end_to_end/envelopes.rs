@@ -128,3 +128,25 @@ async fn invalid_params_names_the_member_with_a_bad_value() {
         assert!(response["error"]["message"].as_str().unwrap().starts_with(name), "{response}");
     }
 }
+
+#[tokio::test]
+async fn responses_allow_any_origin_and_name_the_allowed_methods() {
+    let node = Chain::new(1).start_node().await;
+    for (method, expected_status, expected_header) in [
+        ("OPTIONS", "200", "access-control-allow-headers: *, authorization"),
+        ("POST", "200", "content-type: application/json"),
+        ("PUT", "405", "\nallow: POST, OPTIONS"),
+    ] {
+        let (mut stream, mut response) =
+            (TcpStream::connect(node.get_endpoint()).await.unwrap(), String::new());
+        let request =
+            format!("{method} / HTTP/1.1\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut response).await.unwrap();
+        for expected in
+            [&format!("HTTP/1.1 {expected_status}"), expected_header, "access-control-allow-origin: *"]
+        {
+            assert!(response.contains(expected), "expected {expected:?} in {response}");
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! A client whose only endpoint is a load balancer, and nodes that shut down behind one.
+//! A client whose endpoints are load balancers, and nodes that shut down behind one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -255,4 +255,32 @@ async fn stopping_node_answers_the_calls_in_progress_and_then_closes() {
         );
     };
     tokio::join!(node.server.drain_connections(), receive_answers);
+}
+
+/// Returns a client of two balancers, whose only backend is `node`.
+async fn connect_through_two_balancers(chain: &Chain, node: &Node) -> (Client, Vec<Arc<Balancer>>) {
+    let balancers = join_all([(); 2].map(|()| start_balancer(vec![node.get_endpoint()]))).await;
+    let client = chain.build_client(&Vec::from_iter(balancers.iter().map(|it| it.endpoint.clone())));
+    chain.commit_block(Vec::new());
+    client.get_account(get_address(1)).await.unwrap();
+    (client, balancers)
+}
+
+#[tokio::test]
+async fn read_survives_the_stop_of_a_backend_of_two_balancers() {
+    let Deployment { chain, nodes: [stopping, running], .. } = start_deployment().await;
+    let (client, balancers) = connect_through_two_balancers(&chain, &stopping).await;
+    isolate_node(&stopping, NodePhase::Active);
+    let waiting_client = client.with_min_height(chain.commit_block(Vec::new()));
+    let stop_backend = async {
+        sleep(BLOCK_INTERVAL).await;
+        // The next handshake of each balancer fails.
+        for balancer in balancers {
+            let mut backends = vec![running.get_endpoint(); 64];
+            backends[balancer.connection_count.load(Relaxed)] = stopping.get_endpoint();
+            *balancer.backends.lock() = backends;
+        }
+        stopping.stop_server().await;
+    };
+    tokio::join!(waiting_client.get_account(get_address(1)), stop_backend).0.unwrap();
 }

@@ -72,7 +72,8 @@ pub async fn start_proxy(
     let rewrite_result = Arc::new(rewrite_result);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            let mut client = accept_async(stream).await.unwrap();
+            // A client abandons the slower of two handshakes.
+            let Ok(mut client) = accept_async(stream).await else { continue };
             let mut node = RawConnection::connect_to(&target).await;
             let rewrite_result = rewrite_result.clone();
             tokio::spawn(async move {

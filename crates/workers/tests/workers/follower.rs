@@ -86,6 +86,26 @@ fn follower_is_stalled_while_no_upstream_accepts_submissions() {
     }
 }
 
+#[test]
+fn slow_disks_of_validators_extend_the_stall_timeout_until_an_upstream_reports_a_stall() {
+    for (delay_seconds, second_phase, gap_seconds, expected_phase) in [
+        (0, NodePhase::Active, 4, NodePhase::Stalled),
+        (6, NodePhase::Active, 4, NodePhase::Active),
+        (6, NodePhase::Stalled, 4, NodePhase::Stalled),
+        (3600, NodePhase::Active, 19, NodePhase::Stalled),
+    ] {
+        let chain = Chain::new(10, 100);
+        let mut source = chain.boot_node(&SimulatedDisk::new());
+        let mut simulation =
+            Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[Honest; 2], 1000));
+        simulation.follow_source(&mut source, 10);
+        simulation.queue_disk_delay(ValidatorIndex(0), Duration::from_secs(delay_seconds));
+        simulation.queue_heartbeat(ValidatorIndex(1), second_phase);
+        simulation.run_for(&mut source, Duration::from_secs(gap_seconds));
+        assert_eq!(simulation.follower.get_status().phase, expected_phase, "delay of {delay_seconds} s");
+    }
+}
+
 /// The stall timeout is 2 s. With the empty disk, the follower restores the snapshot of the newest block.
 #[test]
 fn started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block() {

@@ -133,6 +133,10 @@ impl<'a> Simulation<'a> {
         self.queue_event(Queue::Upstream(from), FollowerEvent::Heartbeat(from, phase));
     }
 
+    pub fn queue_disk_delay(&mut self, from: ValidatorIndex, delay: Duration) {
+        self.queue_event(Queue::Upstream(from), FollowerEvent::DiskDelay(from, delay));
+    }
+
     pub fn queue_message(&mut self, from: ValidatorIndex, message: Message) {
         let event = self.verifier.verify_messages(vec![(from, message)]).remove(0);
         self.queue_event(Queue::Upstream(from), event);
