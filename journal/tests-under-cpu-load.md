@@ -46,3 +46,17 @@ lookup at the honest endpoint gives the same `InvalidReceiptProof`.
 
 Requiring the result of each linked height too was rejected, by reasoning: that needs whole blocks, and a pruned one marks all lower heights unlinkable, which weakens proofs of absence.
 So a forged result beside the true header still rests on its certificate there, and can still make true receipts fail.
+
+## CI runs in phases
+
+One CI run failed four suites with real sockets at once. Its virtual machine lacked CPU time: the simulations of `behaviors` took 472 s, against 189 s in the run before. Those simulations, two
+compilers and 32 tests of each binary ran beside the clusters, whose threads of low priority starved first. Two failures were true reports of that: a stall, and a restart that ended after the load.
+
+| Option | Result |
+|---|---|
+| Repeat a failed test | Rejected: it would also hide races, and a third failure was one, in the exchange of change proofs |
+| Longer timeouts in the product | Rejected: the tests are to cover the defaults |
+| Phases: compilers and deterministic tests first, then one real-time binary at a time with one test per eight cores | Chosen |
+
+Two tests assumed a speed. `cluster_confirms_payments_across_restarts` now resubmits after `ChainStalled` only if the node's timelines show a commit gap of a second, and reads
+once the node has the client's height. `two_shards_survive_a_node_restart` requires the restart in the report if it ended before the load did.

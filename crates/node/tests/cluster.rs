@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use jonquil_client::{Client, ClientConfig, Outcome, TransactionSigner};
+use jonquil_api::ErrorKind;
+use jonquil_client::{Client, ClientConfig, ClientError, Outcome, TransactionSigner};
 use jonquil_engine::{Action, Engine, Event, ExecutionJob, HaltReason};
 use jonquil_exchange::{Allocation, Operation, Parameters, build_genesis_state};
 use jonquil_node::{Home, Node, NodeConfig, Protocol, load_home, write_home};
@@ -20,6 +21,7 @@ use tokio::runtime::Runtime;
 
 /// The timeout only bounds a failing test.
 const TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_STALL_GAP: Duration = Duration::from_secs(1);
 
 struct Cluster {
     homes: Vec<Home>,
@@ -109,14 +111,39 @@ impl Cluster {
         })
     }
 
+    /// A payment may be refused only during a real stall, which a machine without free CPU time can cause.
     fn confirm_payments(&self, index: usize, count: usize) {
-        let payments = (0..count).map(|_| sign_payment(self.client.get_chain_id())).collect();
-        for outcome in self.submit_transactions(index, payments) {
-            assert!(matches!(outcome, Outcome::Confirmed(_)), "{outcome:?}");
+        let mut payments: Vec<_> = (0..count).map(|_| sign_payment(self.client.get_chain_id())).collect();
+        while !payments.is_empty() {
+            let height = self.wait_for_status(index, |_| true).height;
+            let mut outcomes = self.submit_transactions(index, payments.clone()).into_iter();
+            payments.retain(|_| match outcomes.next().unwrap() {
+                Outcome::Confirmed(_) => false,
+                Outcome::Refused(ClientError::Rpc { error, .. }) if error.kind == ErrorKind::ChainStalled => {
+                    true
+                }
+                outcome => panic!("{outcome:?}"),
+            });
+            if !payments.is_empty() {
+                self.wait_for_end_of_stall(index, height);
+            }
         }
     }
 
+    /// Fails unless node `index` has a commit gap of `MIN_STALL_GAP` above `height`.
+    fn wait_for_end_of_stall(&self, index: usize, height: Height) {
+        let client = self.client.with_endpoint_order(&[index]);
+        self.wait_for_status(index, |status| {
+            let timelines = self.runtime.block_on(client.get_block_timelines(height)).unwrap_or_default();
+            let mut gaps =
+                timelines.array_windows().map(|[parent, child]| child.committed_at - parent.committed_at);
+            status.phase == NodePhase::Active && gaps.any(|gap| gap >= MIN_STALL_GAP)
+        });
+    }
+
     fn read_payee_balance(&self, index: usize) -> u128 {
+        let height = self.client.get_highest_height();
+        self.wait_for_status(index, |status| status.height >= height);
         let client = self.client.with_endpoint_order(&[index]);
         self.runtime.block_on(client.get_account(get_address(1))).unwrap().value.balances[0].free
     }

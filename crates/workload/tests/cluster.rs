@@ -66,7 +66,8 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let error = runtime.block_on(run_load(&options, genesis, &endpoints)).unwrap_err();
     assert!(error.to_string().contains("account 1999999 of 2000000 has no balance"), "{error:#}");
 
-    let start_at = Some(Timestamp::read_system_clock() + Duration::from_secs(2));
+    let start_time = Timestamp::read_system_clock() + Duration::from_secs(2);
+    let (start_at, end_time) = (Some(start_time), start_time + options.duration.unwrap());
     let histories = ["0.history", "1.history"].map(|name| directory.path().join(name));
     let runs = [0, 1].map(|index| {
         let (shard, history) = (Shard { index, count: 2 }, Some(histories[index as usize].clone()));
@@ -78,12 +79,15 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     nodes.pop();
     runtime.block_on(wait_for_transactions(genesis, &endpoints[..1], 800));
     nodes.push(start_node(&homes[3]));
+    // The report covers only the run, which a slow machine can finish before the node has started.
+    let is_restart_in_run = Timestamp::read_system_clock() < end_time;
     let [first, second] = runs.map(|run| runtime.block_on(run).unwrap());
     assert_eq!((first.nodes.observed_nodes, second.nodes.observed_nodes), (4, 0));
     let report = second.merge_report(first).unwrap();
     let counts = report.total.counts;
     assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (1600, 1600, 80), "{report}");
-    assert_eq!((report.per_region.len(), report.nodes.node_restarts), (4, 1), "{report}");
+    assert_eq!(report.per_region.len(), 4, "{report}");
+    assert!((u64::from(is_restart_in_run)..=1).contains(&report.nodes.node_restarts), "{report}");
     let stages = &report.stage_trace.as_ref().unwrap().stages;
     assert_eq!(stages.last().unwrap().duration_ms.count, 1600, "{report}");
     assert!(stages.iter().all(|stage| stage.duration_ms.count > 0), "{report}");
