@@ -643,6 +643,14 @@ class State:
         self.pay_fee(self.fee if is_payable else 0)
         return is_payable
 
+    def compute_min_sponsor_budget(self, operation: Json) -> int:
+        """With a lower budget of its sponsor, the account of the current transaction pays for itself."""
+        if all(item["op"] != "cancel_all" for item in operation.get("items", [operation])):
+            return self.fee
+        order_count = sum(order.owner == self.origin.account for order in self.orders.values())
+        max_fee = self.fee + self.step_fee * (order_count - OWN_STEP_COUNT)
+        return max(self.fee, min(max_fee, self.get_balance(self.origin.account, 0)[0]))
+
     def charge_step(self) -> None:
         self.free_step_count -= 1
         self.pay_fee(self.step_fee if self.free_step_count < 0 else 0)
@@ -676,7 +684,7 @@ class State:
         is_sponsored = (
             payload["operation"].get("to") != sponsor
             and (sponsor, self.origin.account) in self.allowances
-            and self.get_budget(sponsor) >= self.fee
+            and self.get_budget(sponsor) >= self.compute_min_sponsor_budget(payload["operation"])
         )
         self.payer = sponsor if is_sponsored else self.origin.account
         if self.charge_fee():

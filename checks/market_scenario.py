@@ -18,12 +18,13 @@ from subscribers import generate_keys
 from traders import MAX_ORDER_ID, Traders
 
 LOT_SIZE = PRICE_SCALE = 10
+SCALED_MARKET = OWN_MARKETS[-1] + 1
 SCRIPTED_BALANCE = 100_000
 ALLOWANCE_LIMITS = [0, 2, 20, 60, 500]
 
 
 def adapt_operation(generator: random.Random, operation: Json) -> Json:
-    """Makes most quantities fit the scaled market, and some orders fill-or-kill."""
+    """Makes most quantities fit the lot of the first market, and some orders fill-or-kill."""
     if "items" in operation:
         return operation | {"items": [adapt_operation(generator, item) for item in operation["items"]]}
     if operation.get("market") == OWN_MARKETS[0] and "quantity" in operation and generator.random() < 0.9:
@@ -58,12 +59,12 @@ def run_market_trader(clients: Traders, node: int) -> None:
         )
 
 
-def run_scripted_traders(clients: Traders, maker: SigningKey, taker: SigningKey) -> None:
+def run_scripted_traders(clients: Traders, market: int, maker: SigningKey, taker: SigningKey) -> None:
     """Repeats the cases that the random traders produce too rarely."""
 
     def build_order(order_id: int, side: str, price: int, time_in_force: str) -> Json:
         terms = {"side": side, "price": price, "quantity": LOT_SIZE, "timeInForce": time_in_force}
-        return {"op": "place", "market": OWN_MARKETS[0], "orderId": order_id} | terms
+        return {"op": "place", "market": market, "orderId": order_id} | terms
 
     quotes = [
         {"op": "cancel_all", "market": None, "fromOrderId": 0},
@@ -78,10 +79,10 @@ def run_scripted_traders(clients: Traders, maker: SigningKey, taker: SigningKey)
         (taker, {"operation": build_order(2, "buy", 24, "fok")}),
         (taker, {"operation": build_order(2, "sell", 16, "fok"), "sponsor": get_address(maker)}),
     ]
-    for key, asset in product((maker, taker), (0, OWN_MARKETS[0] + 1)):
-        clients.submit_operation(
-            FUNDING_KEY, build_transfer_operation(get_address(key), SCRIPTED_BALANCE, asset), 30, [0]
-        )
+    for key, asset in product((maker, taker), (0, market + 1)):
+        operation = build_transfer_operation(get_address(key), SCRIPTED_BALANCE, asset)
+        name = "mint" if asset == SCALED_MARKET + 1 else "transfer"
+        clients.submit_operation(FUNDING_KEY, operation | {"op": name}, 30, [0])
     connection = Connection(clients.network, 0)
     while not clients.stop_event.wait(clients.round_interval * 2):
         for key, payload in submissions:
@@ -98,7 +99,7 @@ def run_markets(run: Run) -> None:
     run.start_traffic()
     for node in cluster.nodes:
         clients.start_thread(partial(run_market_trader, clients, node))
-    clients.start_thread(partial(run_scripted_traders, clients, maker, taker))
+    clients.start_thread(partial(run_scripted_traders, clients, OWN_MARKETS[0], maker, taker))
     first, second = OWN_MARKETS
     [fee_account] = clients.fee_accounts = list(map(get_address, generate_keys(1)))
     with_rebate, with_fee = MarketRules(1, -70_000, 90_000), MarketRules(1, 12_345, 33_333)
@@ -121,8 +122,16 @@ def run_markets(run: Run) -> None:
         (build_settings("post_only", "cancel_only"), [], 2),
         (build_settings("post_only", "post_only"), cluster.nodes, 3),
         (build_settings("closed", "closed"), [], 2),
-        (Settings(markets=((first, 1, LOT_SIZE),), rules=((first, scaled), (second, with_fee))), [3], 8),
+        (Settings(markets=((first, 1, LOT_SIZE),), rules=((first, with_rebate), (second, with_fee))), [3], 8),
     ]
+    listing = Settings(
+        assets=((SCALED_MARKET + 1, "SCALED", 0, get_address(FUNDING_KEY)),),
+        markets=((SCALED_MARKET, 1, LOT_SIZE),),
+        fee_account=fee_account,
+        rules=((SCALED_MARKET, scaled),),
+    )
+    operators.commit_change([], [], [], listing)
+    clients.start_thread(partial(run_scripted_traders, clients, SCALED_MARKET, *generate_keys(2)))
     for settings, killed, chain_seconds in steps:
         operators.commit_change([], [], killed, settings)
         run.wait_for_progress("new market rules", chain_seconds=chain_seconds)

@@ -9,8 +9,9 @@ not depend on the steps.
 
 **Fix.** Rules version 5 has an [index by market and a fee per step](order-index.md). A cancel-all no longer skips, and every other step beyond the allowance can be priced.
 
-**What remains.** A block's work is bounded and the number of accounts is not, so any division can be exhausted. The default `step_fee` is 0, and aborted batches then use up the
-reversible steps for one fee each. The script now does that on a chain with a fee: after 32 such batches, an all-or-nothing cancel-all of 50 orders is aborted with `work_limit`,
-and after 31 it completes. Its first form, with skips, passes. A cancel by ID is never stopped, and `nextOrderId` lets a cancel-all continue.
+**What remains.** A block's work is bounded and the number of accounts is not, so any division can be exhausted. With a `step_fee` of 0, aborted batches use up the
+reversible steps for one fee each: after 32 such batches, an all-or-nothing cancel-all of 50 orders is aborted with `work_limit`, and after 31 it completes. So `genesis` and `localnet` now default to
+a tenth of the fee, which makes those 10,240 steps cost over 1,000 fees per block instead of 32. A whole fee per step would make a cancel-all 442 times dearer than a batch of cancels. An existing chain keeps its value.
+A cancel by ID is never stopped, and `nextOrderId` lets a cancel-all continue.
 
 **Tests.** `cancel_alls_that_match_nothing_leave_the_work_limits_to_others` for the skips, and `crates/exchange/tests/step_fees.rs`.

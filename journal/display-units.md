@@ -35,7 +35,16 @@ An order does not sign its scale, so a proposal rescales only a market that is a
 - Histories used the current scale, and printed an order at 65,000.1 USDC as 6,500.01. A client has the proofs of all changes, so it now prints the integer for a block
   before the last change of the scale. It does not reconstruct the old scale, because a proof does not show whether execution ignored the change.
 
-Open: a program that keeps its units across a closing, a rescale and a reopening signs wrong prices, and nothing enforces the wait for pending orders. Only a signed scale would exclude that.
+A program that kept its units across a closing, a rescale and a reopening still signed wrong prices, and nothing enforced the wait for pending orders.
+
+| Option | Result |
+|---|---|
+| The library compares the scale before it submits | A price is a plain integer by then, and an idle client has not seen the change |
+| The chain refuses orders from before the rescale | Covers pending orders, but not new ones with old units |
+| Orders sign the scale | Exact, but a new field in every interface, which each program with integer prices would have to supply |
+| **The listing fixes the scale** | One check. It replaces the closing, the wait and the scales of old blocks |
+
+The cost: a market that was listed with scale 1 keeps it, and a finer tick than that can express needs a new asset.
 
 ## What counts as realistic
 

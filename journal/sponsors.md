@@ -42,7 +42,8 @@ The tester's two other finds, a repriced pending order and a misprinted old pric
 | Sponsor it only if it succeeds | The payer depends on the result, so an account without asset 0 fails for free |
 | **Never sponsor it** | The payload alone decides. A shop that pays its customers' fees needs a second account |
 
-## Open
+## A cancel-all beyond the allowance
 
-`sponsor-waives-step-fees` still fails, for another reason than at first. No fee is waived: the cancel-all stops after its 16 free steps of 2,210, and returns `nextOrderId`. The script expects the funded
-account to pay for the rest, but a transaction has one payer and one record of charges. The account can continue without the prefix.
+With an allowance of one fee, a funded account's cancel-all stopped after its 16 free steps of 2,210. Splitting the fee needs two payers in one record of charges. Instead the payer is selected from
+the account's order count: if the sponsor's funds do not cover a step for each order, and the account has more, the account pays all. For a cancel-all of one market that count is only a bound, but it costs one read.
+The fee check needs no change: whenever it finds the sponsor's funds sufficient for the fee, the account takes over only with more than those.

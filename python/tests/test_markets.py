@@ -272,19 +272,9 @@ def test_sponsor_pays_within_its_limit_until_it_revokes(exchange: Exchange) -> N
         exchange.place_order(user, "sell", "1 LTC", "90 USDC")
 
 
-def test_market_of_the_genesis_is_rescaled_only_when_closed(exchange: Exchange) -> None:
-    trader = exchange.create_trader("USDC")
-    exchange.submit_operation(trader, jonquil.Place(market=1, order_id=1, side="buy", price=7, quantity=3))
-    exchange.submit_operation(trader, jonquil.CancelAll())
+def test_closed_market_keeps_its_price_scale(exchange: Exchange) -> None:
     assets = [jonquil.Asset(2, "OLD", 8, None, None)]
     markets = [MarketChange("OLD", tick="1 USDC", lot="1 OLD", status="active")]
-    with pytest.raises(ValueError, match="asset=2,status=closed"):
-        exchange.change_parameters(assets=assets, markets=markets)
     exchange.change_parameters(markets=[MarketChange(2, status="closed")])
-    exchange.change_parameters(assets=assets, markets=markets)
-    exchange.place_order(trader, "buy", "1 OLD", "700 USDC")
-    history = exchange.run_command("query", "history", trader.address)
-    replay = exchange.run_command("watch", "account", trader.address, "--from-height=1", "--count=5")
-    for output in history, replay:
-        assert "buy 0.00000003 OLD at 7 gtc" in output
-        assert "buy 1 OLD at 700 USDC gtc" in output
+    with pytest.raises(ValueError, match="price scale 1, which cannot change to 100000000"):
+        exchange.change_parameters(assets=assets, markets=markets)

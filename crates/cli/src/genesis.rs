@@ -43,7 +43,8 @@ pub enum GenesisCommand {
 #[derive(Debug, Args)]
 pub struct AssembleArguments {
     /// TOML with chain_name, fee, fee_account, and either [[assets]] and [[markets]] or asset_count and market_count.
-    /// Optional: block_interval, deposit (by default 100 fees), step_fee, max_state_entries, max_account_orders, regions
+    /// Optional: block_interval, deposit (by default 100 fees), step_fee (a tenth of the fee),
+    /// max_state_entries, max_account_orders, regions
     #[arg(long, value_name = "FILE")]
     parameters: PathBuf,
     /// CSV with the columns address, asset and amount
@@ -148,7 +149,8 @@ fn print_summary(
         text += &format!("\n\n{}", format_markets(&units, &parameters.markets));
     }
     let result = json!({"chainId": chain_id, "faultTolerance": fault_tolerance, "allocationCount": allocation_count,
-        "deposit": deposit.to_string(), "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
+        "deposit": deposit.to_string(), "stepFee": parameters.step_fee.to_string(),
+        "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
     print_output(is_json, &result, text)
 }
 

@@ -10,7 +10,7 @@ use jonquil_client::units::{Amount, Units};
 use jonquil_exchange::{
     Allocation, AssetDefinition, ChainParameters, ChainParametersQuery, DEFAULT_DEPOSIT_FEE_COUNT,
     Parameters, QUOTE_ASSET, Query, Setting, apply_genesis_settings, build_genesis_state,
-    build_limited_genesis_state, decode_settings,
+    build_limited_genesis_state, compute_default_step_fee, decode_settings,
 };
 use jonquil_state::State;
 use jonquil_types::testing::parse_network_seed;
@@ -110,16 +110,21 @@ impl GenesisParameters {
         if proposal.deposit.is_none() {
             parameters.deposit = parameters.base.fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT);
         }
+        if proposal.step_fee.is_none() {
+            parameters.step_fee = compute_default_step_fee(parameters.base.fee);
+        }
         let mut settings = decode_settings(&change.settings)?;
         settings.retain(|setting| {
             !matches!(
                 setting,
                 Setting::Fee(_)
                     | Setting::Deposit(_)
+                    | Setting::StepFee(_)
                     | Setting::MaxStateEntries(_)
                     | Setting::MaxAccountOrders(_)
             )
         });
+        settings.extend((parameters.step_fee > 0).then_some(Setting::StepFee(parameters.step_fee)));
         Ok(Self { chain_name, regions, parameters, settings })
     }
 

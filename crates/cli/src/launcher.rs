@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use jonquil_client::{Client, ClientConfig};
-use jonquil_exchange::{ChainParametersQuery, DEFAULT_DEPOSIT_FEE_COUNT, Query};
+use jonquil_exchange::{ChainParametersQuery, DEFAULT_DEPOSIT_FEE_COUNT, Query, compute_default_step_fee};
 use jonquil_node::{GENESIS_FILE_NAME, load_config, write_config};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk};
 use jonquil_types::testing::build_genesis;
@@ -56,6 +56,9 @@ pub struct LocalnetOptions {
     /// Deposit for each new state entry, in asset 0. The accounts are funded for it [default: 100 fees]
     #[arg(long, value_name = "AMOUNT")]
     pub deposit: Option<u64>,
+    /// Fee of each step beyond a transaction's own, in asset 0 [default: a tenth of the fee]
+    #[arg(long, value_name = "AMOUNT")]
+    pub step_fee: Option<u64>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -116,13 +119,15 @@ fn check_resumed_options(options: &LocalnetOptions, directory: &Path, genesis: &
         directory.display(),
         humantime::format_duration(interval)
     );
-    if options.fee.is_some() || options.deposit.is_some() {
+    if options.fee.is_some() || options.deposit.is_some() || options.step_fee.is_some() {
         let state =
             jonquil_workers::read_genesis_state(&directory.join(STATE_FILE_NAME), genesis.state_root)?;
         let parameters = ChainParametersQuery::default().read_state(&state)?;
-        for (name, requested, amount) in
-            [("fee", options.fee, parameters.base.fee), ("deposit", options.deposit, parameters.deposit)]
-        {
+        for (name, requested, amount) in [
+            ("fee", options.fee, parameters.base.fee),
+            ("deposit", options.deposit, parameters.deposit),
+            ("step-fee", options.step_fee, parameters.step_fee),
+        ] {
             ensure!(
                 requested.is_none_or(|requested| requested == amount),
                 "the chain in {} has --{name} {amount}; omit this option or choose another --data-dir",
@@ -151,6 +156,7 @@ fn create_chain(
     let fee = options.fee.unwrap_or(0);
     let deposit = options.deposit.unwrap_or(fee.saturating_mul(DEFAULT_DEPOSIT_FEE_COUNT));
     let allocations = options.load.build_allocations()?.with_fee(fee).with_deposit(deposit);
+    let allocations = allocations.with_step_fee(options.step_fee.unwrap_or(compute_default_step_fee(fee)));
     write_network(directory, &mut genesis, layout, &allocations, seed, &Vec::from_iter(0..count))?;
     jonquil_node::replace_file(
         &directory.join(ACCOUNT_COUNT_FILE_NAME),

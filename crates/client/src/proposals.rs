@@ -135,7 +135,7 @@ impl MarketProposal {
         Ok(settings)
     }
 
-    /// A listed market keeps its scale if that can express the tick, so that integer prices keep their meaning.
+    /// A listed market keeps its scale if that can express the tick; [`check_listings`] refuses any other.
     /// Otherwise a price is an amount of asset 0 per whole unit, with further digits only for a finer tick.
     fn select_scale(&self, units: &Units, market: MarketId, old: Option<&Market>) -> Result<u64> {
         let old_scale = old.map(|it| it.rules.price_scale);
@@ -236,26 +236,13 @@ fn check_market_range(units: &Units, &Market { market, tick_size, lot_size, rule
 
 /// Refuses an asset or a market in which realistic values do not fit, unless `current` has it with the same units.
 pub fn check_listings(current: &ChainParameters, next: &ChainParameters) -> Result<()> {
+    current.check_price_scales(next)?;
     let (old_units, units) = (Units::new(current), Units::new(next));
     for market in &next.markets {
-        let (old, price_scale) = (current.find_market(market.market), market.rules.price_scale);
         let symbol = units.get_quantity_unit(market.market).symbol;
-        if old.is_none_or(|old| (old.get_sizes(), old.rules.price_scale) != (market.get_sizes(), price_scale))
-        {
+        if current.find_market(market.market).is_none_or(|old| old.get_sizes() != market.get_sizes()) {
             check_market_range(&units, market)
                 .with_context(|| format!("the market of {symbol} is unusable"))?;
-        }
-        // An order does not sign its scale, so a pending one would execute at a multiple of its price.
-        if let Some(old) = old {
-            ensure!(
-                old.rules.price_scale == price_scale || old.rules.status == MarketStatus::Closed,
-                "the price scale of market {} would change from {} to {price_scale}, and with it the meaning of \
-                 pending orders; close the market in an earlier change (asset={},status=closed), and reopen it \
-                 in this one (status=active)",
-                old.market,
-                old.rules.price_scale,
-                old.market + 1
-            );
         }
     }
     for asset in 0..next.base.asset_count {

@@ -126,17 +126,14 @@ fn unusable_listing_names_decimals_that_fit() {
 }
 
 #[test]
-fn price_scale_changes_only_if_needed_and_closed() {
+fn listed_market_keeps_its_price_scale_also_when_closed() {
     let change_market = |current: &ChainParameters, tick: &str, status| {
         let (tick, lot) = (tick.parse().ok(), "10 BTC".parse().ok());
         let market = MarketProposal { asset: "BTC".into(), tick, lot, status, ..MarketProposal::default() };
         apply_proposal(current, &Proposal { markets: vec![market], ..Proposal::default() })
     };
-    assert_error(change_market(&list_bitcoin(), "0.0000001 USDC", None), "close the market");
+    assert_error(change_market(&list_bitcoin(), "0.0000001 USDC", None), "cannot change to 1000000000");
     let closed = change_market(&list_bitcoin(), "0.001 USDC", Some(MarketStatus::Closed)).unwrap();
     assert_eq!(closed.markets[0].rules.price_scale, 100_000_000);
-    assert_eq!(
-        change_market(&closed, "0.0000001 USDC", None).unwrap().markets[0].rules.price_scale,
-        1_000_000_000
-    );
+    assert_error(change_market(&closed, "0.0000001 USDC", None), "cannot change to 1000000000");
 }

@@ -67,8 +67,9 @@ impl Ledger<'_, '_> {
     pub fn select_payer(&mut self, request: &Request, (account, is_authorized): (Address, bool)) {
         self.account = account;
         let sponsor = request.get_sponsor();
+        let is_sufficient = |funds| funds >= self.fee.into() && !self.can_account_cancel_more(request, funds);
         self.sponsor =
-            sponsor.filter(|it| is_authorized && self.find_sponsor_funds(*it, 0) >= Some(self.fee.into()));
+            sponsor.filter(|it| is_authorized && self.find_sponsor_funds(*it, 0).is_some_and(is_sufficient));
     }
 
     pub fn get_payer(&self) -> Address {

@@ -68,6 +68,7 @@ pub use receipt::*;
 pub use settings::*;
 pub use sponsors::*;
 pub use state_limits::*;
+pub use step_fees::compute_default_step_fee;
 pub use trade_keys::*;
 
 /// Bytes that do not decode as the named kind of value.

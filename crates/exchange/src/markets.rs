@@ -84,10 +84,9 @@ impl Market {
         MarketSizes { market: self.market, tick_size: self.tick_size, lot_size: self.lot_size }
     }
 
-    /// Whether the change to `new` would alter the hold of an open order, round its fills, or revive it.
+    /// Whether the change to `new` would round the fills of an open order, or revive it.
     pub fn requires_empty_book(&self, new: &Self) -> bool {
-        self.rules.price_scale != new.rules.price_scale
-            || (self.rules.price_scale > 1 && self.get_sizes() != new.get_sizes())
+        (self.rules.price_scale > 1 && self.get_sizes() != new.get_sizes())
             || (self.rules.status == MarketStatus::Closed && new.rules.status != MarketStatus::Closed)
     }
 }

@@ -34,6 +34,7 @@ pub enum Setting {
     MaxAccountOrders(u32),
     /// The deposit for each new state entry. Those that were paid keep their amount.
     Deposit(u64),
+    /// Valid only in the change that lists the market.
     PriceScale(MarketId, u64),
     TradingFees {
         market: MarketId,
@@ -76,10 +77,15 @@ pub enum SettingError {
     )]
     InvalidTradingFees { maker_fee_ppm: i32, taker_fee_ppm: u32 },
     #[error(
-        "market {0} has open orders, so it can neither change its price scale or scaled sizes, nor reopen; \
+        "market {0} has open orders, so it can neither change its scaled sizes nor reopen; \
          close it, and wait until its book is empty"
     )]
     BookNotEmpty(MarketId),
+    #[error(
+        "market {market} is listed with the price scale {old_scale}, which cannot change to {new_scale}, because \
+         signed prices would change their meaning; choose a tick that it can express, or list a new asset"
+    )]
+    PriceScaleChanged { market: MarketId, old_scale: u64, new_scale: u64 },
 }
 
 impl Setting {
@@ -153,12 +159,24 @@ impl ChainParameters {
         Ok(Self { block_interval: change.get_block_interval().unwrap_or(self.block_interval), ..self })
     }
 
-    /// Checks the part of the change to `new` that depends on the open orders.
-    pub fn check_books(
+    /// Orders do not sign the price scale, so a listed market keeps it in `new`.
+    pub fn check_price_scales(&self, new: &Self) -> Result<(), SettingError> {
+        self.markets.iter().try_for_each(|&Market { market, rules, .. }| {
+            let old_scale = rules.price_scale;
+            match new.find_market(market).map(|it| it.rules.price_scale).filter(|it| *it != old_scale) {
+                Some(new_scale) => Err(SettingError::PriceScaleChanged { market, old_scale, new_scale }),
+                None => Ok(()),
+            }
+        })
+    }
+
+    /// Checks that the change to `new` alters the meaning of no signed or open order. A genesis has neither.
+    pub fn check_listed_markets(
         &self,
         new: &Self,
         mut has_open_orders: impl FnMut(MarketId) -> bool,
     ) -> Result<(), SettingError> {
+        self.check_price_scales(new)?;
         let is_blocked = |old: &&Market| {
             new.find_market(old.market).is_some_and(|new| old.requires_empty_book(new))
                 && has_open_orders(old.market)
@@ -244,7 +262,9 @@ impl Ledger<'_, '_> {
         let Ok(new) = old.clone().apply_change(change) else { return };
         let mut settings = decode_settings(&change.settings).into_iter().flatten();
         if (!self.has_version_5() && settings.any(|setting| setting.needs_version_5()))
-            || old.check_books(&new, |market| !self.list_market_orders(market, 1).is_empty()).is_err()
+            || old
+                .check_listed_markets(&new, |market| !self.list_market_orders(market, 1).is_empty())
+                .is_err()
         {
             return;
         }

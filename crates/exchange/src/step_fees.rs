@@ -4,9 +4,28 @@
 //! a cancel that cannot be undone: placing its order has paid for it.
 
 use crate::book::NewOrder;
+use crate::execution::Request;
 use crate::ledger::Ledger;
+use crate::{Operation, QUOTE_ASSET, TRANSACTION_STEP_ALLOWANCE};
+
+/// Returns the step fee of a new network that states none.
+pub fn compute_default_step_fee(fee: u64) -> u64 {
+    fee.div_ceil(10)
+}
 
 impl Ledger<'_, '_> {
+    /// Whether `request` has a cancel-all that `sponsor_funds` may not complete, and the current account has more.
+    /// A transaction has one payer, so the account then pays for all of it.
+    pub(crate) fn can_account_cancel_more(&self, request: &Request, sponsor_funds: u128) -> bool {
+        let mut items = request.payload.iter().flat_map(|payload| payload.operation.get_items());
+        self.step_fee > 0 && items.any(|item| matches!(item, Operation::CancelAll { .. })) && {
+            let step_count =
+                self.read_order_count(self.account).count.saturating_sub(TRANSACTION_STEP_ALLOWANCE);
+            let max_fee = u128::from(self.fee) + u128::from(self.step_fee) * u128::from(step_count);
+            sponsor_funds < max_fee.min(self.get_balance(self.account, QUOTE_ASSET).free)
+        }
+    }
+
     /// A transaction that has not paid its fee must change no balance unless it succeeds, so it can pay nothing.
     fn get_step_funds(&self) -> u128 {
         if self.has_paid_fee() { self.get_payer_funds() } else { 0 }

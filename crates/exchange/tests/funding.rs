@@ -210,8 +210,7 @@ fn search_for_a_removal_reads_at_most_64_aliases() {
 
 #[test]
 fn bounds_of_the_fee_check_follow_the_price_scale() {
-    let mut chain = Chain::new(FEE, [(1, 0, 100)]);
-    chain.commit_settings(&[
+    let chain = Chain::new(FEE, [(1, 0, 100)]).with_settings(&[
         Setting::Market(MarketSizes { market: 0, tick_size: 1, lot_size: 1000 }),
         Setting::PriceScale(0, 1000),
     ]);

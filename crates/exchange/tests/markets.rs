@@ -30,8 +30,8 @@ fn read_market(chain: &Chain) -> Market {
 
 #[test]
 fn scaled_trade_pays_the_fee_and_the_rebate_in_the_asset_that_the_taker_receives() {
-    let mut chain = Chain::new(0, [(1, 0, 1_000_000 * USDC), (2, 1, 10 * BTC)]);
-    chain.commit_settings(&[&BTC_LISTING[..], &[build_fees(-100, 500)]].concat());
+    let mut chain = Chain::new(0, [(1, 0, 1_000_000 * USDC), (2, 1, 10 * BTC)]).with_settings(&BTC_LISTING);
+    chain.commit_settings(&[build_fees(-100, 500)]);
     // The product of the price and the quantity exceeds 64 bits.
     let price = 50_000 * USDC + USDC / 10;
     let receipts = chain.commit_operations([
@@ -86,17 +86,29 @@ fn invalid_market_setting_names_its_value_and_changes_nothing() {
 }
 
 #[test]
-fn scale_needs_rules_version_5_and_an_empty_book() {
+fn listing_sets_a_scale_from_rules_version_5_on() {
+    let listing = [
+        Setting::Asset(3, AssetDefinition { symbol: "BTC".into(), decimals: 8, issuer: None }),
+        Setting::Market(MarketSizes { market: 2, tick_size: USDC / 10, lot_size: 1000 }),
+        Setting::PriceScale(2, BTC),
+    ];
     let mut chain = Chain::new(0, [(1, 0, 100)]);
-    chain.rules_version = RulesVersion::V4;
-    chain.commit_settings(&BTC_LISTING);
-    chain.rules_version = RulesVersion::V5;
-    chain.commit_operations([(1, build_order(1, Side::Buy, 1, 1))]);
-    chain.commit_settings(&BTC_LISTING);
-    assert_eq!((read_market(&chain).rules.price_scale, has_open_orders(&chain.state, 0)), (1, true));
-    chain.commit_operations([(1, build_cancel(1))]);
-    chain.commit_settings(&BTC_LISTING);
-    assert_eq!((read_market(&chain).rules.price_scale, has_open_orders(&chain.state, 0)), (BTC, false));
+    for (rules_version, expected) in [(RulesVersion::V4, None), (RulesVersion::V5, Some(BTC))] {
+        chain.rules_version = rules_version;
+        chain.commit_settings(&listing);
+        let parameters = chain.run_query(ChainParametersQuery::default());
+        assert_eq!(parameters.find_market(2).map(|market| market.rules.price_scale), expected);
+    }
+}
+
+#[test]
+fn price_keeps_its_meaning_across_an_attempt_to_rescale_a_closed_market() {
+    let mut chain = Chain::new(0, [(1, 0, 100_000 * USDC)]).with_settings(&BTC_LISTING);
+    chain.commit_settings(&[Setting::MarketStatus(0, MarketStatus::Closed)]);
+    chain.commit_settings(&[Setting::PriceScale(0, BTC / 10)]);
+    chain.commit_settings(&[Setting::MarketStatus(0, MarketStatus::Active)]);
+    chain.commit_operations([(1, build_order(1, Side::Buy, 5000 * USDC, BTC))]);
+    assert_eq!(read_balances(&chain, 1)[0], (95_000 * USDC, 5000 * USDC));
 }
 
 #[test]
@@ -125,9 +137,10 @@ fn closing_releases_every_hold_over_several_blocks_before_the_market_can_reopen(
 fn genesis_settings_equal_the_same_parameter_change() {
     let definition = AssetDefinition { symbol: "BTC".into(), decimals: 8, issuer: None };
     let settings = [&BTC_LISTING[..], &[Setting::Asset(1, definition), Setting::StepFee(2)]].concat();
-    let [mut changed, mut initialized] = [(); 2].map(|()| Chain::new(0, [(1, 0, 100), (1, 1, 7)]));
+    let [changed, initialized] = [(); 2].map(|()| Chain::new(0, [(1, 0, 100), (1, 1, 7)]));
+    let (mut changed, mut initialized) =
+        (changed.with_settings(&BTC_LISTING), initialized.with_settings(&settings));
     changed.commit_settings(&settings);
-    initialized.state = apply_genesis_settings(initialized.state, &settings).unwrap();
     initialized.commit_block(&initialized.build_raw_block(Vec::new()));
     let query = ChainParametersQuery::default();
     assert_eq!(initialized.run_query(query), changed.run_query(query));

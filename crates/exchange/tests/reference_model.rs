@@ -508,10 +508,10 @@ impl Model {
         }
         let is_valid = self.markets.iter().all(|(&market, &(tick, lot))| {
             let (rules, old_rules) = (self.get_rules(market), old.get_rules(market));
-            let keeps_orders = rules.price_scale == old_rules.price_scale
-                && (rules.price_scale == 1 || old.markets[&market] == (tick, lot))
+            let keeps_orders = (rules.price_scale == 1 || old.markets.get(&market) == Some(&(tick, lot)))
                 && (old_rules.status != MarketStatus::Closed || rules.status == MarketStatus::Closed);
             (tick * lot).is_multiple_of(rules.price_scale)
+                && (rules.price_scale == old_rules.price_scale || !old.markets.contains_key(&market))
                 && rules.maker_fee_ppm + rules.taker_fee_ppm as i32 >= 0
                 && (keeps_orders || self.orders.iter().all(|(_, order)| order.market != market))
         });
@@ -1252,12 +1252,13 @@ fn receipts_and_state_match_the_reference_model() {
     );
     // A transaction's `valid_from` is its position in the chain plus this offset less 60, so that it overtakes some others.
     let transaction = (0..=ACCOUNT_COUNT, 0..100u64, generate_payload());
-    let scaled_listing = (0..2u16).prop_map(|market| {
+    let build_scaled_listing = |market| {
         vec![
             Setting::Market(MarketSizes { market, tick_size: 5, lot_size: 2 }),
             Setting::PriceScale(market, 10),
         ]
-    });
+    };
+    let scaled_listing = (0..MAX_ASSET).prop_map(build_scaled_listing);
     let settings = prop_oneof![6 => prop::collection::vec(generate_setting(), 1..4), 1 => scaled_listing];
     let settings = prop::option::weighted(0.5, settings);
     let blocks = prop::collection::vec((prop::collection::vec(transaction, 0..50), settings), 1..12);
@@ -1282,10 +1283,15 @@ fn receipts_and_state_match_the_reference_model() {
         let totals =
             allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
         let mut model = Model { totals: totals.collect(), max_account_orders, deposit, ..Model::default() };
-        let mut statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
         let asset_totals = compute_asset_totals(&chain.state).unwrap();
         model.assets = asset_totals.into_iter().map(|total| (None, total as i128)).collect();
         model.markets = [(0, (1, 1)), (1, (1, 1))].into();
+        if blocks.len() % 4 == 3 && upgrade_height == 0 && block_counts == [0; 3] {
+            chain = chain.with_settings(&build_scaled_listing(0));
+            model.markets.insert(0, (5, 2));
+            model.rules.entry(0).or_default().price_scale = 10;
+        }
+        let mut statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
         let mut positions = 0..;
         for (mut operations, settings) in blocks {
             chain.settings.clone_from(&settings);

@@ -63,12 +63,26 @@ fn only_a_complete_cancel_all_removes_sponsored_orders_without_a_fee() {
 
 #[test]
 fn sponsored_cancel_all_takes_only_the_steps_that_its_allowance_pays() {
-    let mut chain = build_chain(1000);
+    let mut chain = build_chain(1 + 2 * 5);
     chain.settings = Some(vec![Setting::StepFee(5)]);
     chain.commit_operations([(1, build_grant(800 * ORDER_COUNT + 1 + 2 * 5))]);
     let order_count = TRANSACTION_STEP_ALLOWANCE + 2;
     let expected = Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) };
     assert_eq!(chain.commit_operations([(2, build_sponsored(CANCEL_ALL))]), [expected]);
+}
+
+#[test]
+fn funded_account_pays_for_a_cancel_all_that_its_allowance_cannot_complete() {
+    let fee = 1 + 5 * (ORDER_COUNT - u64::from(TRANSACTION_STEP_ALLOWANCE));
+    for (available_amount, is_sponsored) in [(1, false), (fee - 1, false), (fee, true)] {
+        let mut chain = build_chain(1000);
+        chain.settings = Some(vec![Setting::StepFee(5)]);
+        chain.commit_operations([(1, build_grant(800 * ORDER_COUNT + available_amount))]);
+        let expected = Receipt::CancelledAll { order_count: ORDER_COUNT as u32, next_order_id: None };
+        assert_eq!(chain.commit_operations([(2, build_sponsored(CANCEL_ALL))]), [expected]);
+        assert_eq!(chain.get_charges(0).unwrap().fee, fee);
+        assert_eq!(chain.list_linked_receipts()[0].sponsor_link.is_some(), is_sponsored);
+    }
 }
 
 #[test]

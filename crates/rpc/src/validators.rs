@@ -46,7 +46,9 @@ fn check_settings(
     backend.visit_state(&mut |state, _| {
         let parameters = ChainParametersQuery::default().read_state(state).ok();
         result = parameters.filter(|_| state.get_height() >= min_height).map(|old| {
-            old.check_books(&old.clone().apply_change(change)?, |market| has_open_orders(state, market))
+            old.check_listed_markets(&old.clone().apply_change(change)?, |market| {
+                has_open_orders(state, market)
+            })
         });
     });
     let result =

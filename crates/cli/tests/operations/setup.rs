@@ -70,6 +70,7 @@ fn deposit_of_a_new_network_defaults_to_100_fees() {
             let summary =
                 workspace.run_json(&format_assemble_command("balances.csv", "v0 v1 v2 v3", directory));
             assert_eq!(summary["deposit"], expected);
+            assert_eq!(summary["stepFee"], "1");
             summary["chainId"].clone()
         });
     assert_eq!(chain_ids[0], chain_ids[1]);

@@ -10,7 +10,7 @@ use jonquil_types::{ParameterChange, Transaction, encode_value};
 use serde_json::{Value, json};
 
 use crate::proofs::Fixture;
-use crate::{GENESIS, START_TIME, get_address, read_vectors};
+use crate::{GENESIS, START_TIME, build_state, get_address, read_vectors};
 
 const MAKER: u64 = 5;
 const TAKER: u64 = 6;
@@ -109,7 +109,10 @@ fn sign_submission((signer, payload): &Submission, nonce: u64) -> Transaction {
 /// `checks/vectors.py` derives every result from the inputs, with the reference model.
 #[test]
 fn execution_vectors_are_current() {
-    let (mut fixture, mut nonces, mut blocks) = (Fixture::commit_first_block(Vec::new()), 0.., Vec::new());
+    // Without markets, so that the first change lists one with a price scale.
+    let state = build_state(0);
+    let (mut fixture, mut nonces, mut blocks) =
+        (Fixture::commit_first_block(state, Vec::new()), 0.., Vec::new());
     for (name, submissions, settings) in list_blocks() {
         let signed = submissions.iter().zip(&mut nonces).map(|(it, nonce)| sign_submission(it, nonce));
         let change = (!settings.is_empty())

@@ -22,12 +22,14 @@ use serde_json::{Value, json};
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 const ACCOUNT_COUNT: u64 = 20;
 
-static GENESIS_STATE: LazyLock<State> = LazyLock::new(|| {
+static GENESIS_STATE: LazyLock<State> = LazyLock::new(|| build_state(2));
+
+fn build_state(market_count: u16) -> State {
     let allocate_assets =
         |index| [0, 1].map(|asset| Allocation { address: get_address(index), asset, amount: 1_000_000 });
-    let parameters = Parameters { asset_count: 3, market_count: 2, fee: 1, fee_account: get_address(0) };
+    let parameters = Parameters { asset_count: 3, market_count, fee: 1, fee_account: get_address(0) };
     build_genesis_state(parameters, (0..ACCOUNT_COUNT).flat_map(allocate_assets).collect()).unwrap()
-});
+}
 
 static GENESIS: LazyLock<Genesis> =
     LazyLock::new(|| build_genesis(0, 4, Duration::from_millis(200), GENESIS_STATE.get_root()));

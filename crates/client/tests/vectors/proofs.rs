@@ -74,14 +74,17 @@ fn describe_header(header: &Header, result: &ExecutionResult) -> Value {
 
 impl Fixture {
     pub fn new() -> Self {
-        Self::commit_first_block((0..TRANSACTION_COUNT as u64).map(build_transaction).collect())
+        Self::commit_first_block(
+            GENESIS_STATE.clone(),
+            (0..TRANSACTION_COUNT as u64).map(build_transaction).collect(),
+        )
     }
 
-    pub fn commit_first_block(transactions: Vec<Transaction>) -> Self {
+    pub fn commit_first_block(state: State, transactions: Vec<Transaction>) -> Self {
         let parent_id = GENESIS.compute_chain_id().to_genesis_block_id();
         let position = BlockPosition { height: Height(1), parent_id, time: START_TIME, ..Default::default() };
         let metadata = BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() };
-        Self::commit_block(GENESIS_STATE.clone(), position, metadata, transactions)
+        Self::commit_block(state, position, metadata, transactions)
     }
 
     pub fn commit_child(&self, transactions: Vec<Transaction>) -> Self {

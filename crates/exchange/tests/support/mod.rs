@@ -118,6 +118,11 @@ impl Chain {
         Self { state, rules_version, time, settings: None, block_id: BlockId::default(), last_output: None }
     }
 
+    /// Applies `settings` to the genesis state.
+    pub fn with_settings(self, settings: &[Setting]) -> Self {
+        Self { state: apply_genesis_settings(self.state, settings).unwrap(), ..self }
+    }
+
     pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>) -> Block {
         let transactions = operations
             .into_iter()

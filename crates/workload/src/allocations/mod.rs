@@ -8,8 +8,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use jonquil_exchange::{
-    Allocation, AssetId, ORDER_DEPOSIT_COUNT, Parameters, QUOTE_ASSET, Side, StateLimits,
-    build_limited_genesis_state,
+    Allocation, AssetId, ORDER_DEPOSIT_COUNT, Parameters, QUOTE_ASSET, Setting, Side, StateLimits,
+    apply_genesis_settings, build_limited_genesis_state,
 };
 use jonquil_state::State;
 use jonquil_types::testing::derive_account_key;
@@ -37,6 +37,7 @@ pub struct Allocations {
     transaction_counts: Option<BTreeMap<u32, u64>>,
     fee: u64,
     deposit: u64,
+    step_fee: u64,
 }
 
 impl Allocations {
@@ -46,7 +47,14 @@ impl Allocations {
         let population = Population::new(account_count);
         let accounts = population.makers.clone().chain(population.traders.clone());
         let holdings = accounts.map(|account| (account, population.get_market(account) + 1)).collect();
-        Ok(Self { header: population.header, holdings, transaction_counts: None, fee: 0, deposit: 0 })
+        Ok(Self {
+            header: population.header,
+            holdings,
+            transaction_counts: None,
+            fee: 0,
+            deposit: 0,
+            step_fee: 0,
+        })
     }
 
     /// Reads and validates the whole trace. An account holds each asset that it transfers or sells.
@@ -65,7 +73,7 @@ impl Allocations {
             };
             holdings.insert((record.account, asset));
         }
-        Ok(Self { header, holdings, transaction_counts: Some(counts), fee: 0, deposit: 0 })
+        Ok(Self { header, holdings, transaction_counts: Some(counts), fee: 0, deposit: 0, step_fee: 0 })
     }
 
     pub fn with_fee(self, fee: u64) -> Self {
@@ -74,6 +82,10 @@ impl Allocations {
 
     pub fn with_deposit(self, deposit: u64) -> Self {
         Self { deposit, ..self }
+    }
+
+    pub fn with_step_fee(self, step_fee: u64) -> Self {
+        Self { step_fee, ..self }
     }
 
     fn compute_balance(&self, account: u32, asset: AssetId) -> u64 {
@@ -112,6 +124,8 @@ impl Allocations {
             fee_account = derive_address(FEE_ACCOUNT);
         }
         let parameters = Parameters { asset_count, market_count, fee, fee_account };
-        Ok(build_limited_genesis_state(parameters, StateLimits::DEFAULT, self.deposit, allocations)?)
+        let state = build_limited_genesis_state(parameters, StateLimits::DEFAULT, self.deposit, allocations)?;
+        let setting = (self.step_fee > 0).then_some(Setting::StepFee(self.step_fee));
+        Ok(apply_genesis_settings(state, setting.as_slice())?)
     }
 }
