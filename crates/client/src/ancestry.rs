@@ -23,7 +23,7 @@ const LINK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub struct UnlinkedBlock {
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
-    /// `None` if only the header matters.
+    /// `None` in a proof of absence, where only the header matters.
     pub(crate) result_hash: Option<Hash>,
     pub(crate) missing: MissingEvidence,
 }
@@ -83,8 +83,8 @@ impl Ancestry {
         self.links.get(self.last_height.0.checked_sub(height.0)? as usize).map(|link| link.0)
     }
 
-    /// Whether a certificate has to suffice at `height`.
-    pub fn is_unlinkable(&self, height: Height) -> bool {
+    /// Whether a certificate has to suffice for a read at `height`.
+    fn is_unlinkable(&self, height: Height) -> bool {
         height <= self.unlinkable_height
             && self.unlinkable_at.is_some_and(|time| time.elapsed() < LINK_RETRY_INTERVAL)
     }

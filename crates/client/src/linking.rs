@@ -61,8 +61,9 @@ impl Endpoint {
                 }
                 result = self.fetch_all_links(&blocks).await;
             }
-            // Otherwise a gap would make true blocks unreadable for good.
-            if result.as_ref().is_err_and(is_missing_block) && !may_exist {
+            // Otherwise a gap would make true blocks unreadable for good. A proof of absence fails instead.
+            let is_read = blocks.iter().all(|block| block.result_hash.is_some());
+            if is_read && result.as_ref().is_err_and(is_missing_block) && !may_exist {
                 let height = blocks.iter().map(|block| block.height).max().unwrap_or_default();
                 self.update_ancestry(None, |it| it.mark_unlinkable(height));
                 return Ok(());

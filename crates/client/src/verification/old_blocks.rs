@@ -136,7 +136,7 @@ impl Verifier {
     }
 
     /// Checks the header and the IDs, if any, of a `height` up to [`Self::get_retired_height`] by its leaf, or
-    /// else by its links, if they exist.
+    /// else by its links. Its certificate never suffices, because a forged ID list would give a false `Expired`.
     pub(crate) fn verify_retired_block(
         &self,
         height: Height,
@@ -145,8 +145,7 @@ impl Verifier {
     ) -> Result<(Timestamp, Vec<TransactionId>), VerificationError> {
         let certified = decode_header(height, &result.certified_header)?;
         let header = certified.header.clone();
-        let is_unlinkable = self.ancestry.read().as_ref().is_some_and(|it| it.is_unlinkable(height));
-        if is_unlinkable || height >= self.proven.read().first_height {
+        if height >= self.proven.read().first_height {
             self.verify_header(certified)?;
         } else {
             self.check_ancestry(&header, None)?;

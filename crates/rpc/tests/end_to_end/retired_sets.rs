@@ -249,6 +249,27 @@ async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance()
 }
 
 #[tokio::test]
+async fn retired_quorum_cannot_hide_a_payment_by_withholding_the_links() {
+    let retired = RetiredChain::new(RulesVersion::V4, 10).await;
+    let (_first_client, [stopped, pruned]) = retired.build_client_with_gap().await;
+    let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
+    let replace_block = move |result: &mut Value| {
+        if result.get("blockId").is_some() && result["height"] == 2 {
+            result["certifiedHeader"] = json!(jonquil_api::Encoded::from_value(&forged));
+            result["transactionIds"] = json!([]);
+        }
+    };
+    let endpoints = [start_proxy(stopped.get_endpoint(), |_| (), replace_block).await, pruned.get_endpoint()];
+    let client = retired.chain.build_client(&endpoints);
+    wait_until(async || {
+        let outcome = client.resolve_transaction(&retired.payment).await;
+        assert_ne!(outcome, Outcome::Expired);
+        matches!(outcome, Outcome::Confirmed(_))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn links_of_an_expiry_scan_replace_a_cached_forged_header() {
     let retired = RetiredChain::new(RulesVersion::V4, 100).await;
     let (chain, payment) = (&retired.chain, &retired.payment);
