@@ -80,9 +80,18 @@ Four mutations each fail them: a skip without `after`, refusing a copied transac
 Up to four of 20,000 longer runs superseded a valid transaction after the faults had ended. Each late submission restarted the hold for unsubmitted predecessors, until
 a cancel passed everything at 400 ms. The first timeout now ends the hold for all earlier entries, and all 20,000 pass.
 
+## Skipped renamings
+
+A skipped replacement stores no alias, so a cancel of its new ID was confirmed while the old order stayed open.
+
+| Option | Verdict |
+|---|---|
+| Cancel the old ID after that confirmation (the first fix) | The order can fill in between, and stays if the process exits |
+| Always cancel the old ID too while the renaming is unconfirmed | A second fee in the common case, and it takes the order from the caller's cancel, whose receipt changes |
+| A skip with a payload | It ties with the unpaid renaming in every pool that still holds that |
+| A *leading cancel* in the microsecond before the skipped position, or before the caller's cancel if that is signed later | Chosen. The chain orders it, and it is sent like any predecessor that another client submitted. Default windows are now at least 2 µs apart |
+
 ## Open
 
 - A pool checks only the first transaction of a session, so unpaid ones are found one after another. A cancel behind 12 takes 2 s (`unpaid-run-delays-cancel`), and in random
   pipelines through a follower up to 7.5 s. A node that reports every unpaid transaction of a session at once would remove that.
-- A skipped replacement stores no alias, so a cancel of its new ID left the old order open. The session now remembers abandoned renamings, and cancels the old ID after that
-  confirmation, unless the ID was reused. The order can fill in between, and stays if the process exits at once. Only a constant ID excludes both.

@@ -7,7 +7,7 @@ use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, Pay
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 use crate::record_signing;
-use crate::session::{Session, registry};
+use crate::session::{POSITION_STEP, Session, registry};
 
 pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
@@ -71,7 +71,8 @@ pub fn reserve_window() -> ValidityWindow {
     // The clock is read after `LAST_VALID_FROM`, or a pause of this thread would look like a step back.
     _ = LAST_VALID_FROM.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |last_valid_from| {
         window = build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock());
-        Some(window.valid_from.0)
+        // The position between two windows is for a leading cancel.
+        Some((window.valid_from + POSITION_STEP).0)
     });
     window
 }
@@ -146,7 +147,7 @@ impl TransactionSigner {
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
         let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
-        let transaction = match registry::reserve_default_position(self, reserve_window) {
+        let transaction = match registry::reserve_default_position(self, &payload, reserve_window) {
             Some(reservation) => reservation?.sign_payload(&bytes)?,
             None => self.sign_bytes(&bytes, draw_random_number(), reserve_window())?,
         };
@@ -238,7 +239,7 @@ impl SessionSigner {
         }
         let payload = self.signer.build_payload(operation, memo);
         let bytes = encode_payload(&payload)?;
-        let transaction = self.session.reserve_position(select_window)?.sign_payload(&bytes)?;
+        let transaction = self.session.reserve_position(&payload, select_window)?.sign_payload(&bytes)?;
         self.signer.track_orders(&payload, transaction).inspect(record_signing)
     }
 }

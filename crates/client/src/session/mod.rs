@@ -36,6 +36,9 @@ use crate::small_map::SmallMap;
 /// sign skips, so a lost one would otherwise block all later ones.
 const MAX_UNSUBMITTED_AGE: Duration = Duration::from_secs(1);
 
+/// The smallest distance of two positions.
+pub(crate) const POSITION_STEP: Duration = Duration::from_micros(1);
+
 /// [`Transaction::sign_in_session`] with the key and the chain of one signer.
 pub trait SignFunction:
     Fn(SessionPosition, ValidityWindow, &[u8]) -> Result<Transaction, TransactionError> + Send + Sync + 'static
@@ -77,6 +80,8 @@ struct State {
     /// The `expires_at` by `valid_from` of the abandoned orders above the floor that a node may have.
     abandoned_orders: BTreeMap<Timestamp, Timestamp>,
     renamings: Renamings,
+    /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
+    leading_cancels: BTreeMap<Timestamp, Payload>,
 }
 
 struct Slot {
@@ -136,7 +141,10 @@ impl State {
         earlier.rfind(|(_, slot)| slot.expires_at > valid_from).map(|(time, _)| *time)
     }
 
-    fn append_slot(&mut self, window: ValidityWindow) {
+    fn append_slot(&mut self, window: ValidityWindow, payload: Option<&Payload>) {
+        if let Some(cancel) = payload.and_then(|payload| self.renamings.record_signing(payload, window)) {
+            self.insert_leading_cancel(window.valid_from, cancel);
+        }
         while let Some(&oldest) = self.retained.first_key()
             && window.valid_from - oldest > 2 * MAX_VALIDITY_WINDOW
         {
@@ -149,12 +157,27 @@ impl State {
     }
 
     fn abandon_slot(&mut self, valid_from: Timestamp) {
-        if let Some(slot) = self.retained.remove(&valid_from) {
-            slot.transaction.iter().for_each(|transaction| self.renamings.record_abandonment(transaction));
-            self.last_abandoned = self.last_abandoned.max(valid_from);
-            if slot.router_count > 0 && slot.has_order() {
-                self.abandoned_orders.insert(valid_from, slot.expires_at);
-            }
+        let Some(slot) = self.retained.remove(&valid_from) else { return };
+        self.last_abandoned = self.last_abandoned.max(valid_from);
+        if slot.router_count > 0 && slot.has_order() {
+            self.abandoned_orders.insert(valid_from, slot.expires_at);
+        }
+        self.leading_cancels.remove(&valid_from);
+        if slot.transaction.is_none() && self.leading_cancels.contains_key(&(valid_from - POSITION_STEP)) {
+            self.abandon_slot(valid_from - POSITION_STEP);
+        }
+        if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
+            self.insert_leading_cancel(valid_from, cancel);
+        }
+    }
+
+    /// Does nothing if explicit windows have left no position directly before `successor`.
+    fn insert_leading_cancel(&mut self, successor: Timestamp, cancel: Payload) {
+        let valid_from = successor - POSITION_STEP;
+        if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
+            let slot = Slot { is_valid_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW) };
+            self.retained.insert(valid_from, slot);
+            self.leading_cancels.insert(valid_from, cancel);
         }
     }
 
@@ -209,13 +232,14 @@ impl Session {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let bytes = encode_payload(payload)?;
-        self.reserve_position(|| window)?.sign_payload(&bytes)
+        self.reserve_position(payload, || window)?.sign_payload(&bytes)
     }
 
     /// `select_window` runs under the lock, so that concurrent calls get their windows and
     /// their positions in the same order.
     pub(crate) fn reserve_position(
         &self,
+        payload: &Payload,
         select_window: impl FnOnce() -> ValidityWindow,
     ) -> Result<Reservation, SigningError> {
         let mut state = self.0.state.lock();
@@ -224,8 +248,8 @@ impl Session {
         if valid_from <= previous_valid_from {
             return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
         }
+        state.append_slot(window, Some(payload));
         let after = state.find_predecessor(valid_from);
-        state.append_slot(window);
         Ok(Reservation { session: self.clone(), after, window, previous_valid_from })
     }
 

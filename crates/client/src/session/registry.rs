@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock, MutexGuard, Weak};
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
+use jonquil_exchange::Payload;
 use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
 
 use super::{Reservation, Session, SharedSession, SignFunction};
@@ -108,6 +109,7 @@ impl Drop for ClientRegistration {
 /// would tell the session which of its transactions to abandon.
 pub(crate) fn reserve_default_position(
     signer: &TransactionSigner,
+    payload: &Payload,
     reserve_window: impl FnOnce() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
@@ -124,7 +126,7 @@ pub(crate) fn reserve_default_position(
             shard.insert_session(address, session)
         }
     };
-    Some(session.reserve_position(|| window))
+    Some(session.reserve_position(payload, || window))
 }
 
 pub(crate) fn open_session(signer: &TransactionSigner, process_id: u32) -> Session {
@@ -149,14 +151,15 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
         Some(session) => session.clone(),
         None => shard.insert_session(signer, Session::new(position.session_id, sign_transaction)),
     };
-    session.0.state.lock().append_slot(transaction.get_window());
+    let payload = Payload::from_bytes(transaction.get_payload()).ok();
+    session.0.state.lock().append_slot(transaction.get_window(), payload.as_ref());
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use jonquil_exchange::{Operation, Payload};
+    use jonquil_exchange::Operation;
     use jonquil_types::{PublicKey, Signature};
 
     use super::*;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{SessionPosition, Timestamp, Transaction, TransactionId, ValidityWindow};
+use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::{Session, Slot, State, Verdict};
 
@@ -73,22 +73,23 @@ impl Session {
         state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
+            state.leading_cancels.remove(&first);
         }
         state.forget_abandoned_orders(valid_from);
+        state.renamings.record_confirmation(valid_from);
     }
 
-    /// Returns the cancels of the orders that the confirmed `transaction` has missed, because their renaming was abandoned.
-    /// Each has its own session, so that it waits for nothing.
-    pub(crate) fn sign_missed_cancels(&self, transaction: &Transaction) -> Vec<Transaction> {
-        let payloads = self.0.state.lock().renamings.record_confirmation(transaction);
-        let valid_from = transaction.get_window().valid_from;
-        let window = ValidityWindow { valid_from, expires_at: valid_from + MAX_VALIDITY_WINDOW };
-        let first_id = u64::from_le_bytes(transaction.get_id().0.as_chunks().0[0]);
-        let cancels = payloads.iter().zip(0..).flat_map(|(payload, index)| {
-            let position = SessionPosition { session_id: first_id.wrapping_add(index), after: None };
-            (self.0.sign_transaction)(position, window, &payload.to_bytes())
-        });
-        cancels.collect()
+    /// Makes the retained leading cancels available to [`Self::copy_transactions`], and returns whether there are any.
+    pub(crate) fn sign_leading_cancels(&self) -> bool {
+        let state = &mut *self.0.state.lock();
+        for (&valid_from, payload) in &state.leading_cancels {
+            let after = state.find_predecessor(valid_from);
+            if let Some(slot) = state.retained.get_mut(&valid_from).filter(|it| it.transaction.is_none()) {
+                let window = ValidityWindow { valid_from, expires_at: slot.expires_at };
+                slot.transaction = self.sign_at_position(after, window, &payload.to_bytes()).ok();
+            }
+        }
+        !state.leading_cancels.is_empty()
     }
 
     pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {
@@ -121,7 +122,7 @@ impl Session {
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
-        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none());
+        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none() && !slot.is_valid_removal);
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.
@@ -150,7 +151,9 @@ impl Session {
 
     pub(crate) fn is_predecessor_unsubmitted(&self, transaction: &Transaction) -> bool {
         transaction.get_after().is_some_and(|after| {
-            self.0.state.lock().retained.get(&after).is_some_and(|slot| slot.transaction.is_none())
+            let state = self.0.state.lock();
+            state.retained.get(&after).is_some_and(|slot| slot.transaction.is_none())
+                && !state.leading_cancels.contains_key(&after)
         })
     }
 

@@ -732,32 +732,56 @@ fn cancel_is_never_refused_for_a_missing_predecessor() {
     assert!(fixture.resolutions.is_empty());
 }
 
+fn build_renaming(order_id: u64, new_order_id: u64) -> Operation {
+    Operation::Replace { market: 0, order_id, new_order_id, price: 1, quantity: 1, post_only: false }
+}
+
+fn build_cancel(order_id: u64) -> Operation {
+    Operation::Cancel { market: 0, order_id }
+}
+
+fn list_items(transaction: &Transaction) -> Vec<Operation> {
+    Payload::from_bytes(transaction.get_payload()).unwrap().operation.get_items().to_vec()
+}
+
 #[test]
-fn cancel_of_a_new_id_is_followed_by_one_of_the_old_id_if_the_renaming_was_abandoned() {
-    let build_renaming = |order_id, new_order_id| Operation::Replace {
-        market: 0,
-        order_id,
-        new_order_id,
-        price: 1,
-        quantity: 1,
-        post_only: false,
-    };
-    let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
-    for (second_operation, expected_ids) in [(PAYMENT, vec![2, 1]), (build_order(0, 1), vec![])] {
+fn cancel_of_a_new_id_names_one_of_the_old_id_if_the_renaming_was_abandoned() {
+    let cancel_all = |from_order_id| Operation::CancelAll { market: None, from_order_id };
+    for (second_operation, cancel, expected_ids) in [
+        (PAYMENT, build_cancel(3), vec![1, 2]),
+        (PAYMENT, cancel_all(2), vec![1]),
+        (PAYMENT, cancel_all(0), vec![]),
+        (build_order(0, 1), build_cancel(3), vec![]),
+    ] {
         let mut fixture = Fixture::new(&[0]);
         fixture.submit_operation(build_renaming(1, 2));
         fixture.refuse_call(&[InvalidTransaction]);
-        for (index, operation) in (1..).zip([second_operation, build_renaming(2, 3), build_cancel(3)]) {
-            fixture.submit_operation(operation);
+        for (index, operation) in (1..).zip([second_operation, build_renaming(2, 3)]) {
+            assert_eq!(fixture.submit_operation(operation), index.to_string());
             fixture.accept_call();
             fixture.confirm_transaction(index);
         }
-        let list_items = |item: &Transaction| {
-            Payload::from_bytes(item.get_payload()).unwrap().operation.get_items().to_vec()
-        };
-        let items = Vec::from_iter(fixture.transactions[4..].iter().flat_map(list_items));
-        assert_eq!(items, Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
+        assert_eq!(fixture.submit_operation(cancel), if expected_ids.is_empty() { "3" } else { "4 3" });
+        let items = fixture.get_predecessor(3).map(|index| list_items(&fixture.transactions[index]));
+        assert_eq!(items.unwrap_or_default(), Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
     }
+}
+
+#[test]
+fn skip_of_an_unpaid_renaming_names_a_cancel_of_the_old_id_if_the_new_id_is_cancelled() {
+    let mut fixture = Fixture::new(&[0]);
+    for (index, operation) in [build_renaming(1, 2), build_cancel(2)].into_iter().enumerate() {
+        assert_eq!(fixture.submit_operation(operation), index.to_string());
+        fixture.accept_call();
+    }
+    fixture.handle_event(DISCONNECTION);
+    let sends =
+        fixture.answer_call(&[build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }]);
+    assert_eq!(sends, "2 skip(0>2) 1");
+    assert_eq!(list_items(&fixture.transactions[2]), [build_cancel(1)]);
+    // The old order has ended, so its cancel cannot pay either.
+    let sends = fixture.refuse_call(&[InvalidTransaction, PredecessorMissing, PredecessorMissing]);
+    assert_eq!(sends, "skip(0) 1");
 }
 
 #[test]

@@ -309,10 +309,8 @@ impl<C> Streams<C> {
         let Some(entry) = self.entries.get(&id) else { return };
         let (key, history) = (entry.get_stream_key(), &entry.history);
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
-        let (wall, mut missed_cancels) = (entry.get_wall_time(now), Vec::new());
         if let Some(session) = &stream.session {
             session.record_confirmation(&entry.transaction);
-            missed_cancels = session.sign_missed_cancels(&entry.transaction);
         }
         if history.open_call_count == 1 && history.send_count == 1 && !history.may_be_pending {
             self.outboxes[stream.endpoint].record_held_answer(now);
@@ -320,9 +318,6 @@ impl<C> Streams<C> {
         stream.resume_delay.reset_delay();
         let is_waiting = stream.resume_at.is_some();
         self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
-        for cancel in missed_cancels {
-            self.add_trailing_cancel(key.0, cancel, routes, Now { monotonic: now, wall });
-        }
         // A refused transaction may have waited for its last predecessor.
         if is_waiting
             && let Some(first_id) = self.streams.get(&key).and_then(|stream| stream.ids.values().next())
