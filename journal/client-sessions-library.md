@@ -41,6 +41,7 @@ Tests on real processes and the simulator found these after the first version ha
 | Workers could not submit 187 of 200 payments of their parent | It had closed its client, and still chained them | Version 2 needs an open client. With an open one, the problem remains, and the changelog says so | 0 |
 | An accepted cancel was skipped after a clock step (seed 1709) | Probably expiry judged by the clock of a later submission | Removed; a node's refusal decides | Not reproduced, since the workload has changed |
 | An empty account's cancel was refused, and its order then rested, in up to 3 of 200 trials with two clients | Such a cancel is payable only once the order exists. Its refusal was final while the order was failing over, or was abandoned but still in a pool | The cancel is resent while any earlier order can execute. A cancel that is itself unpaid abandons no earlier one | 0 of 600 |
+| In a record run after that fix, later cancels still passed 2 whose orders had executed | The verdict "invalid" outlived the order's confirmation, and the refusal of a copy was not compared with the floor | A verdict holds only for the floor at which the cancel was sent | Two router tests |
 
 A speculative skip instead of the fee check needs no node change, but one failed round would expire the accepted orders of every market maker. A notification
 from the node would be faster than polling, but only the proposer knows that a transaction is unpaid, so it needs an audit at the origin as well.

@@ -91,8 +91,9 @@ struct Slot {
     /// The routers that have its submission.
     router_count: u32,
     verdict: Verdict,
-    /// It is a removal, and no node has found it invalid while it was the first retained transaction.
-    is_valid_removal: bool,
+    is_removal: bool,
+    /// The floor at which a node has found it invalid without a pending predecessor. A higher floor voids that verdict.
+    invalid_floor: Option<Timestamp>,
 }
 
 /// The latest answer of a working node.
@@ -118,7 +119,8 @@ impl Slot {
             transaction: None,
             router_count: 0,
             verdict: Verdict::Unanswered,
-            is_valid_removal: false,
+            is_removal: false,
+            invalid_floor: None,
         }
     }
 
@@ -175,7 +177,7 @@ impl State {
     fn insert_leading_cancel(&mut self, successor: Timestamp, cancel: Payload) {
         let valid_from = successor - POSITION_STEP;
         if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
-            let slot = Slot { is_valid_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW) };
+            let slot = Slot { is_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW) };
             self.retained.insert(valid_from, slot);
             self.leading_cancels.insert(valid_from, cancel);
         }

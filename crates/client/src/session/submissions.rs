@@ -30,7 +30,7 @@ impl State {
     fn abandon_slots(
         &mut self,
         times: Range<Timestamp>,
-        is_selected: impl Fn(&Slot) -> bool,
+        mut is_selected: impl FnMut(&Slot) -> bool,
     ) -> Vec<Timestamp> {
         let slots = self.retained.range(times).filter(|(_, slot)| is_selected(slot));
         let times = Vec::from_iter(slots.map(|(time, _)| *time));
@@ -45,7 +45,7 @@ impl Session {
         state.last_submitted =
             transaction.get_window().valid_from.min(state.last_valid_from).max(state.last_submitted);
         if let Some(slot) = state.retain_transaction(transaction) {
-            slot.is_valid_removal = is_removal;
+            (slot.is_removal, slot.invalid_floor) = (is_removal, None);
             slot.router_count += 1;
         }
     }
@@ -61,9 +61,11 @@ impl Session {
     pub(crate) fn record_refusal(&self, valid_from: Timestamp, is_invalid: bool) {
         // The node of one router cannot revoke the acceptance that another router has.
         let can_refuse = |slot: &&mut Slot| slot.router_count <= 1 || slot.verdict != Verdict::Accepted;
-        if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from).filter(can_refuse) {
+        let mut state = self.0.state.lock();
+        let invalid_floor = is_invalid.then(|| state.get_floor());
+        if let Some(slot) = state.retained.get_mut(&valid_from).filter(can_refuse) {
             slot.verdict = Verdict::Refused;
-            slot.is_valid_removal &= !is_invalid;
+            slot.invalid_floor = slot.invalid_floor.max(invalid_floor);
         }
     }
 
@@ -116,13 +118,18 @@ impl Session {
         valid_from: Timestamp,
         includes_accepted: bool,
     ) -> Vec<Timestamp> {
-        let is_selected =
-            |slot: &Slot| (includes_accepted || slot.verdict != Verdict::Accepted) && !slot.is_valid_removal;
-        self.0.state.lock().abandon_slots(Timestamp(0)..valid_from, is_selected)
+        let mut state = self.0.state.lock();
+        let (floor, mut follows_order) = (state.get_floor(), false);
+        state.abandon_slots(Timestamp(0)..valid_from, |slot| {
+            let is_valid_removal = slot.is_removal && (follows_order || slot.invalid_floor != Some(floor));
+            let is_retained = is_valid_removal || !includes_accepted && slot.verdict == Verdict::Accepted;
+            follows_order = follows_order || is_retained && slot.has_order();
+            !is_retained
+        })
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
-        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none() && !slot.is_valid_removal);
+        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none() && !slot.is_removal);
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.

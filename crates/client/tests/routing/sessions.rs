@@ -711,6 +711,34 @@ fn unpaid_cancel_is_resent_while_its_abandoned_order_can_execute() {
 }
 
 #[test]
+fn later_cancel_does_not_pass_one_whose_abandoned_order_has_executed() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(build_order(0, 1));
+    fixture.accept_call();
+    fixture.handle_event(DISCONNECTION);
+    fixture.refuse_call(&[InvalidTransaction]);
+    fixture.submit_operation(CANCEL);
+    fixture.refuse_call(&[InvalidTransaction]);
+    fixture.confirm_transaction(0);
+    let sends = fixture.submit_operation(CANCEL) + &fixture.advance_time(500);
+    assert!(sends.ends_with('2') && !sends.contains("skip"), "{sends}");
+}
+
+#[test]
+fn refusal_of_a_copied_cancel_is_outdated_once_its_order_is_confirmed() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(build_order(0, 1));
+    fixture.submit_operation(CANCEL);
+    fixture.calls.clear();
+    fixture.route = fixture.router.add_route(&[1]);
+    fixture.submit_operation(CANCEL);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "0 1 2");
+    fixture.confirm_transaction(0);
+    let replies = [ACCEPTANCE, build_refusal(InvalidTransaction), build_refusal(PredecessorMissing)];
+    assert_eq!(fixture.answer_call(&replies) + &fixture.advance_time(125), "1 2");
+}
+
+#[test]
 fn unpaid_cancel_is_refused_after_its_order() {
     let mut fixture = Fixture::new(&[0]);
     fixture.submit_operation(build_order(0, 1));

@@ -80,6 +80,10 @@ pub(super) struct SendHistory {
     pub error: Option<Box<ClientError>>,
 }
 
+pub(super) fn is_removal(transaction: &Transaction) -> bool {
+    Payload::from_bytes(transaction.get_payload()).is_ok_and(|payload| payload.operation.is_removal())
+}
+
 impl State {
     pub fn is_refused(self) -> bool {
         matches!(self, Self::Blocked | Self::Refused(_))
@@ -108,11 +112,9 @@ impl SendHistory {
 
 impl Entry {
     pub fn new(transaction: Transaction, route: RouteId, sequence: u64, now: Now) -> Self {
-        let payload = transaction.get_payload();
-        let has_priority = classify_payload(payload) == Priority::High;
+        let has_priority = classify_payload(transaction.get_payload()) == Priority::High;
         Self {
-            is_removal: has_priority
-                && Payload::from_bytes(payload).is_ok_and(|it| it.operation.is_removal()),
+            is_removal: has_priority && is_removal(&transaction),
             transaction,
             route,
             sequence,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use jonquil_api::{ErrorKind, RetryHint};
-use jonquil_types::{MonotonicTime, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, Timestamp, Transaction, TransactionId};
 
-use super::entry::{Cause, Entry, Refusal, State};
+use super::entry::{Cause, Entry, Refusal, State, is_removal};
 use super::{Attempt, CallItem, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
@@ -57,13 +57,24 @@ fn get_cause(error: &ClientError) -> Cause {
 
 /// The router that has the submission of `transaction` may be gone, so this one keeps the session current.
 /// Returns whether the reply is progress.
-fn record_predecessor_reply<C>(session: &Session, transaction: &Transaction, reply: Reply<C>) -> bool {
+fn record_predecessor_reply<C>(
+    session: &Session,
+    transaction: &Transaction,
+    sent_floor: Timestamp,
+    reply: Reply<C>,
+) -> bool {
     let valid_from = transaction.get_window().valid_from;
     match reply {
         Reply::Confirmed(..) => session.record_confirmation(transaction),
         Reply::Pending { .. } => return session.record_acceptance(transaction),
         Reply::Failed(error) => match get_cause(&error) {
-            Cause::Invalid if !session.has_pending_predecessor(valid_from) => {
+            Cause::Invalid
+                if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>
+            {
+                if is_removal(transaction) && session.has_abandoned_order(valid_from, valid_from) {
+                    session.record_refusal(valid_from, true);
+                    return false;
+                }
                 session.abandon_transaction(valid_from);
             }
             Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
@@ -97,8 +108,8 @@ impl<C> Streams<C> {
                     ..attempt
                 },
                 CallItem::Skip => continue,
-                CallItem::Predecessor(session, transaction) => {
-                    has_progress |= record_predecessor_reply(&session, &transaction, reply);
+                CallItem::Predecessor(session, transaction, floor) => {
+                    has_progress |= record_predecessor_reply(&session, &transaction, floor, reply);
                     continue;
                 }
             };

@@ -33,8 +33,8 @@ pub(in crate::routing) enum CallItem {
     Attempt(Attempt),
     /// The reply to the next item covers it.
     Skip,
-    /// Another route or client has its submission.
-    Predecessor(Session, Transaction),
+    /// Another route or client has its submission. The timestamp is the floor of the session when it was sent.
+    Predecessor(Session, Transaction, Timestamp),
 }
 
 impl Attempt {
@@ -231,7 +231,7 @@ impl<C> Streams<C> {
                     break;
                 }
                 call.push_transaction(
-                    CallItem::Predecessor(session.clone(), copy.clone()),
+                    CallItem::Predecessor(session.clone(), copy.clone(), session.get_floor()),
                     copy,
                     Some(session),
                 );
