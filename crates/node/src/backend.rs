@@ -12,8 +12,8 @@ use jonquil_state::{BlockProof, State};
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
+    CertifiedBlock, CertifiedHeader, Counters, EncodedCommit, EngineStatus, Evidence, ExecutionOutput,
+    Height, NodePhase, PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use jonquil_workers::{BlockProver, SharedState, Workers};
 use parking_lot::RwLock;
@@ -150,11 +150,6 @@ impl Backend for NodeBackend {
         self.block_reader.get_lowest_height().unwrap_or(Height(1))
     }
 
-    fn is_pruned(&self, height: Height) -> bool {
-        // The first test takes constant time, whereas the second visits every segment.
-        self.find_output_height(height) == Height(0) && height < self.get_lowest_height()
-    }
-
     fn find_block_height(&self, height: Height) -> Height {
         self.block_reader.find_stored_height(height)
     }
@@ -176,6 +171,10 @@ impl Backend for NodeBackend {
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
         Ok(self.block_reader.read_output(height)?.map(Arc::new))
+    }
+
+    fn open_commit(&self, height: Height) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
+        self.block_reader.open_encoded_commit(height).ok()?
     }
 
     fn prove_heights(&self, heights: BTreeSet<Height>) -> Option<BlockProof> {

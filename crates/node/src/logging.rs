@@ -11,7 +11,7 @@ use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGua
 use tracing_subscriber::EnvFilter;
 
 /// The storage engine of the transaction index logs each of its steps at `info`.
-const DEFAULT_LOG_FILTER: &str = "info,lsm_tree=error";
+const DEFAULT_LOG_FILTER: &str = "info";
 /// No filter may hide why the process ends.
 const EXIT_LOG_DIRECTIVE: &str = "jonquil_node::process=info";
 /// Further lines are dropped and counted.

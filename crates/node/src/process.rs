@@ -95,8 +95,6 @@ fn exit_on_panic() {
     std::panic::set_hook(Box::new(|information| {
         let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
         tracing::error!(thread = thread.name(), %backtrace, "{information}");
-        if !jonquil_rpc::index::is_panic_caught() {
-            exit_process(PANIC_EXIT_CODE);
-        }
+        exit_process(PANIC_EXIT_CODE);
     }));
 }

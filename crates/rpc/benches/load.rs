@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
 use jonquil_client::{BlockDetail, Client, ClientConfig};
-use jonquil_rpc::index::TransactionIndex;
+use jonquil_rpc::index::{IndexedBlock, TransactionIndex};
 use jonquil_types::{Height, Timestamp, TransactionId, hash_value};
 use mock_chain::*;
 use serde_json::{Value, json};
@@ -90,14 +90,24 @@ fn measure_index(transaction_count: u64) {
     let node = runtime.block_on(chain.start_node());
     let (directory, chain_id) = (node.directory.path().join("measured"), chain.genesis.compute_chain_id());
     let (index, writer) =
-        TransactionIndex::start_writer(&directory, chain_id, false, Height(0), node.backend.clone()).unwrap();
+        TransactionIndex::start_writer(&directory, chain_id, true, Height(0), node.backend.clone()).unwrap();
     let build_id = |number: u64| TransactionId(hash_value("id", &number).0);
+    let get_time = |height: u64| jonquil_types::Timestamp(height * 200_000);
     let mut insert_times = Vec::new();
     for height in 1..=transaction_count / BLOCK_TRANSACTIONS {
         let ids: Vec<_> =
             ((height - 1) * BLOCK_TRANSACTIONS..height * BLOCK_TRANSACTIONS).map(build_id).collect();
+        let mut accounts =
+            Vec::from_iter(ids.iter().map(|id| u64::from_be_bytes(id.0.as_chunks().0[1]) >> 43 << 43));
+        accounts.sort_unstable();
         let start = Instant::now();
-        index.insert_block(Height(height), Default::default(), &ids, Vec::new());
+        index.insert_block(IndexedBlock {
+            height: Height(height),
+            time: get_time(height),
+            ids: &ids,
+            accounts,
+            outline: None,
+        });
         insert_times.push(start.elapsed());
         assert_eq!(index.get_indexed_height(), Height(height), "the writer fell behind");
         std::thread::sleep(Duration::from_millis(8));
@@ -111,8 +121,13 @@ fn measure_index(transaction_count: u64) {
     print_percentiles("insert a block", insert_times);
     let time_lookup = |number| {
         let start = Instant::now();
+        let valid_from = get_time(number % transaction_count / BLOCK_TRANSACTIONS + 1);
+        let times = valid_from..=valid_from + Duration::from_secs(120);
         assert_eq!(
-            index.find_location(&build_id(number), &(Height(0)..=Height(0))).0.is_some(),
+            index
+                .find_location(&build_id(number), &times, &(Height(0)..=Height(0)), |_| Ok(Some(())))
+                .unwrap()
+                .is_some(),
             number < transaction_count
         );
         start.elapsed()

@@ -9,8 +9,8 @@ use jonquil_mempool::Inserted;
 use jonquil_state::{BlockProof, State};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
+    Block, Certificate, CertifiedHeader, EncodedCommit, EngineStatus, Evidence, ExecutionOutput, Height,
+    NodePhase, PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -88,6 +88,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns `None` if the block log has no commit with an output at `height`. May block.
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError>;
+
+    /// Gives access to parts of a commit with an output, without verifying them. May block.
+    fn open_commit(&self, _height: Height) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
+        None
+    }
 
     /// Proves those of `heights` that the accumulator of the committed state has. Returns `None` if a required hash is
     /// missing. May block.

@@ -1,5 +1,7 @@
 //! What it takes to prove the events of one block. It needs no transaction.
 
+use std::borrow::Cow;
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -11,7 +13,7 @@ use jonquil_exchange::{
     FEE_INCOME_TOPIC, FeeIncome, Link, MarketEvents, MarketId, OrderEnd, get_order_ends_topic,
     iter_market_topics,
 };
-use jonquil_types::{Address, EventTopic, EventTree, ExecutionOutput, Height};
+use jonquil_types::{Address, EventProof, EventTopic, EventTree, ExecutionOutput, Height};
 use smallvec::SmallVec;
 
 type FillTable = HashMap<Address, SmallVec<[(MarketId, Link); 1]>>;
@@ -61,7 +63,11 @@ impl EventProver {
         self.tree.get_or_init(|| self.output.receipts.events.build_tree())
     }
 
-    pub fn prove_topic(&self, topic: EventTopic) -> ProvenTopic {
+    pub fn read_topic(&self, topic: EventTopic) -> Result<(Cow<'_, [u8]>, EventProof), Infallible> {
+        Ok((self.output.receipts.events.get_events(topic).into(), self.get_tree().build_proof(topic)))
+    }
+
+    fn prove_topic(&self, topic: EventTopic) -> ProvenTopic {
         ProvenTopic::new(&self.output.receipts.events, self.get_tree(), topic)
     }
 
@@ -75,29 +81,47 @@ impl EventProver {
         }
     }
 
-    fn prove_order_ends(&self, market: MarketId, proof_only: bool) -> ProvenOrderEnds {
-        let topic = get_order_ends_topic(market);
-        let bytes = self.output.receipts.events.get_events(topic);
-        let value = if proof_only { None } else { OrderEnd::decode_list(bytes).ok() };
-        ProvenOrderEnds { ends: self.prove_topic(topic), value }
-    }
-
     pub fn build_event_batch(&self, markets: &[MarketId], order_ends: bool, proof_only: bool) -> EventBatch {
-        let events = &self.output.receipts.events;
-        let prove_market = |&market: &MarketId| {
-            let bytes = events.get_events(market.into());
-            ProvenEvents {
-                market,
-                events: Base64::from_bytes(bytes),
-                proof: Encoded::from_value(&self.get_tree().build_proof(market.into())),
-                value: if proof_only { None } else { MarketEvents::from_bytes(bytes).ok() },
-                order_ends: order_ends.then(|| self.prove_order_ends(market, proof_only)),
-            }
-        };
-        EventBatch {
-            height: self.height,
-            certified_header: self.certified_header.clone(),
-            markets: markets.iter().map(prove_market).collect(),
-        }
+        let read_topic = |topic| self.read_topic(topic);
+        let Ok(batch) = build_event_batch(
+            self.height,
+            &self.certified_header,
+            markets,
+            order_ends,
+            proof_only,
+            read_topic,
+        );
+        batch
     }
+}
+
+pub fn encode_topic(topic: EventTopic, events: &[u8], proof: &EventProof) -> ProvenTopic {
+    ProvenTopic { topic, events: Base64::from_bytes(events), proof: Encoded::from_value(proof) }
+}
+
+/// `read_topic` returns the events of a topic and their proof.
+pub fn build_event_batch<'a, E>(
+    height: Height,
+    certified_header: &OptionalHeader,
+    markets: &[MarketId],
+    has_order_ends: bool,
+    proof_only: bool,
+    mut read_topic: impl FnMut(EventTopic) -> Result<(Cow<'a, [u8]>, EventProof), E>,
+) -> Result<EventBatch, E> {
+    let prove_market = |&market: &MarketId| {
+        let ((events, proof), ends_topic) = (read_topic(market.into())?, get_order_ends_topic(market));
+        let order_ends = has_order_ends.then(|| read_topic(ends_topic)).transpose()?;
+        Ok(ProvenEvents {
+            market,
+            events: Base64::from_bytes(&events),
+            proof: Encoded::from_value(&proof),
+            value: if proof_only { None } else { MarketEvents::from_bytes(&events).ok() },
+            order_ends: order_ends.map(|(ends, proof)| ProvenOrderEnds {
+                ends: encode_topic(ends_topic, &ends, &proof),
+                value: if proof_only { None } else { OrderEnd::decode_list(&ends).ok() },
+            }),
+        })
+    };
+    let markets = markets.iter().map(prove_market).collect::<Result<_, E>>()?;
+    Ok(EventBatch { height, certified_header: certified_header.clone(), markets })
 }

@@ -54,10 +54,10 @@ pub async fn get_block(
 }
 
 pub struct PagePart<B> {
-    batch: B,
-    oldest_link: Link,
-    entry_count: usize,
-    size: usize,
+    pub batch: B,
+    pub oldest_link: Link,
+    pub entry_count: usize,
+    pub size: usize,
 }
 
 /// Consecutive entries of one list in one block.
@@ -97,6 +97,11 @@ impl HistoryBatch for AccountBatch {
         cursor: Position,
         limit: usize,
     ) -> Result<PagePart<Self>, RpcError> {
+        if let Some(block) = blocks.open_outlined_block(cursor.height)
+            && let Some(part) = block.read_history(parameters.address, cursor, limit, parameters.proof_only)
+        {
+            return Ok(part);
+        }
         let (address, block) = (parameters.address, blocks.load_block(cursor.height)?);
         let (indexes, oldest_link) =
             select_entries(&block.list_history_entries(address), address, cursor, limit)?;
@@ -116,6 +121,11 @@ impl HistoryBatch for EventBatch {
         cursor: Position,
         limit: usize,
     ) -> Result<PagePart<Self>, RpcError> {
+        if let Some(block) = blocks.open_outlined_block(cursor.height)
+            && let Some(part) = block.read_fills(parameters.address, cursor, limit, parameters.proof_only)
+        {
+            return Ok(part);
+        }
         let (address, events) = (parameters.address, blocks.load_events(cursor.height)?);
         let (markets, oldest_link) =
             select_entries(events.list_fill_entries(address), address, cursor, limit)?;

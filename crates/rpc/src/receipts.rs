@@ -1,6 +1,7 @@
 //! What it takes to prove the receipts of one block.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
@@ -9,14 +10,20 @@ use jonquil_api::{
 };
 use jonquil_exchange::{Charges, Link, LinkedReceipt, Receipt, get_charges_topic};
 use jonquil_types::merkle::MerkleTree;
-use jonquil_types::{Address, Block, CertifiedHeader, ExecutionOutput, TransactionId};
+use jonquil_types::{
+    Address, Block, BlockOutline, CertifiedHeader, EventProof, EventTopic, ExecutionOutput, Hash, Height,
+    Transaction, TransactionId, encode_value,
+};
 
-use crate::events::EventProver;
+use crate::events::{EventProver, encode_topic};
 use crate::index::AccountTable;
 use crate::{CommittedBlock, ExecutedBlock};
 
 /// The memory of a cached transaction beside its encoding and its receipt: IDs, tree nodes and tables.
 const TRANSACTION_OVERHEAD_BYTES: usize = 200;
+
+/// An index in a block, with its transaction and its receipt.
+type BlockEntry<'a> = (usize, &'a Transaction, &'a [u8]);
 
 /// A block with its certified header encoded once. The account table is built on first use.
 pub struct BlockReceipts {
@@ -45,22 +52,77 @@ fn build_batch(
     indexes: &[usize],
     has_outcomes: bool,
 ) -> ConfirmationBatch {
-    let build_item = |&index: &usize| {
-        let receipt = output.receipts.get_receipt(index).unwrap_or_default();
-        ConfirmedTransaction {
-            index: index as u32,
-            id: block.get_transactions()[index].get_id(),
-            receipt: Base64::from_bytes(receipt),
-            outcome: if has_outcomes { Receipt::from_bytes(receipt).ok().map(Box::new) } else { None },
-        }
+    let proof = tree.build_proof(indexes).unwrap_or_default();
+    encode_entries(block.get_height(), iter_entries(block, output, indexes), &proof, has_outcomes)
+}
+
+fn iter_entries<'a>(
+    block: &'a Block,
+    output: &'a ExecutionOutput,
+    indexes: &'a [usize],
+) -> impl Iterator<Item = BlockEntry<'a>> {
+    indexes.iter().map(|&index| {
+        (index, &block.get_transactions()[index], output.receipts.get_receipt(index).unwrap_or_default())
+    })
+}
+
+fn encode_entries<'a>(
+    height: Height,
+    entries: impl Iterator<Item = BlockEntry<'a>>,
+    proof: &Vec<Hash>,
+    has_outcomes: bool,
+) -> ConfirmationBatch {
+    let build_item = |(index, transaction, receipt): BlockEntry| ConfirmedTransaction {
+        index: index as u32,
+        id: transaction.get_id(),
+        receipt: Base64::from_bytes(receipt),
+        outcome: if has_outcomes { Receipt::from_bytes(receipt).ok().map(Box::new) } else { None },
     };
     ConfirmationBatch {
-        height: block.get_height(),
+        height,
         certified_header: None,
         unproven: None,
-        transactions: indexes.iter().map(build_item).collect(),
-        proof: Encoded::from_value(&tree.build_proof(indexes).unwrap_or_default()),
+        transactions: entries.map(build_item).collect(),
+        proof: Encoded::from_value(proof),
     }
+}
+
+/// Returns the confirmations of `entries`, with their transactions and with the charges of `address`. `read_topic` returns
+/// the events of a topic and their proof.
+pub fn build_account_batch<'a, E>(
+    summary: &BlockResult,
+    address: Address,
+    entries: &[BlockEntry],
+    proof: &Vec<Hash>,
+    proof_only: bool,
+    mut read_topic: impl FnMut(EventTopic) -> Result<(Cow<'a, [u8]>, EventProof), E>,
+) -> Result<AccountBatch, E> {
+    let find_charges_topic = |(index, transaction, receipt): &BlockEntry| {
+        let is_payer =
+            LinkedReceipt::from_bytes(receipt).is_ok_and(|it| it.get_payer(transaction) == address);
+        is_payer.then(|| get_charges_topic(*index as u32))
+    };
+    let topics = BTreeSet::from_iter(entries.iter().filter_map(find_charges_topic));
+    let pages = topics
+        .into_iter()
+        .map(|topic| Ok((topic, read_topic(topic)?)))
+        .collect::<Result<BTreeMap<_, _>, E>>()?;
+    let decode_entry = |entry @ (index, transaction, receipt): &BlockEntry| {
+        let charges = match find_charges_topic(entry) {
+            Some(topic) => Charges::from_page(&pages[&topic].0, *index as u32).ok()?,
+            None => Some(Charges::default()),
+        };
+        Some(DecodedTransaction::new(transaction, Receipt::from_bytes(receipt).ok()?, charges, summary.time))
+    };
+    Ok(AccountBatch {
+        confirmations: ConfirmationBatch {
+            certified_header: summary.certified_header.clone(),
+            ..encode_entries(summary.height, entries.iter().copied(), proof, !proof_only)
+        },
+        transactions: entries.iter().map(|entry| Base64::from_bytes(entry.1.as_bytes())).collect(),
+        charges: pages.iter().map(|(topic, (events, proof))| encode_topic(*topic, events, proof)).collect(),
+        value: if proof_only { None } else { entries.iter().map(decode_entry).collect() },
+    })
 }
 
 impl ExecutedBlock {
@@ -136,34 +198,16 @@ impl BlockReceipts {
 
     /// As [`Self::build_confirmations`], with the transactions and with the charges of `address`.
     pub fn build_account_batch(&self, address: Address, indexes: &[usize], proof_only: bool) -> AccountBatch {
-        let transactions = self.block.get_transactions();
-        let is_payer = |index: usize| {
-            let receipt = LinkedReceipt::from_bytes(self.get_receipt(index));
-            receipt.is_ok_and(|receipt| receipt.get_payer(&transactions[index]) == address)
-        };
-        let paid_indexes = indexes.iter().filter(|&&index| is_payer(index));
-        let topics = BTreeSet::from_iter(paid_indexes.map(|&index| get_charges_topic(index as u32)));
-        let decode_entry = |&index: &usize| {
-            let page = self.output.receipts.events.get_events(get_charges_topic(index as u32));
-            Some(DecodedTransaction::new(
-                &transactions[index],
-                self.decode_receipt(index)?,
-                if is_payer(index) {
-                    Charges::from_page(page, index as u32).ok()?
-                } else {
-                    Some(Charges::default())
-                },
-                self.summary.time,
-            ))
-        };
-        AccountBatch {
-            confirmations: self.build_confirmations(indexes, !proof_only),
-            transactions: indexes
-                .iter()
-                .map(|&index| Base64::from_bytes(transactions[index].as_bytes()))
-                .collect(),
-            charges: topics.into_iter().map(|topic| self.events.prove_topic(topic)).collect(),
-            value: if proof_only { None } else { indexes.iter().map(decode_entry).collect() },
-        }
+        let entries = Vec::from_iter(iter_entries(&self.block, &self.output, indexes));
+        let (proof, read_topic) =
+            (self.tree.build_proof(indexes).unwrap_or_default(), |topic| self.events.read_topic(topic));
+        let Ok(batch) = build_account_batch(&self.summary, address, &entries, &proof, proof_only, read_topic);
+        batch
+    }
+
+    pub fn encode_outline(&self) -> Option<Vec<u8>> {
+        let (block, receipts) = (&self.block, &self.output.receipts);
+        BlockOutline::is_useful(block, receipts)
+            .then(|| encode_value(&BlockOutline::new(block, receipts, &self.tree)))
     }
 }

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::error::{IoContext, StorageResult};
 
 const LOCK_FILE_NAME: &str = "lock";
+const PAGE_BYTES: usize = 4096;
 
 /// What distinguishes a file from its copies. It survives a rename, a change of owner, a remount and a reboot,
 /// which rules out the change time and the device number.
@@ -39,11 +40,13 @@ pub trait Disk: Send + Sync {
     /// Opens a file for reading. The handle stays valid after the file is renamed or removed.
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
     fn get_identity(&self, path: &str) -> io::Result<FileIdentity>;
-    /// Returns the names of the files in `directory`, in ascending order.
+    /// Returns the names of the files and directories in `directory`, in ascending order.
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
-    /// Atomically replaces `to`, which is in the same directory as `from`.
+    /// Atomically replaces `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Does nothing if `directory` has files.
+    fn remove_empty_directory(&self, _directory: &str) {}
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
     /// Returns an unpredictable number for a new file. A simulation derives it from its state, to stay reproducible.
     fn generate_secret(&self) -> u64 {
@@ -57,11 +60,17 @@ pub trait DiskFile: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()>;
+    /// Like `append_bytes`, for bytes that small overwrites will replace.
+    fn append_padding(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.append_bytes(bytes)
+    }
     /// Replaces durable bytes, and does not change the file's size.
     fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
     /// A hint that the durable bytes will not be read soon.
     fn evict_cached_pages(&self) {}
+    /// A hint that a read of this handle is not followed by one of the next bytes.
+    fn disable_read_ahead(&self) {}
 }
 
 pub(crate) fn get_parent_directory(path: &str) -> &str {
@@ -151,6 +160,10 @@ impl Disk for FileSystemDisk {
         fs::remove_file(self.root.join(path))
     }
 
+    fn remove_empty_directory(&self, directory: &str) {
+        let _ = fs::remove_dir(self.root.join(directory));
+    }
+
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
         File::open(self.root.join(directory))?.sync_all()
     }
@@ -169,6 +182,11 @@ impl DiskFile for File {
         self.write_all(bytes)
     }
 
+    /// Linux sizes a folio of the page cache by the write that creates it, and an overwrite dirties the whole folio.
+    fn append_padding(&mut self, bytes: &[u8]) -> io::Result<()> {
+        bytes.chunks(PAGE_BYTES).try_for_each(|page| self.write_all(page))
+    }
+
     fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
     }
@@ -180,5 +198,10 @@ impl DiskFile for File {
     #[cfg(target_os = "linux")]
     fn evict_cached_pages(&self) {
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn disable_read_ahead(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
     }
 }

@@ -174,7 +174,7 @@ impl FrameWriter {
     /// Reserves space for at least the last encoded frame. All later frames must come from `overwrite_padding`.
     pub fn append_padding(&mut self) -> StorageResult<()> {
         let byte_count = self.buffer.len() + (self.size * PADDING_RATIO).min(MAX_PADDING_BYTES) as usize;
-        self.run_operation("write", |writer| writer.file.append_bytes(&vec![PADDING_BYTE; byte_count]))?;
+        self.run_operation("write", |writer| writer.file.append_padding(&vec![PADDING_BYTE; byte_count]))?;
         self.padding_bytes += byte_count as u64;
         Ok(())
     }
@@ -268,6 +268,10 @@ impl FrameReader {
 
     pub fn get_path(&self) -> &str {
         &self.path
+    }
+
+    pub fn disable_read_ahead(&self) {
+        self.file.disable_read_ahead();
     }
 
     pub fn get_version(&self) -> u32 {

@@ -1,6 +1,6 @@
 //! An in-memory [`Disk`] that loses exactly what POSIX allows it to lose, reproducibly from a seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -379,8 +379,9 @@ impl Disk for SimulatedDisk {
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let state = self.0.lock();
-        let paths = state.files.keys().filter(|path| get_parent_directory(path) == directory);
-        Ok(paths.map(|path| path[directory.len()..].trim_start_matches('/').to_owned()).collect())
+        let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+        let names = state.files.keys().filter_map(|path| path.strip_prefix(&prefix)?.split('/').next());
+        Ok(BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect())
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

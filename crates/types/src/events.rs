@@ -4,6 +4,7 @@
 //! leaf proves either all events of a topic or that it has none, and idle topics cost nothing.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,8 +22,8 @@ const MAX_TOPIC_COUNT: u32 = 1 << 16;
 pub struct BlockEvents(Vec<(EventTopic, Vec<u8>)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct TopicRange {
-    first_topic: EventTopic,
+pub(crate) struct TopicRange {
+    pub(crate) first_topic: EventTopic,
     /// Inclusive.
     last_topic: EventTopic,
     /// SHA-256 of the events of `first_topic`.
@@ -31,16 +32,16 @@ struct TopicRange {
 
 #[derive(Clone, Debug)]
 pub struct EventTree {
-    ranges: Vec<TopicRange>,
-    tree: MerkleTree,
+    pub(crate) ranges: Vec<TopicRange>,
+    pub(crate) tree: MerkleTree,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EventProof {
-    range: TopicRange,
-    leaf_index: u32,
-    leaf_count: u32,
-    siblings: Vec<Hash>,
+    pub(crate) range: TopicRange,
+    pub(crate) leaf_index: u32,
+    pub(crate) leaf_count: u32,
+    pub(crate) siblings: Vec<Hash>,
 }
 
 impl TopicRange {
@@ -88,21 +89,30 @@ impl BlockEvents {
     }
 
     pub fn build_tree(&self) -> EventTree {
-        let starts_at_zero = self.0.first().is_some_and(|(topic, _)| *topic == 0);
-        let padding = (!starts_at_zero).then_some((0, [].as_slice()));
-        let mut ranges: Vec<TopicRange> = Vec::with_capacity(self.0.len() + 1);
-        for (first_topic, events) in padding.into_iter().chain(self.iter_topics()) {
-            if let Some(previous) = ranges.last_mut() {
-                previous.last_topic = first_topic.wrapping_sub(1);
-            }
-            let events_hash = hash_parts(&[events]);
-            ranges.push(TopicRange { first_topic, last_topic: EventTopic::MAX, events_hash });
-        }
-        EventTree { tree: MerkleTree::new(ranges.iter().map(TopicRange::compute_leaf).collect()), ranges }
+        EventTree::new(0..=EventTopic::MAX, self.iter_topics())
     }
 }
 
 impl EventTree {
+    /// Builds the leaves that partition `span`, which has the ascending `topics`.
+    pub(crate) fn new<'a>(
+        span: RangeInclusive<EventTopic>,
+        topics: impl Iterator<Item = (EventTopic, &'a [u8])>,
+    ) -> Self {
+        let mut topics = topics.peekable();
+        let has_first_topic = topics.peek().is_some_and(|(topic, _)| topic == span.start());
+        let padding = (!has_first_topic).then_some((*span.start(), [].as_slice()));
+        let mut ranges: Vec<TopicRange> = Vec::with_capacity(topics.size_hint().0 + 1);
+        for (first_topic, events) in padding.into_iter().chain(topics) {
+            if let Some(previous) = ranges.last_mut() {
+                previous.last_topic = first_topic.wrapping_sub(1);
+            }
+            let events_hash = hash_parts(&[events]);
+            ranges.push(TopicRange { first_topic, last_topic: *span.end(), events_hash });
+        }
+        EventTree { tree: MerkleTree::new(ranges.iter().map(TopicRange::compute_leaf).collect()), ranges }
+    }
+
     pub fn get_root(&self) -> Hash {
         self.tree.get_root()
     }

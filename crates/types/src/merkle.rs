@@ -60,8 +60,16 @@ impl MerkleTree {
     }
 
     pub fn get_root(&self) -> Hash {
-        let top = self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default();
-        hash_root(self.levels[0].len(), top)
+        hash_root(self.levels[0].len(), self.get_top())
+    }
+
+    pub(crate) fn get_top(&self) -> Hash {
+        self.get_level(usize::MAX).first().copied().unwrap_or_default()
+    }
+
+    /// The top node moves up unchanged to every higher level.
+    pub(crate) fn get_level(&self, level: usize) -> &[Hash] {
+        &self.levels[level.min(self.levels.len() - 1)]
     }
 
     /// Returns the sibling hashes that prove the leaves at `indexes`, or `None` unless `indexes` is

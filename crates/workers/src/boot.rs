@@ -208,6 +208,8 @@ pub fn boot_workers<A: Application>(
     // The node needs its peers to pass the gap, and their snapshot takes a time that does not grow with the chain.
     let max_replay_height =
         Height(schedule.get_interval_after(Height(0)).get().saturating_mul(MAX_PARTIAL_REPLAY_INTERVALS));
+    // The replay counts its work by the schedule, and may then add the proof of another interval.
+    execution.set_schedule(schedule.clone());
     match gap_height.filter(|height| parameters.restores_snapshots && *height > max_replay_height) {
         Some(gap_height) => {
             tracing::warn!(%gap_height, "no replay can pass a lost block, so the peers must supply the state")

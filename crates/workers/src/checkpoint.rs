@@ -19,6 +19,8 @@ use crate::{BlockProver, SharedState, StorageConfig, WorkerError};
 
 /// Interval between checks for whether the block log has reached the checkpoint.
 const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A checkpoint of more chunks has shorter pauses, because a start also replays the blocks of the time that it takes.
+const MAX_PAUSED_CHUNK_COUNT: u32 = 256;
 
 /// A pinned state to write. Commits are slower while it exists, so it must not wait in a queue for long.
 #[derive(Debug)]
@@ -30,6 +32,7 @@ pub struct CheckpointJob {
 }
 
 /// Derives the checkpoint interval from the chain, so that all nodes write checkpoints at the same heights.
+#[derive(Clone)]
 pub(crate) struct CheckpointSchedule {
     pub(crate) config: StorageConfig,
     pub(crate) genesis_interval: Duration,
@@ -134,7 +137,12 @@ impl CheckpointWorker {
             let has_synced = active.writer.append_chunk(&payload)?;
             // Until its checkpoint is complete, a restored node would lose the restore in a crash.
             let is_paced = has_synced && active.job.restored_history_start.is_none();
-            if is_paced { self.config.checkpoint_pause } else { Duration::ZERO }
+            let chunk_count = active.job.snapshot.get_chunk_count().max(MAX_PAUSED_CHUNK_COUNT);
+            if is_paced {
+                self.config.checkpoint_pause.saturating_mul(MAX_PAUSED_CHUNK_COUNT) / chunk_count
+            } else {
+                Duration::ZERO
+            }
         } else if self.blocks.get_synced_height() < active.job.certified.header.height {
             // Completing the file deletes an older checkpoint, so this one must be usable after a crash.
             BLOCK_LOG_POLL_INTERVAL

@@ -13,7 +13,7 @@ const DEFAULT_CHECKPOINT_INTERVAL: u64 = 128;
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     /// A checkpoint starts at each multiple of this height, unless one is still being written.
-    /// The default depends on the block interval.
+    /// By default the distance follows the work that a start would replay.
     pub checkpoint_interval: Option<NonZeroU64>,
     /// Pause after each MiB of a checkpoint, which leaves the disk to the logs.
     #[serde(with = "humantime_serde")]

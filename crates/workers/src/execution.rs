@@ -15,6 +15,7 @@ use jonquil_types::{
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::checkpoint::CheckpointSchedule;
+use crate::replay_work::ReplayWork;
 use crate::{CheckpointJob, WorkerError};
 
 /// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
@@ -74,6 +75,7 @@ pub struct ExecutionWorker<A> {
     /// Height of the state that was last loaded or given to the checkpoint worker.
     checkpoint_height: Height,
     defers_checkpoints: bool,
+    replay_work: ReplayWork,
     application: PhantomData<fn() -> A>,
 }
 
@@ -117,6 +119,7 @@ impl<A: Application> ExecutionWorker<A> {
             accumulator,
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,
+            replay_work: ReplayWork::default(),
             committed: SharedState {
                 height: Arc::new(committed.state.get_height().0.into()),
                 committed: Arc::new(RwLock::new(committed)),
@@ -219,7 +222,9 @@ impl<A: Application> ExecutionWorker<A> {
 
     fn is_checkpoint_due(&self, height: Height) -> bool {
         let interval_count = height.0.saturating_sub(self.checkpoint_height.0) / self.checkpoint_interval;
+        let is_fixed = self.schedule.as_ref().is_none_or(|it| it.config.checkpoint_interval.is_some());
         height.0 % self.checkpoint_interval == 0
+            && (is_fixed || self.replay_work.is_checkpoint_due())
             && (!self.defers_checkpoints || interval_count >= MAX_DEFERRED_INTERVALS)
     }
 
@@ -247,6 +252,13 @@ impl<A: Application> ExecutionWorker<A> {
             }
             Ok::<_, WorkerError>(receipt_tree)
         })?;
+        let entry_count = self.committed.read_committed().state.get_entry_count() as u64;
+        self.replay_work.record_block(
+            &certified.header,
+            &output.receipts,
+            self.checkpoint_interval,
+            entry_count,
+        );
         if self.accumulator.is_memory_full() {
             self.accumulator.write_tiles()?;
         }

@@ -17,6 +17,7 @@ mod logs;
 mod open_checkpoints;
 mod page;
 mod prover;
+mod replay_work;
 mod retention;
 mod scrubber;
 mod serving;

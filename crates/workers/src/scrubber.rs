@@ -7,8 +7,11 @@ use jonquil_types::Height;
 const STEP_BYTES: usize = 2 << 20;
 /// A smaller commit costs about as much as one of this size, in system calls and disk operations.
 const MIN_COMMIT_BYTES: usize = 8 << 10;
+/// One group of segments is probed in this many steps, so a lost file of a year's log is found in about a day.
+const PROBE_STEP_COUNT: u64 = 256;
 
 pub(crate) struct Scrubber {
+    step_count: u64,
     /// The heights below this one are next.
     height: Height,
     /// What earlier steps have read beyond their budget.
@@ -20,10 +23,18 @@ impl Scrubber {
     pub(crate) fn new(blocks: &BlockReader, seed: u64) -> Self {
         let last_height = blocks.get_last_height().unwrap_or_default();
         let block_count = (last_height - blocks.get_lowest_height().unwrap_or_default().0 + 1).0;
-        Self { height: last_height - seed % block_count, debt_bytes: 0 }
+        Self { step_count: 0, height: last_height - seed % block_count, debt_bytes: 0 }
     }
 
     pub(crate) fn run_step(&mut self, blocks: &BlockReader) {
+        // The heights descend, so whatever the kernel read ahead would be read again.
+        let blocks = blocks.without_read_ahead();
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(PROBE_STEP_COUNT)
+            && let Err(error) = blocks.probe_next_group()
+        {
+            tracing::warn!("cannot probe a group of segments: {error}");
+        }
         self.debt_bytes = self.debt_bytes.saturating_sub(STEP_BYTES);
         while self.debt_bytes < STEP_BYTES {
             self.height = blocks.find_available_height(self.height - 1);

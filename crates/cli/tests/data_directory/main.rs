@@ -71,8 +71,9 @@ fn read_index_tables(data_directory: &Path) -> Vec<Vec<u8>> {
     // Keyspace 0 is the database's own metadata.
     files
         .filter(|file| {
-            file.parent().unwrap().ends_with("tables")
-                && !file.parent().unwrap().ends_with("keyspaces/0/tables")
+            file.extension() == Some("run".as_ref())
+                || file.parent().unwrap().ends_with("tables")
+                    && !file.parent().unwrap().ends_with("keyspaces/0/tables")
         })
         .map(|file| std::fs::read(data_directory.join(file)).unwrap())
         .collect()

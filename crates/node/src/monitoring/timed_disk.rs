@@ -53,6 +53,10 @@ impl Disk for TimedDisk {
         self.disk.remove_file(path)
     }
 
+    fn remove_empty_directory(&self, directory: &str) {
+        self.disk.remove_empty_directory(directory)
+    }
+
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
         self.disk.sync_directory(directory)
     }
@@ -69,6 +73,10 @@ impl DiskFile for TimedFile {
 
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.append_bytes(bytes)
+    }
+
+    fn append_padding(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.append_padding(bytes)
     }
 
     fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {

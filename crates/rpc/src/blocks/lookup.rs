@@ -30,10 +30,10 @@ impl BlockStore {
         self.index.is_absent_from_memory(id, heights)
     }
 
-    /// Looks for each of `ids` in the stored blocks. `None` means that none of `heights` has it.
+    /// Looks for each of `ids` in the stored blocks of its times. `None` means that none of `heights` has it.
     pub async fn find_inclusions(
         self: &Arc<Self>,
-        ids: Vec<TransactionId>,
+        ids: Vec<(TransactionId, RangeInclusive<Timestamp>)>,
         heights: RangeInclusive<Height>,
         priority: Priority,
     ) -> Vec<Result<Option<Inclusion>, RpcError>> {
@@ -41,25 +41,28 @@ impl BlockStore {
             let location = self.index.find_in_memory(id)?;
             Some(Ok(Some(match_location(self.get_cached_block(location.height)?, location, id)?)))
         };
-        if let Some(inclusions) = ids.iter().map(find_in_memory).collect() {
+        if let Some(inclusions) = ids.iter().map(|(id, _)| find_in_memory(id)).collect() {
             return inclusions;
         }
         let id_count = ids.len();
         let read = move |blocks: &Self| {
             let mut load_count = 0;
-            Ok(ids.iter().map(|id| blocks.find_inclusion(id, &heights, &mut load_count)).collect())
+            let find_inclusion = |(id, times): &(_, _)| {
+                blocks.index.find_location(id, times, &heights, |location| {
+                    blocks.check_location(id, location, &mut load_count)
+                })
+            };
+            Ok(ids.iter().map(find_inclusion).collect())
         };
         self.read_with_priority(priority, read).await.unwrap_or_else(|error| vec![Err(error); id_count])
     }
 
-    fn find_inclusion(
+    fn check_location(
         &self,
         id: &TransactionId,
-        heights: &RangeInclusive<Height>,
+        location: Location,
         load_count: &mut usize,
     ) -> Result<Option<Inclusion>, RpcError> {
-        let (location, completeness) = self.index.find_location(id, heights);
-        let Some(location) = location else { return completeness.map(|()| None) };
         let block = match self.get_cached_block(location.height) {
             Some(block) => block,
             None if *load_count >= MAX_BLOCK_LOADS_PER_CALL => {
@@ -71,6 +74,6 @@ impl BlockStore {
                 self.load_block(location.height)?
             }
         };
-        match_location(block, location, id).map_or(completeness.map(|()| None), |found| Ok(Some(found)))
+        Ok(match_location(block, location, id))
     }
 }

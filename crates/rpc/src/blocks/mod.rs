@@ -4,6 +4,7 @@ mod activity;
 mod cache;
 mod coverage;
 mod lookup;
+mod outlined;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use self::cache::BlockCache;
 use self::coverage::HistoryStart;
 pub use self::lookup::Inclusion;
 use crate::events::EventProver;
-use crate::index::TransactionIndex;
+use crate::index::{IndexedBlock, TransactionIndex};
 use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS};
 use crate::outbox::Priority;
 use crate::receipts::{BlockReceipts, build_summary};
@@ -93,7 +94,8 @@ impl BlockStore {
         let BlockResult { height, time, .. } = block.summary;
         let evicted = self.recent_blocks.insert_block(height, block.estimate_size(), block.clone());
         let accounts = self.index.has_accounts().then(|| block.get_accounts().list_keys(Some(&block.output)));
-        self.index.insert_block(height, time, &block.ids, accounts.unwrap_or_default());
+        let (accounts, outline) = (accounts.unwrap_or_default(), block.encode_outline());
+        self.index.insert_block(IndexedBlock { height, time, ids: &block.ids, accounts, outline });
         evicted
     }
 

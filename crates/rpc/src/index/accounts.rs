@@ -63,22 +63,21 @@ impl TransactionIndex {
     /// Returns the first height from `height` on that may name `address` or is not indexed yet. Returns `None`
     /// if the index does not cover `height`. May block.
     pub fn find_account_height(&self, address: Address, height: Height) -> Option<Height> {
-        let (store, memory, key) = (self.store.read(), self.memory.read(), get_account_key(address));
+        let (memory, key) = (self.memory.read(), get_account_key(address));
         if memory.check_complete(height).is_err() || height <= memory.gaps.get_output_height() {
             return None;
         }
         let (heights, next_height) = (height..=memory.indexed_height, memory.indexed_height + 1);
-        // Memory is searched first, because a run leaves it only once it is on the disk.
-        let runs = std::iter::once(&memory.active).chain(memory.frozen.as_deref());
-        let in_memory = runs.flat_map(|run| run.iter_account_heights(key, &heights)).min();
+        let in_memory = memory.iter_runs().flat_map(|run| run.iter_account_heights(key, &heights));
+        let (mut found_height, stored_runs) =
+            (in_memory.fold(next_height, Ord::min), memory.stored_runs.clone());
         drop(memory);
-        let on_disk = store
-            .as_ref()?
-            .read_account_height(key, heights)
-            .map_err(|error| self.report_error(&error))
-            .ok()?;
-        // Retention may have removed entries during the search.
-        let is_covered = height > self.memory.read().gaps.get_output_height();
-        is_covered.then(|| in_memory.into_iter().chain(on_disk).fold(next_height, Ord::min))
+        for run in stored_runs.iter() {
+            if run.get_period().overlaps_heights(&(height..=found_height - 1)) {
+                let stored_height = self.read_run(run, |run| run.read_account_height(key, height)).ok()?;
+                found_height = stored_height.into_iter().fold(found_height, Ord::min);
+            }
+        }
+        Some(found_height)
     }
 }

@@ -1,34 +1,37 @@
 //! The transaction index: from an ID to a position in the block log, and optionally from an account to heights.
 //!
-//! New entries are in memory at once, and a low-priority thread writes them to the disk in large
-//! sorted runs. Whatever a crash, damage or an overflow leaves out is read from the block
+//! New entries are in memory at once, and a low-priority thread writes them to the disk in immutable
+//! runs, each of one period of time. Whatever a crash, damage or an overflow leaves out is read from the block
 //! log again. An entry is only a hint: the caller checks it against the block.
 
 mod accounts;
 mod directory;
 mod gaps;
 mod progress;
+mod recent;
+mod run;
 mod store;
 #[cfg(test)]
 mod store_tests;
-mod tree;
+mod table;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RpcError};
-use jonquil_types::{Height, Timestamp, TransactionId};
+use jonquil_types::{BlockOutline, Height, Timestamp, TransactionId};
 use parking_lot::RwLock;
+use rustix::io::Errno;
 
 pub use self::accounts::{AccountKey, AccountTable};
 use self::gaps::Gaps;
-use self::store::Store;
-use self::tree::StoreError;
-pub use self::tree::is_panic_caught;
+use self::recent::RecentKeys;
+use self::run::{Period, Run, StoredRun};
+use self::store::RunList;
 pub use self::writer::IndexWriter;
 
 /// A run is written when it has this many entries, or covers this many blocks. Both bound the work
@@ -36,16 +39,20 @@ pub use self::writer::IndexWriter;
 const RUN_ENTRY_COUNT: usize = 200_000;
 const RUN_BLOCK_COUNT: u64 = 2000;
 /// Past this, while the disk is slow, new blocks are left out and later read from the block log.
-const MAX_MEMORY_ENTRIES: usize = 4 * RUN_ENTRY_COUNT;
+const MAX_MEMORY_ENTRIES: usize = 8 * RUN_ENTRY_COUNT;
 
 /// The first 128 bits of an ID. To hide another's transaction would take a second preimage.
 type Key = u128;
 
-#[derive(Default)]
-struct Run {
-    locations: HashMap<Key, Location>,
-    /// The keys of each block are in ascending order.
-    accounts: Vec<(Height, Vec<AccountKey>)>,
+/// What the index takes from one block.
+pub struct IndexedBlock<'a> {
+    pub height: Height,
+    pub time: Timestamp,
+    pub ids: &'a [TransactionId],
+    /// In ascending order.
+    pub accounts: Vec<AccountKey>,
+    /// The encoded [`BlockOutline`] of a large block.
+    pub outline: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +66,8 @@ pub enum WindowSearch {
     Found,
     /// No stored block up to this height has the transaction.
     Absent(Height),
+    /// The window has ended, and only the files have its blocks.
+    Ended,
     /// The index lacks a block of the window.
     Incomplete,
 }
@@ -68,9 +77,6 @@ pub enum WindowSearch {
 pub struct TransactionIndex {
     has_accounts: bool,
     memory: RwLock<Memory>,
-    /// `None` until the writer has opened it. A lookup locks it before `memory` and until its end, so that a
-    /// rebuild cannot start between the check of the coverage and the read.
-    store: RwLock<Option<Store>>,
     /// Makes the writer delete the store and start again.
     is_damaged: AtomicBool,
 }
@@ -78,8 +84,13 @@ pub struct TransactionIndex {
 #[derive(Default)]
 struct Memory {
     active: Run,
-    /// The run that is being written.
-    frozen: Option<Arc<Run>>,
+    /// The blocks of a rebuild or a backfill. In `active` they would stretch its period over the whole history.
+    rebuilt: Run,
+    /// The two runs that are being written.
+    frozen: Option<Arc<[Run; 2]>>,
+    /// A lookup takes them together with the coverage, and then holds no lock while it reads them.
+    stored_runs: RunList,
+    recent_keys: RecentKeys,
     /// The live heights above this one are in `active`.
     frozen_height: Height,
     gaps: Gaps,
@@ -107,22 +118,32 @@ pub fn build_unreadable_error(height: Height) -> RpcError {
     ErrorKind::InternalError.with_message(message)
 }
 
-impl Memory {
-    fn insert_ids(
-        &mut self,
-        height: Height,
-        ids: impl Iterator<Item = TransactionId>,
-        accounts: Vec<AccountKey>,
-    ) {
-        let Run { locations, accounts: blocks } = &mut self.active;
-        locations.extend(ids.zip(0..).map(|(id, index)| (get_key(&id), Location { height, index })));
+/// Whether a resource is exhausted, which says nothing about the files and which a rebuild would not cure.
+fn is_transient(error: &io::Error) -> bool {
+    let codes = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
+    Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
+}
+
+impl Run {
+    fn insert_block(&mut self, IndexedBlock { height, time, ids, accounts, outline }: IndexedBlock) {
+        let period = Period::from_block(height, time);
+        self.period = Some(self.period.unwrap_or(period).join_period(period));
+        self.locations
+            .extend(ids.iter().zip(0..).map(|(id, index)| (get_key(id), Location { height, index })));
         if !accounts.is_empty() {
-            blocks.push((height, accounts));
+            self.accounts.push((height, accounts));
         }
+        self.outlines.extend(outline.map(|bytes| (height, bytes)));
+    }
+}
+
+impl Memory {
+    fn iter_runs(&self) -> impl Iterator<Item = &Run> {
+        [&self.active, &self.rebuilt].into_iter().chain(self.frozen.as_deref().into_iter().flatten())
     }
 
     fn find_location(&self, key: Key) -> Option<Location> {
-        self.active.locations.get(&key).or_else(|| self.frozen.as_ref()?.locations.get(&key)).copied()
+        self.iter_runs().find_map(|run| run.locations.get(&key)).copied()
     }
 
     fn clear_live_heights(&mut self, next_height: Height) {
@@ -157,19 +178,13 @@ impl TransactionIndex {
         self.has_accounts
     }
 
-    /// Makes the transactions and the accounts of the block at `height` findable. Never touches the disk.
-    pub fn insert_block(
-        &self,
-        height: Height,
-        time: Timestamp,
-        ids: &[TransactionId],
-        accounts: Vec<AccountKey>,
-    ) {
+    /// Makes the transactions and the accounts of `block` findable. Never touches the disk.
+    pub fn insert_block(&self, block @ IndexedBlock { height, time, .. }: IndexedBlock) {
         let mut memory = self.memory.write();
         if memory.active.locations.len() >= MAX_MEMORY_ENTRIES {
             return memory.clear_live_heights(height + 1);
         }
-        memory.insert_ids(height, ids.iter().copied(), accounts);
+        memory.active.insert_block(block);
         if memory.live_heights.end != height {
             memory.clear_live_heights(height);
         }
@@ -229,48 +244,82 @@ impl TransactionIndex {
             && memory.find_location(get_key(id)).is_none()
     }
 
-    /// Returns the location of `id`, and whether the search covered every stored block of `heights`. May block.
-    pub fn find_location(
+    /// Searches the runs that overlap `times`, and returns the first value that `check_location` has for a possible
+    /// location of `id`. Without one, it fails unless the index covers every stored block of `heights`. May block.
+    pub fn find_location<T>(
         &self,
         id: &TransactionId,
+        times: &RangeInclusive<Timestamp>,
         heights: &RangeInclusive<Height>,
-    ) -> (Option<Location>, Result<(), RpcError>) {
-        self.search_id(id, |memory| memory.check_heights(*heights.start(), *heights.end()))
-            .unwrap_or_else(|error| (None, Err(error)))
-    }
-
-    /// Searches the blocks from the time `valid_from` on, which a rebuild indexes first. May block.
-    pub fn search_window(&self, id: &TransactionId, valid_from: Timestamp) -> WindowSearch {
-        let get_covered_height = |memory: &Memory| {
-            let height = memory.live_heights.end - 1;
-            let is_live = memory.live_times.is_some_and(|(first_time, _)| first_time <= valid_from);
-            (is_live || memory.check_complete(height).is_ok()).then_some(height)
-        };
-        match self.search_id(id, get_covered_height) {
-            Ok((Some(_), _)) => WindowSearch::Found,
-            Ok((None, Some(height))) => WindowSearch::Absent(height),
-            Ok((None, None)) | Err(_) => WindowSearch::Incomplete,
-        }
-    }
-
-    /// Memory is searched first, because a run leaves it only once it is on the disk.
-    fn search_id<T>(
-        &self,
-        id: &TransactionId,
-        read_coverage: impl FnOnce(&Memory) -> T,
-    ) -> Result<(Option<Location>, T), RpcError> {
-        let (store, memory, key) = (self.store.read(), self.memory.read(), get_key(id));
-        let (mut location, coverage) = (memory.find_location(key), read_coverage(&memory));
+        mut check_location: impl FnMut(Location) -> Result<Option<T>, RpcError>,
+    ) -> Result<Option<T>, RpcError> {
+        let (memory, key) = (self.memory.read(), get_key(id));
+        let (location, stored_runs) = (memory.find_location(key), memory.stored_runs.clone());
+        let coverage = memory.check_heights(*heights.start(), *heights.end());
         drop(memory);
-        if let (None, Some(store)) = (location, &*store) {
-            location = store.read_location(key).map_err(|error| self.report_error(&error))?;
+        if let Some(value) = location.map(&mut check_location).transpose()?.flatten() {
+            return Ok(Some(value));
         }
-        Ok((location, coverage))
+        let mut runs =
+            Vec::from_iter(stored_runs.iter().filter(|run| run.get_period().overlaps_times(times)));
+        // A transaction is near the start of its window, and one without a known window is probably recent.
+        if *times.start() == Timestamp(0) {
+            runs.reverse();
+        }
+        for run in runs {
+            for location in self.read_run(run, |run| run.read_locations(key))? {
+                if let Some(value) = check_location(location)? {
+                    return Ok(Some(value));
+                }
+            }
+        }
+        coverage.map(|()| None)
+    }
+
+    /// Searches the blocks from the time `valid_from` on, which a rebuild indexes first. Only for a follower. Never
+    /// touches the disk.
+    pub fn search_window(&self, id: &TransactionId, valid_from: Timestamp) -> WindowSearch {
+        let (memory, key) = (self.memory.read(), get_key(id));
+        let height = memory.live_heights.end - 1;
+        let is_live = memory.live_times.is_some_and(|(first_time, _)| first_time <= valid_from);
+        if memory.find_location(key).is_some() || memory.recent_keys.contains_key(key, valid_from) {
+            WindowSearch::Found
+        } else if !is_live && memory.check_complete(height).is_err() {
+            WindowSearch::Incomplete
+        } else if memory.recent_keys.covers_window(valid_from) {
+            WindowSearch::Absent(height)
+        } else {
+            WindowSearch::Ended
+        }
+    }
+
+    /// May block.
+    pub fn read_outline(&self, height: Height) -> Option<BlockOutline> {
+        let memory = self.memory.read();
+        let (bytes, stored_runs) = (
+            memory.iter_runs().find_map(|run| run.outlines.get(&height)).cloned(),
+            memory.stored_runs.clone(),
+        );
+        drop(memory);
+        let mut runs = stored_runs.iter().filter(|run| run.get_period().overlaps_heights(&(height..=height)));
+        let read_stored = || runs.find_map(|run| self.read_run(run, |run| run.read_outline(height)).ok()?);
+        borsh::from_slice(&bytes.or_else(read_stored)?).ok()
+    }
+
+    fn read_run<T>(
+        &self,
+        run: &StoredRun,
+        read: impl FnOnce(&StoredRun) -> io::Result<T>,
+    ) -> Result<T, RpcError> {
+        // A rebuild that has begun since the lookup has deleted the file.
+        read(run).map_err(|error| {
+            if run.file.is_closed() { build_rebuild_error(Height(0)) } else { self.report_error(&error) }
+        })
     }
 
     /// Requests a rebuild unless `error` is transient, and returns the answer to a lookup that met it.
-    fn report_error(&self, error: &StoreError) -> RpcError {
-        if error.is_transient() {
+    fn report_error(&self, error: &io::Error) -> RpcError {
+        if is_transient(error) {
             tracing::warn!(%error, "cannot access the transaction index");
             return ErrorKind::InternalError.with_message("the node cannot read its transaction index");
         }

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{BlockId, Height};
 
 use super::gaps::Gaps;
@@ -22,18 +23,22 @@ impl Progress {
         self.last_block.map_or(Height(0), |(height, _)| height)
     }
 
-    /// Returns the height below which compactions may drop entries, because the index does not claim them.
+    /// Returns the height below which runs may be deleted, because the index does not claim them.
     pub fn get_retained_height(&self) -> Height {
         self.gaps.blocks.get(&Height(1)).map_or(Height(1), |range| range.end)
     }
+}
 
-    pub fn encode_record(&self) -> io::Result<Vec<u8>> {
+impl BorshSerialize for Progress {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let gaps = [&self.gaps.blocks, &self.gaps.outputs].map(|heights| heights.iter().cloned().collect());
-        borsh::to_vec::<EncodedProgress>(&(self.last_block, gaps))
+        EncodedProgress::serialize(&(self.last_block, gaps), writer)
     }
+}
 
-    pub fn decode_record(bytes: &[u8]) -> io::Result<Self> {
-        let (last_block, gaps): EncodedProgress = borsh::from_slice(bytes)?;
+impl BorshDeserialize for Progress {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (last_block, gaps) = EncodedProgress::deserialize_reader(reader)?;
         let [blocks, outputs] = gaps.map(FromIterator::from_iter);
         Ok(Self { last_block, gaps: Gaps { blocks, outputs } })
     }

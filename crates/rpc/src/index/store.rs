@@ -1,185 +1,191 @@
-//! The disk part of the index: an LSM tree that is written only by bulk ingestion.
+//! The disk part of the index: immutable runs, and a manifest that lists them together with the progress.
 //!
-//! Ingestion is atomic, so the progress record always matches the entries.
-//! Compaction drops the entries of pruned blocks, at no cost in writes.
+//! Replacing the manifest is the only commit, so the progress always matches the entries. Runs of adjacent heights
+//! are merged on other threads, and retention deletes whole runs.
 
-use std::fs;
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
 
-use jonquil_types::Height;
-use lsm_tree::compaction::Leveled;
-use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
-use lsm_tree::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Cache, DescriptorTable, Guard, SeqNo};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{Height, Timestamp, encode_value, hash_parts};
 
-use super::accounts::AccountKey;
-use super::directory::remove_indexes;
+use super::directory::{remove_indexes, remove_path};
 use super::progress::Progress;
-use super::tree::{StoreResult, catch_panic, open_tree};
-use super::{Key, Location, Run};
+use super::run::{Run, RunDescriptor, RunDirectory, RunFile, StoredRun};
 
-/// Part of the name of the tree's directory. An index of another version is deleted and rebuilt.
-const FORMAT_VERSION: u32 = 4;
-/// A tag is the first byte of a key. This one is the whole key of the [`Progress`].
-const PROGRESS_TAG: u8 = 1;
-/// Followed by a [`Key`]. The value is `height << INDEX_BITS | index`.
-const TRANSACTION_TAG: u8 = 2;
-/// Followed by an [`AccountKey`] and a height. The value is empty.
-const ACCOUNT_TAG: u8 = 3;
-const CACHE_BYTES: u64 = 4 << 20;
-const DATA_BLOCK_BYTES: u32 = 16 << 10;
-const MAX_OPEN_FILES: usize = 64;
-/// Keys are random, so each compaction of level 0 rewrites all of level 1, whose size is the product of these.
-const COMPACTION_RUN_COUNT: u8 = 16;
-const TABLE_BYTES: u64 = 16 << 20;
-const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
+/// Part of the name of the store's directory. An index of another version is deleted and rebuilt.
+const FORMAT_VERSION: u32 = 5;
+const MANIFEST_NAME: &str = "manifest";
+/// At 20,000 transactions a second, the runs of the three levels span 10 seconds, 8 minutes and 6 hours.
+pub const MERGE_FAN_IN: usize = 48;
+const MAX_MERGE_COUNT: usize = 2;
+/// Added to the nice value of the writer. All validators merge at the same height, so a merge must use only the time
+/// that blocks leave.
+#[cfg(target_os = "linux")]
+const MERGE_NICE_INCREMENT: i32 = 5;
+
+/// In ascending order of the first height.
+pub type RunList = Arc<[Arc<StoredRun>]>;
 
 pub struct Store {
-    tree: AnyTree,
-    filter: RetentionFilter,
+    directory: Arc<RunDirectory>,
+    pub progress: Progress,
+    pub runs: RunList,
+    next_number: u64,
+    /// By the level of the inputs, so that a long merge does not delay the short ones.
+    merges: [Option<Merge>; MAX_MERGE_COUNT],
 }
 
-/// Drops the entries below the height that it holds.
-#[derive(Clone, Default)]
-struct RetentionFilter(Arc<AtomicU64>);
-
-fn decode_integer(bytes: &[u8]) -> u64 {
-    bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte))
+struct Merge {
+    input_numbers: BTreeSet<u64>,
+    thread: JoinHandle<io::Result<StoredRun>>,
 }
 
-/// Little-endian, without the trailing zero bytes.
-fn encode_integer(value: u64) -> lsm_tree::UserValue {
-    value.to_le_bytes()[..8 - value.leading_zeros() as usize / 8].into()
-}
-
-fn encode_key(tag: u8, key: u128) -> [u8; 17] {
-    let mut bytes = [tag; 17];
-    bytes[1..].copy_from_slice(&key.to_be_bytes());
-    bytes
-}
-
-fn combine_account_key(key: AccountKey, height: Height) -> u128 {
-    u128::from(key) << 64 | u128::from(height.0)
-}
-
-fn decode_account_height(key: &[u8]) -> Height {
-    Height(key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)))
-}
-
-fn decode_location(value: &[u8]) -> Location {
-    let value = decode_integer(value);
-    Location { height: Height(value >> INDEX_BITS), index: (value % (1 << INDEX_BITS)) as u32 }
-}
-
-impl Factory for RetentionFilter {
-    fn name(&self) -> &str {
-        "retention"
-    }
-
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
-    }
-}
-
-impl CompactionFilter for RetentionFilter {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let height = match item.key().first() {
-            Some(&TRANSACTION_TAG) => decode_location(&item.value()?).height,
-            Some(&ACCOUNT_TAG) => decode_account_height(item.key()),
-            _ => return Ok(Verdict::Keep),
-        };
-        // No tombstone is needed, since another version of the key has the same height.
-        Ok(if height.0 < self.0.load(Ordering::Relaxed) { Verdict::Destroy } else { Verdict::Keep })
+fn read_manifest(path: &Path) -> io::Result<(Progress, Vec<RunDescriptor>)> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Default::default()),
+        bytes => match bytes?.split_first_chunk() {
+            Some((digest, content)) if *digest == hash_parts(&[content]).0 => borsh::from_slice(content),
+            _ => Err(io::Error::other("the manifest does not match its digest")),
+        },
     }
 }
 
 impl Store {
-    /// Opens or creates the index named `name`, and deletes the other indexes of its chain in `directory`.
-    pub fn open_directory(directory: &Path, name: &str) -> StoreResult<Self> {
-        let tree_name = format!("v{FORMAT_VERSION}-{name}");
-        fs::create_dir_all(directory)?;
-        remove_indexes(directory, name, Some(&tree_name))?;
-        let filter = RetentionFilter::default();
-        // Lookups are rare beside inserts, so filters would cost more than they save. Nothing that
-        // grows with the history stays in memory.
-        let tree = open_tree(&directory.join(tree_name), |config| {
-            config
-                .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
-                .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
-                .with_compaction_filter_factory(Some(Arc::new(filter.clone())))
-                .filter_policy(FilterPolicy::disabled())
-                .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
-                .index_block_pinning_policy(PinningPolicy::disabled())
-                .index_block_partitioning_policy(PartitioningPolicy::all(true))
-        })?;
-        Ok(Self { tree, filter })
+    /// Opens or creates the index named `name`, and deletes the other indexes of its chain in `parent_directory`.
+    pub fn open_directory(parent_directory: &Path, name: &str) -> io::Result<Self> {
+        let directory_name = format!("v{FORMAT_VERSION}-{name}");
+        let path = parent_directory.join(&directory_name);
+        fs::create_dir_all(&path)?;
+        remove_indexes(parent_directory, name, Some(&directory_name))?;
+        let (progress, descriptors) = read_manifest(&path.join(MANIFEST_NAME))?;
+        let next_number = descriptors.iter().map(|descriptor| descriptor.number + 1).max().unwrap_or(0);
+        let directory = Arc::new(RunDirectory { path, is_closed: false.into() });
+        let open_run = |descriptor: RunDescriptor| {
+            Arc::new(StoredRun { file: RunFile::new(directory.clone(), descriptor.number, true), descriptor })
+        };
+        let runs: RunList = descriptors.into_iter().map(open_run).collect();
+        let mut missing_paths = BTreeSet::from_iter(runs.iter().map(|run| run.file.get_path()));
+        for entry in fs::read_dir(&directory.path)? {
+            let path = entry?.path();
+            if !missing_paths.remove(&path) && !path.ends_with(MANIFEST_NAME) {
+                remove_path(&path)?;
+            }
+        }
+        if let Some(path) = missing_paths.first() {
+            return Err(io::Error::other(format!("{} is missing", path.display())));
+        }
+        Ok(Self { directory, progress, runs, next_number, merges: Default::default() })
     }
 
-    fn read_value(&self, key: &[u8]) -> StoreResult<Option<lsm_tree::UserValue>> {
-        catch_panic(|| Ok(self.tree.get(key, SeqNo::MAX)?))
+    /// Returns the start of the earliest validity window that may not have ended at the newest stored block. A follower
+    /// keeps the keys of the runs from this time on in memory, and they are not merged, so that a start loads no others.
+    pub fn get_recent_time(&self) -> Timestamp {
+        self.runs.iter().map(|run| run.get_period().last_time).max().unwrap_or_default() - MAX_VALIDITY_WINDOW
     }
 
-    pub fn read_progress(&self) -> StoreResult<Progress> {
-        let Some(value) = self.read_value(&[PROGRESS_TAG])? else { return Ok(Progress::default()) };
-        Ok(Progress::decode_record(&value)?)
+    fn create_file(&mut self) -> RunFile {
+        self.next_number += 1;
+        RunFile::new(self.directory.clone(), self.next_number - 1, false)
     }
 
-    pub fn read_location(&self, key: Key) -> StoreResult<Option<Location>> {
-        Ok(self.read_value(&encode_key(TRANSACTION_TAG, key))?.map(|value| decode_location(&value)))
+    /// Stores `new_runs` together with `progress`, and deletes the runs below its retained height.
+    pub fn write_runs(&mut self, new_runs: &[Run], progress: &Progress) -> io::Result<()> {
+        let mut runs = self.runs.to_vec();
+        for (run, period) in new_runs.iter().filter_map(|run| Some((run, run.period?))) {
+            runs.push(Arc::new(self.create_file().write_run(run, period)?));
+        }
+        runs.retain(|run| run.get_period().last_height >= progress.get_retained_height());
+        self.write_manifest(runs, progress.clone())
     }
 
-    pub fn read_account_height(
-        &self,
-        key: AccountKey,
-        heights: RangeInclusive<Height>,
-    ) -> StoreResult<Option<Height>> {
-        let encode_bound = |height: &Height| encode_key(ACCOUNT_TAG, combine_account_key(key, *height));
-        catch_panic(|| {
-            let keys = encode_bound(heights.start())..=encode_bound(heights.end());
-            let entry = self.tree.range(keys, SeqNo::MAX, None).next();
-            entry.map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
-        })
-    }
-
-    /// Stores `run` together with `progress`. Later compactions drop the entries below its retained height.
-    pub fn write_run(&self, run: &Run, progress: &Progress) -> StoreResult<()> {
-        let retained_height = progress.get_retained_height();
-        // A backfill lowers the height. It rises only once the gap that this causes is durable.
-        self.filter.0.fetch_min(retained_height.0, Ordering::Relaxed);
-        catch_panic(|| self.ingest_run(run, progress))?;
-        self.filter.0.store(retained_height.0, Ordering::Relaxed);
+    pub fn write_manifest(&mut self, mut runs: Vec<Arc<StoredRun>>, progress: Progress) -> io::Result<()> {
+        runs.sort_by_key(|run| run.get_period().first_height);
+        let content = encode_value(&(&progress, Vec::from_iter(runs.iter().map(|run| &run.descriptor))));
+        let (path, directory) = (self.directory.path.join(MANIFEST_NAME), File::open(&self.directory.path)?);
+        let mut file = File::create(path.with_extension("tmp"))?;
+        file.write_all(&[&hash_parts(&[&content]).0[..], &content].concat())?;
+        file.sync_data()?;
+        // The names of the new runs must be durable before the manifest is.
+        directory.sync_all()?;
+        fs::rename(path.with_extension("tmp"), path)?;
+        runs.iter().for_each(|run| run.file.is_listed.store(true, Ordering::Relaxed));
+        directory.sync_all()?;
+        let numbers = BTreeSet::from_iter(runs.iter().map(|run| run.descriptor.number));
+        for run in self.runs.iter().filter(|run| !numbers.contains(&run.descriptor.number)) {
+            run.file.is_listed.store(false, Ordering::Relaxed);
+        }
+        (self.runs, self.progress) = (runs.into(), progress);
         Ok(())
     }
 
-    /// Runs the compaction that is due, if any. A lookup keeps the tables that it reads.
-    pub fn compact_tables(&self) -> StoreResult<()> {
-        let strategy =
-            Leveled::default().with_l0_threshold(COMPACTION_RUN_COUNT).with_table_target_size(TABLE_BYTES);
-        catch_panic(|| Ok(self.tree.compact(Arc::new(strategy), SeqNo::MAX)?))
+    /// Commits the finished merges and starts those that are due, without waiting. Returns whether `runs` has changed.
+    pub fn poll_merges(&mut self) -> io::Result<bool> {
+        let mut has_changed = false;
+        for level in 0..MAX_MERGE_COUNT {
+            if let Some(Merge { input_numbers, thread }) =
+                self.merges[level].take_if(|it| it.thread.is_finished())
+            {
+                let merged = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+                let others = self.runs.iter().filter(|run| !input_numbers.contains(&run.descriptor.number));
+                self.write_manifest(
+                    others.cloned().chain([Arc::new(merged)]).collect(),
+                    self.progress.clone(),
+                )?;
+                has_changed = true;
+            }
+            if self.merges[level].is_none()
+                && let Some(inputs) = self.select_inputs(level as u8)
+            {
+                let (file, input_numbers) =
+                    (self.create_file(), inputs.iter().map(|run| run.descriptor.number).collect());
+                let thread = std::thread::Builder::new().name("rpc-index-merge".into()).spawn(move || {
+                    // Only on Linux does the nice value belong to the thread.
+                    #[cfg(target_os = "linux")]
+                    let _ = rustix::process::nice(MERGE_NICE_INCREMENT);
+                    file.merge_runs(&inputs, level as u8 + 1)
+                })?;
+                self.merges[level] = Some(Merge { input_numbers, thread });
+            }
+        }
+        Ok(has_changed)
     }
 
-    fn ingest_run(&self, run: &Run, progress: &Progress) -> StoreResult<()> {
-        let mut ingestion = self.tree.ingestion()?;
-        ingestion.write([PROGRESS_TAG], progress.encode_record()?)?;
-        let mut locations: Vec<_> = run.locations.iter().map(|(key, location)| (*key, *location)).collect();
-        locations.sort_unstable_by_key(|(key, _)| *key);
-        for (key, Location { height, index }) in locations {
-            let value = encode_integer(height.0 << INDEX_BITS | u64::from(index));
-            ingestion.write(encode_key(TRANSACTION_TAG, key), value)?;
+    #[cfg(test)]
+    pub fn is_merging(&self) -> bool {
+        self.merges.iter().any(Option::is_some)
+    }
+
+    /// Returns `MERGE_FAN_IN` runs of `level` with no heights between them, except those of lower levels. The period of
+    /// a merged run thus stays short, also while a rebuild or a backfill adds runs far from the newest.
+    fn select_inputs(&self, level: u8) -> Option<Vec<Arc<StoredRun>>> {
+        let (recent_time, mut inputs, mut last_height) = (self.get_recent_time(), Vec::new(), Height(0));
+        for run in self
+            .runs
+            .iter()
+            .filter(|run| run.descriptor.level <= level && run.get_period().last_time < recent_time)
+        {
+            if run.get_period().first_height > last_height + 1 {
+                inputs.clear();
+            }
+            last_height = last_height.max(run.get_period().last_height);
+            inputs.extend((run.descriptor.level == level).then(|| run.clone()));
+            if inputs.len() == MERGE_FAN_IN {
+                return Some(inputs);
+            }
         }
-        let mut account_keys = Vec::new();
-        for (height, keys) in &run.accounts {
-            account_keys.extend(keys.iter().map(|key| combine_account_key(*key, *height)));
-        }
-        account_keys.sort_unstable();
-        // A block that was read again from the log is in the run twice.
-        account_keys.dedup();
-        for key in account_keys {
-            ingestion.write(encode_key(ACCOUNT_TAG, key), [])?;
-        }
-        Ok(ingestion.finish()?)
+        None
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.directory.is_closed.store(true, Ordering::Relaxed);
+        self.merges.iter_mut().filter_map(Option::take).for_each(|merge| _ = merge.thread.join());
     }
 }

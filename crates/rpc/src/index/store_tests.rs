@@ -1,36 +1,71 @@
-//! Damage to any byte of the store gives an error or the right answer.
+//! The store gives the right answer or an error, and its cost does not grow with the history.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use jonquil_types::{BlockId, Height};
+use jonquil_types::{BlockId, Height, Timestamp, TransactionId, hash_value};
 use rustix::io::Errno;
 
 use super::progress::Progress;
-use super::store::Store;
-use super::tree::{StoreError, StoreResult, catch_panic, is_panic_caught};
-use super::{Gaps, Location, Run};
+use super::recent::RecentKeys;
+use super::store::{MERGE_FAN_IN, Store};
+use super::*;
 
 const NAME: &str = "test";
+const ALL_TIMES: RangeInclusive<Timestamp> = Timestamp(0)..=Timestamp(u64::MAX);
 
-fn build_progress(height: Height) -> Progress {
-    Progress { last_block: Some((height, BlockId([7; 32]))), gaps: Gaps::default() }
+fn build_progress(height: u64) -> Progress {
+    Progress { last_block: Some((Height(height), BlockId([7; 32]))), gaps: Gaps::default() }
 }
 
-/// Writes one transaction and one account, whose keys equal `height`.
-fn write_height(store: &Store, height: Height) -> StoreResult<()> {
-    let locations = [(height.0.into(), Location { height, index: 1 })].into_iter().collect();
-    let run = Run { locations, accounts: vec![(height, vec![height.0])] };
-    store.write_run(&run, &build_progress(height))?;
-    store.compact_tables()
+fn build_id(height: u64, index: u32) -> TransactionId {
+    TransactionId(hash_value("id", &(height, index)).0)
 }
 
-fn assert_content(store: &Store, last_height: Height) -> StoreResult<()> {
-    assert_eq!(store.read_progress()?, build_progress(last_height));
-    for height in (1..=last_height.0).map(Height) {
-        assert_eq!(store.read_account_height(height.0, Height(1)..=last_height)?, Some(height));
-        assert_eq!(store.read_location(height.0.into())?, Some(Location { height, index: 1 }));
+/// Blocks are 100 s apart.
+fn get_time(height: u64) -> Timestamp {
+    Timestamp(height * 100_000_000)
+}
+
+/// Writes a run of one block, which names account 1.
+fn write_block(store: &mut Store, height: u64, ids: &[TransactionId]) -> io::Result<()> {
+    let (mut run, outline) = (Run::default(), Some(height.to_le_bytes().to_vec()));
+    run.insert_block(IndexedBlock {
+        height: Height(height),
+        time: get_time(height),
+        ids,
+        accounts: vec![1],
+        outline,
+    });
+    store.write_runs(&[run], &build_progress(height))
+}
+
+fn write_height(store: &mut Store, height: u64, id_count: u32) -> io::Result<()> {
+    write_block(store, height, &Vec::from_iter((0..id_count).map(|index| build_id(height, index))))
+}
+
+fn finish_merges(store: &mut Store) -> io::Result<()> {
+    while store.poll_merges()? || store.is_merging() {
+        std::thread::yield_now();
     }
+    Ok(())
+}
+
+fn assert_height(store: &Store, height: u64, indexes: impl Iterator<Item = u32>) -> io::Result<()> {
+    let times = get_time(height)..=get_time(height);
+    let runs = Vec::from_iter(store.runs.iter().filter(|run| run.get_period().overlaps_times(&times)));
+    let [run] = runs[..] else { panic!("{} runs overlap height {height}", runs.len()) };
+    for index in indexes {
+        assert_eq!(
+            run.read_locations(get_key(&build_id(height, index)))?,
+            [Location { height: Height(height), index }]
+        );
+        assert_eq!(run.read_locations(get_key(&build_id(0, index)))?, []);
+    }
+    assert_eq!(run.read_account_height(1, Height(height))?, Some(Height(height)));
+    assert_eq!(run.read_account_height(0, Height(height))?, None);
+    assert_eq!(run.read_outline(Height(height))?, Some(height.to_le_bytes().to_vec()));
     Ok(())
 }
 
@@ -41,75 +76,170 @@ fn read_files(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     }
 }
 
+/// Thousands of fsyncs would take minutes on a busy disk.
+fn create_store() -> (tempfile::TempDir, Store) {
+    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let store = Store::open_directory(directory.path(), NAME).unwrap();
+    (directory, store)
+}
+
+fn build_index(store: &Store) -> TransactionIndex {
+    let recent_keys = RecentKeys::default().follow_store(store, true).unwrap();
+    let indexed_height = store.progress.get_last_height();
+    let live_heights = indexed_height + 1..indexed_height + 1;
+    let memory = Memory {
+        stored_runs: store.runs.clone(),
+        recent_keys,
+        indexed_height,
+        live_heights,
+        ..Memory::default()
+    };
+    TransactionIndex { memory: memory.into(), ..TransactionIndex::default() }
+}
+
 #[test]
 fn flipped_bit_or_lost_file_never_gives_a_wrong_answer() {
-    let directory = tempfile::tempdir().unwrap();
-    let open_store = || Store::open_directory(directory.path(), NAME);
-    for height in [1, 2] {
-        write_height(&open_store().unwrap(), Height(height)).unwrap();
-    }
-    let check_store = || assert_content(&open_store()?, Height(2));
-    check_store().unwrap();
-    for (path, bytes) in read_files(directory.path()) {
-        let mut error_count = 0;
+    let (directory, mut store) = create_store();
+    (1..=2).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    drop(store);
+    let check_store = || {
+        let store = Store::open_directory(directory.path(), NAME)?;
+        (1..=store.progress.get_last_height().0)
+            .try_for_each(|height| assert_height(&store, height, 0..1))?;
+        io::Result::Ok(store.progress.clone())
+    };
+    let files = read_files(directory.path());
+    for (path, bytes) in &files {
+        assert_eq!(check_store().unwrap(), build_progress(2));
         for offset in 0..bytes.len() {
             let mut damaged = bytes.clone();
             damaged[offset] ^= 1 << (offset % 8);
-            fs::write(&path, damaged).unwrap();
-            error_count += usize::from(check_store().is_err_and(|error| !error.is_transient()));
+            fs::write(path, damaged).unwrap();
+            assert!(check_store().is_err_and(|error| !is_transient(&error)), "offset {offset} of {path:?}");
         }
-        assert!(error_count > bytes.len() / 2, "{path:?} has {error_count} detected flips");
-        fs::remove_file(&path).unwrap();
-        assert!(check_store().is_err(), "the loss of {path:?} is not detected");
-        fs::write(&path, bytes).unwrap();
-        check_store().unwrap();
+        fs::remove_file(path).unwrap();
+        assert_eq!(
+            check_store().unwrap_or_default(),
+            Progress::default(),
+            "the loss of {path:?} is not detected"
+        );
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
 }
 
 #[test]
-fn compaction_reports_a_damaged_table_and_otherwise_keeps_the_retained_entries() {
-    const LAST_HEIGHT: u64 = 40;
-    for is_damaged in [false, true] {
-        let directory = tempfile::tempdir().unwrap();
-        let store = Store::open_directory(directory.path(), NAME).unwrap();
-        let list_tables = || {
-            let files = read_files(directory.path()).into_iter();
-            files.filter(|(path, _)| path.parent().unwrap().ends_with("tables"))
-        };
-        (0..=3).for_each(|height| write_height(&store, Height(height)).unwrap());
-        for (path, mut bytes) in list_tables().filter(|_| is_damaged) {
-            bytes[40] ^= 1;
-            fs::write(path, bytes).unwrap();
-        }
-        let result = (4..=LAST_HEIGHT).try_for_each(|height| write_height(&store, Height(height)));
-        assert_eq!(result.is_err(), is_damaged);
-        if !is_damaged {
-            assert!(list_tables().count() < 20, "the replaced tables are not deleted");
-            assert_content(&store, Height(LAST_HEIGHT)).unwrap();
-            assert_eq!(
-                store.read_account_height(0, Height(0)..=Height(0)).unwrap(),
-                None,
-                "height 0 is not retained"
-            );
-        }
+fn tables_of_every_depth_have_exactly_their_entries() {
+    let (_directory, mut store) = create_store();
+    for (height, id_count) in (1..).zip([0, 255, 256, 257, 512, 32_768, 32_769, 65_536]) {
+        write_height(&mut store, height, id_count).unwrap();
+        assert_height(&store, height, (0..id_count).step_by(1 + id_count as usize / 600)).unwrap();
+        assert_eq!(store.runs.last().unwrap().read_short_keys().unwrap().len(), id_count as usize);
     }
 }
 
 #[test]
-fn panic_of_the_library_is_damage() {
-    let directory = tempfile::tempdir().unwrap();
-    write_height(&Store::open_directory(directory.path(), NAME).unwrap(), Height(1)).unwrap();
-    let tree_directory = fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path();
-    fs::create_dir(tree_directory.join("tables/99")).unwrap();
-    assert!(matches!(Store::open_directory(directory.path(), NAME), Err(StoreError::Panic)));
-    assert!(catch_panic(|| Ok(is_panic_caught())).unwrap() && !is_panic_caught());
+fn each_entry_is_written_at_most_three_times() {
+    let (directory, mut store) = create_store();
+    let (last_height, mut run_sizes) = ((MERGE_FAN_IN * (MERGE_FAN_IN + 1) + 2) as u64, BTreeMap::new());
+    for height in 1..=last_height {
+        write_height(&mut store, height, 20).unwrap();
+        while {
+            run_sizes.extend(store.runs.iter().map(|run| (run.descriptor.number, run.descriptor.byte_count)));
+            store.poll_merges().unwrap() || store.is_merging()
+        } {
+            std::thread::yield_now();
+        }
+    }
+    assert_eq!(Vec::from_iter(store.runs.iter().map(|run| run.descriptor.level)), [2, 1, 0, 0]);
+    assert_eq!(read_files(directory.path()).len(), 5, "the merged runs are not deleted");
+    let stored_bytes: u64 = store.runs.iter().map(|run| run.descriptor.byte_count).sum();
+    assert!(run_sizes.values().sum::<u64>() <= 3 * stored_bytes);
+    (1..=last_height).for_each(|height| assert_height(&store, height, 0..2).unwrap());
 }
 
 #[test]
-fn exhausted_resource_is_transient_also_when_a_library_has_wrapped_its_error() {
+fn merge_reports_a_damaged_run_and_spans_no_gap() {
+    let (_directory, mut store) = create_store();
+    let fan_in = MERGE_FAN_IN as u64;
+    for height in (2..=fan_in).chain(1000..1000 + fan_in) {
+        write_height(&mut store, height, 1).unwrap();
+    }
+    finish_merges(&mut store).unwrap();
+    assert!(store.runs.iter().all(|run| run.descriptor.level == 0));
+    fs::write(store.runs[3].file.get_path(), [0; 100]).unwrap();
+    write_height(&mut store, 1, 1).unwrap();
+    assert!(finish_merges(&mut store).is_err());
+}
+
+#[test]
+fn blocked_merge_does_not_block_ingestion() {
+    let (_directory, mut store) = create_store();
+    let fan_in = MERGE_FAN_IN as u64;
+    (1..=fan_in + 2).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    // Opening a FIFO blocks until it has a writer.
+    let path = store.runs[0].file.get_path();
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    for height in fan_in + 3..3 * fan_in {
+        assert!(!store.poll_merges().unwrap() && store.is_merging());
+        write_height(&mut store, height, 1).unwrap();
+        assert_height(&store, height, 0..1).unwrap();
+    }
+    fs::write(path, []).unwrap();
+}
+
+#[test]
+fn submission_reads_no_run_and_lookup_only_those_of_its_window() {
+    let (_directory, mut store) = create_store();
+    (1..=5).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    let index = build_index(&store);
+    for position in [0, 2, 3, 4] {
+        fs::remove_file(store.runs[position].file.get_path()).unwrap();
+    }
+    assert!(matches!(index.search_window(&build_id(4, 0), get_time(4)), WindowSearch::Found));
+    assert!(matches!(index.search_window(&build_id(4, 1), get_time(4)), WindowSearch::Absent(Height(5))));
+    assert!(matches!(index.search_window(&build_id(3, 0), get_time(3)), WindowSearch::Ended));
+    let find_height = |position, times| {
+        index
+            .find_location(&build_id(2, position), &times, &(Height(1)..=Height(5)), |it| Ok(Some(it.height)))
+    };
+    assert_eq!(find_height(0, get_time(2)..=get_time(2)).unwrap(), Some(Height(2)));
+    assert_eq!(find_height(1, get_time(2)..=get_time(2)).unwrap(), None);
+    assert!(find_height(1, ALL_TIMES).is_err());
+}
+
+#[test]
+fn colliding_id_hides_no_transaction() {
+    let (_directory, mut store) = create_store();
+    let mut ids = [build_id(1, 0); 300];
+    ids.iter_mut().zip(0u16..).for_each(|(id, index)| id.0[8..10].copy_from_slice(&index.to_le_bytes()));
+    write_block(&mut store, 1, &ids).unwrap();
+    let index = build_index(&store);
+    for id in &ids {
+        let check_location = |location: Location| Ok((ids[location.index as usize] == *id).then_some(()));
+        assert!(
+            index.find_location(id, &ALL_TIMES, &(Height(1)..=Height(1)), check_location).unwrap().is_some()
+        );
+    }
+}
+
+#[test]
+fn retention_deletes_whole_runs_after_their_last_lookup() {
+    let (directory, mut store) = create_store();
+    (1..=3).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    let (runs, mut progress) = (store.runs.clone(), build_progress(3));
+    progress.gaps.add_missing_blocks(Height(1)..Height(3));
+    store.write_runs(&[], &progress).unwrap();
+    assert_eq!(runs[0].read_short_keys().unwrap().len(), 1);
+    drop(runs);
+    assert_eq!(read_files(directory.path()).len(), 2);
+    assert_height(&store, 3, 0..1).unwrap();
+}
+
+#[test]
+fn exhausted_resource_is_transient() {
     for code in [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM] {
-        assert!(StoreError::from(io::Error::from(code)).is_transient(), "{code}");
-        assert!(StoreError::from(io::Error::new(code.kind(), "at a path")).is_transient(), "wrapped {code}");
+        assert!(is_transient(&code.into()), "{code}");
     }
-    assert!(!StoreError::from(io::Error::from(Errno::IO)).is_transient());
+    assert!(!is_transient(&Errno::IO.into()));
 }

@@ -1,5 +1,6 @@
-//! The thread that writes the index to the disk, compacts it, and rebuilds what it lacks from the block log.
+//! The thread that writes the index to the disk, starts its merges, and rebuilds what it lacks from the block log.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,20 +10,16 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{BlockId, ChainId, Height};
+use jonquil_types::{BlockId, BlockOutline, ChainId, Height, encode_value};
 
 use super::directory::{ACCOUNTS_SUFFIX, remove_indexes};
 use super::gaps::find_stored_height;
 use super::progress::Progress;
 use super::store::Store;
-use super::tree::{StoreResult, catch_panic};
-use super::{AccountTable, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex};
+use super::{AccountTable, IndexedBlock, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex};
 use crate::{Backend, BackendError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// All validators compact at the same height, so a compaction must use only the time that blocks leave.
-#[cfg(target_os = "linux")]
-const NICE_VALUE: i32 = 15;
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Stops the writer thread. Entries that are only in memory are rebuilt at the next start.
@@ -36,6 +33,7 @@ struct Writer {
     backend: Arc<dyn Backend>,
     directory: PathBuf,
     name: String,
+    store: Option<Store>,
     start_height: Height,
     /// The indexed height when the last run was frozen.
     stored_height: Height,
@@ -57,18 +55,14 @@ impl TransactionIndex {
         backend: Arc<dyn Backend>,
     ) -> std::io::Result<(Arc<Self>, IndexWriter)> {
         let memory = Memory { live_heights: start_height + 1..start_height + 1, ..Memory::default() };
-        let index = Arc::new(Self {
-            has_accounts,
-            memory: memory.into(),
-            store: None.into(),
-            is_damaged: false.into(),
-        });
+        let index = Arc::new(Self { has_accounts, memory: memory.into(), is_damaged: false.into() });
         let directory = directory.to_owned();
         let writer = Writer {
             index: index.clone(),
             backend,
             directory,
             name: format!("{chain_id}{}", if has_accounts { ACCOUNTS_SUFFIX } else { "" }),
+            store: None,
             start_height,
             stored_height: Height(0),
             progress: Progress::default(),
@@ -76,13 +70,21 @@ impl TransactionIndex {
             retry_height: Height(0),
         };
         let (stop_signal, receiver) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("rpc-index".into()).spawn(move || {
-            // Only on Linux does the nice value belong to the thread. At the normal one the index still works.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(NICE_VALUE);
-            writer.run_loop(&receiver)
-        })?;
+        let thread =
+            std::thread::Builder::new().name("rpc-index".into()).spawn(move || writer.run_loop(&receiver))?;
         Ok((index, IndexWriter { stop_signal, thread }))
+    }
+
+    /// Makes lookups use the present runs of `store`.
+    fn publish_runs(&self, store: &Store, is_follower: bool) -> io::Result<()> {
+        let old_keys = self.memory.read().recent_keys.clone();
+        let recent_keys = old_keys.follow_store(store, is_follower)?;
+        let mut memory = self.memory.write();
+        memory.recent_keys = recent_keys;
+        let old_runs = std::mem::replace(&mut memory.stored_runs, store.runs.clone());
+        // The files are deleted after the lock is released.
+        drop((memory, old_runs));
+        Ok(())
     }
 }
 
@@ -115,52 +117,50 @@ impl Writer {
     }
 
     /// Returns whether more work may be ready.
-    fn run_step(&mut self) -> StoreResult<bool> {
+    fn run_step(&mut self) -> io::Result<bool> {
         let index = self.index.clone();
         if index.is_damaged.load(Ordering::Relaxed) {
             self.close_store();
             remove_indexes(&self.directory, &self.name, None)?;
             index.is_damaged.store(false, Ordering::Relaxed);
         }
-        if index.store.read().is_none() {
+        if self.store.is_none() {
             self.open_store()?;
         }
         let has_retried = self.retry_unreadable_block();
         let has_progressed =
             self.index_recent_block() || self.index_stored_block() || self.index_backfilled_block();
-        index.store.read().iter().try_for_each(|store| self.write_run(store))?;
+        self.update_store()?;
         Ok(has_progressed || has_retried)
     }
 
     /// Withdraws the claim to every height, because its entries may be in the store.
-    fn close_store(&self) {
-        let mut guard = self.index.store.write();
-        let Some(store) = guard.take() else { return };
+    fn close_store(&mut self) {
+        let Some(_store) = self.store.take() else { return };
         let mut memory = self.index.memory.write();
         let next_height = memory.live_heights.end;
         memory.clear_live_heights(next_height);
         memory.indexed_height = Height(0);
-        drop((memory, guard));
-        let _ = catch_panic(|| {
-            drop(store);
-            Ok(())
-        });
+        (memory.stored_runs, memory.recent_keys) = Default::default();
     }
 
-    fn open_store(&mut self) -> StoreResult<()> {
-        let store = Store::open_directory(&self.directory, &self.name)?;
-        self.progress = store.read_progress()?;
+    fn open_store(&mut self) -> io::Result<()> {
+        let mut store = Store::open_directory(&self.directory, &self.name)?;
+        self.progress = store.progress.clone();
         if let Some((height, id)) = self.progress.last_block
             && self.read_block_id(height) != Some(id)
         {
             tracing::info!(%height, "the block log lacks the last block of the transaction index; rebuilding it");
-            // The entries may stay, because a lookup checks each against its block.
             self.progress = Progress::default();
+            // Entries may stay, because a lookup checks each against its block. The merged runs would double the size.
+            let unmerged_runs = store.runs.iter().filter(|run| run.descriptor.level == 0).cloned().collect();
+            store.write_manifest(unmerged_runs, Progress::default())?;
         }
         self.stored_height = self.start_height.min(self.progress.get_last_height());
         let mut gaps = self.progress.gaps.clone();
         gaps.remove_heights(self.stored_height + 1..Height(u64::MAX));
-        *self.index.store.write() = Some(store);
+        self.index.publish_runs(&store, self.backend.is_forwarding())?;
+        self.store = Some(store);
         let mut memory = self.index.memory.write();
         memory.gaps = gaps;
         memory.advance_height(self.stored_height);
@@ -171,30 +171,34 @@ impl Writer {
         Some(self.backend.read_block(height).ok()??.block.get_id())
     }
 
-    /// Writes the memory entries if there are enough, or if the last write failed.
-    fn write_run(&mut self, store: &Store) -> StoreResult<()> {
+    /// Writes the memory entries if there are enough or if the last write failed, and continues the merges.
+    fn update_store(&mut self) -> io::Result<()> {
         let frozen = self.index.memory.read().frozen.clone();
-        let Some(run) = frozen.or_else(|| self.freeze_run()) else { return Ok(()) };
-        store.write_run(&run, &self.progress)?;
-        self.index.memory.write().frozen = None;
-        drop(run);
-        store.compact_tables()
+        let (frozen, is_follower) = (frozen.or_else(|| self.freeze_runs()), self.backend.is_forwarding());
+        let Some(store) = &mut self.store else { return Ok(()) };
+        if let Some(runs) = frozen {
+            store.write_runs(&*runs, &self.progress)?;
+            self.index.publish_runs(store, is_follower)?;
+            self.index.memory.write().frozen = None;
+        }
+        if store.poll_merges()? { self.index.publish_runs(store, is_follower) } else { Ok(()) }
     }
 
     /// Freezes the memory entries if there are enough, and sets the progress that they complete.
-    fn freeze_run(&mut self) -> Option<Arc<Run>> {
+    fn freeze_runs(&mut self) -> Option<Arc<[Run; 2]>> {
         let lowest_height = self.backend.get_lowest_height();
         let mut guard = self.index.memory.write();
         let memory = &mut *guard;
-        if memory.active.locations.len() < RUN_ENTRY_COUNT
+        if memory.active.locations.len() + memory.rebuilt.locations.len() < RUN_ENTRY_COUNT
             && memory.indexed_height < self.stored_height + RUN_BLOCK_COUNT
         {
             return None;
         }
         // Reserved now, so that the map is not rehashed on the confirmation path.
-        let locations = HashMap::with_capacity(memory.active.locations.len().min(RUN_ENTRY_COUNT));
-        let run = Arc::new(std::mem::replace(&mut memory.active, Run { locations, accounts: Vec::new() }));
-        (memory.frozen, memory.frozen_height) = (Some(run.clone()), memory.live_heights.end - 1);
+        let locations = HashMap::with_capacity(memory.active.locations.len().min(2 * RUN_ENTRY_COUNT));
+        let active = std::mem::replace(&mut memory.active, Run { locations, ..Run::default() });
+        let runs = Arc::new([active, std::mem::take(&mut memory.rebuilt)]);
+        (memory.frozen, memory.frozen_height) = (Some(runs.clone()), memory.live_heights.end - 1);
         self.stored_height = memory.indexed_height;
         memory.gaps.add_missing_blocks(Height(1)..lowest_height.min(self.stored_height + 1));
         let gaps = memory.gaps.clone();
@@ -205,7 +209,7 @@ impl Writer {
         let last_height = self.backend.find_block_height(self.stored_height.min(readable_height));
         self.progress =
             Progress { last_block: self.read_block_id(last_height).map(|id| (last_height, id)), gaps };
-        Some(run)
+        Some(runs)
     }
 
     /// Extends the live heights downward until they span a validity window. A follower needs only that much to
@@ -268,16 +272,28 @@ impl Writer {
     /// Returns whether the block log has a block at `height`.
     fn index_block(&self, height: Height) -> Result<bool, BackendError> {
         let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
-        let ids = stored.block.get_transactions().iter().map(|item| item.get_id());
+        let ids = Vec::from_iter(stored.block.get_transactions().iter().map(|item| item.get_id()));
+        let receipts = stored.output.as_ref().map(|output| &output.receipts);
+        let outline =
+            receipts.filter(|receipts| BlockOutline::is_useful(&stored.block, receipts)).map(|receipts| {
+                encode_value(&BlockOutline::new(&stored.block, receipts, &receipts.build_tree(&stored.block)))
+            });
         let accounts = if self.index.has_accounts {
             AccountTable::new(&stored.block).list_keys(stored.output.as_deref())
         } else {
             Vec::new()
         };
+        let time = stored.block.get_header().time;
+        let block = IndexedBlock { height, time, ids: &ids, accounts, outline };
         let mut memory = self.index.memory.write();
-        memory.insert_ids(height, ids, accounts);
-        if height + 1 == memory.live_heights.start {
-            let time = stored.block.get_header().time;
+        if height + 1 != memory.live_heights.start {
+            memory.rebuilt.insert_block(block);
+        } else {
+            // A backfill that directly precedes the live heights extends them too.
+            let is_recent = memory
+                .live_times
+                .is_none_or(|(first_time, last_time)| last_time - first_time < MAX_VALIDITY_WINDOW);
+            if is_recent { &mut memory.active } else { &mut memory.rebuilt }.insert_block(block);
             memory.live_heights.start = height;
             memory.live_times.get_or_insert((time, time)).0 = time;
             memory.advance_height(Height(0));

@@ -189,9 +189,10 @@ impl Submissions {
                 Ok(candidate) => candidates
                     .push(Candidate { predecessor: predecessors.get(index).copied().flatten(), ..candidate }),
                 Err(resend) => {
-                    let build_index_error = || {
-                        ErrorKind::NodeBehind
-                            .with_message("this node has not indexed the window of the transaction")
+                    let build_index_error = || match resend.refusal {
+                        Refusal::NodeBehind => ErrorKind::NodeBehind
+                            .with_message("this node has not indexed the window of the transaction"),
+                        refusal => refusal.to_error(),
                     };
                     results[index] =
                         Some(Err(self.get_phase_refusal().map_or_else(build_index_error, Refusal::to_error)));
@@ -227,6 +228,10 @@ impl Submissions {
             // The engine may accept the transaction long before it answers the whole call.
             None => self.tip.get_dispatched_height(),
             Some(WindowSearch::Absent(height)) => height,
+            Some(WindowSearch::Ended) => {
+                let refusal = self.get_phase_refusal().unwrap_or(AdmissionError::Expired.into());
+                return Err(PossibleResend { index, transaction, refusal, is_indexed: false });
+            }
             Some(search) => {
                 let refusal = self.get_phase_refusal().unwrap_or(Refusal::NodeBehind);
                 let is_indexed = matches!(search, WindowSearch::Found);

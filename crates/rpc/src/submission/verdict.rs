@@ -94,7 +94,11 @@ impl Submissions {
         } else {
             self.blocks.begin_lookup(height)
         };
-        let ids = subjects.iter().map(Subject::get_id).collect();
+        let get_search_key = |subject: &Subject| {
+            let (valid_from, expires_at) = subject.get_bounds();
+            (subject.get_id(), valid_from..=expires_at.unwrap_or(Timestamp(u64::MAX)))
+        };
+        let ids = subjects.iter().map(get_search_key).collect();
         let heights = earliest_height.clone().unwrap_or_default()..=height;
         let inclusions = self.blocks.find_inclusions(ids, heights, priority).await;
         let history_start = self.blocks.read_history_start(earliest_height, priority).await;

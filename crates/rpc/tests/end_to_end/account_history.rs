@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use jonquil_client::{AccountEntry, Client, ClientError, ErrorKind};
 use jonquil_exchange::Operation;
-use jonquil_rpc::index::TransactionIndex;
+use jonquil_rpc::index::{IndexedBlock, TransactionIndex};
 use jonquil_types::{Address, Height, TransactionId, hash_value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -140,26 +140,42 @@ async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
 async fn the_index_drops_the_entries_of_pruned_blocks() {
     let chain = Chain::new(1);
     let node = chain.start_node().await;
-    (0..10).for_each(|_| _ = chain.commit_block(Vec::new()));
-    node.backend.block_log.lock().retain(|height, _| height.0 >= 10);
+    chain.commit_block(Vec::new());
     let (directory, chain_id) = (node.directory.path().join("pruned"), chain.genesis.compute_chain_id());
     let (index, writer) =
         TransactionIndex::start_writer(&directory, chain_id, true, Height(0), node.backend.clone()).unwrap();
     let build_id = |height: u64| TransactionId(hash_value("id", &height).0);
-    let (address, mut heights) = (get_address(1), 1..);
+    let address = get_address(1);
     let account_key = u64::from_be_bytes(address.0[..8].try_into().unwrap());
-    // Each step adds blocks until enough runs are written for a compaction.
-    wait_until(async || {
-        heights.by_ref().take(200).for_each(|height| {
-            index.insert_block(Height(height), Default::default(), &[build_id(height)], vec![account_key])
-        });
-        index.find_location(&build_id(9), &(Height(0)..=Height(0))).0.is_none()
-    })
-    .await;
-    assert_eq!(index.find_location(&build_id(10), &(Height(0)..=Height(0))).0.unwrap().height, Height(10));
+    let insert_height = |height| {
+        let (ids, accounts) = (&[build_id(height)], vec![account_key]);
+        index.insert_block(IndexedBlock {
+            height: Height(height),
+            time: Default::default(),
+            ids,
+            accounts,
+            outline: None,
+        })
+    };
+    let find_height = |height| {
+        let times = Default::default()..=Default::default();
+        index
+            .find_location(&build_id(height), &times, &(Height(0)..=Height(0)), |it| Ok(Some(it.height)))
+            .unwrap()
+    };
+    // A run has 2,000 blocks, and the write of the second deletes the first.
+    (1..=2000).for_each(insert_height);
+    let run_path = directory.join(format!("v5-{chain_id}-accounts/0.run"));
+    wait_until(async || run_path.with_file_name("manifest").exists()).await;
+    assert_eq!(find_height(2000), Some(Height(2000)));
+    let (_, stored) = node.backend.block_log.lock().pop_first().unwrap();
+    node.backend.block_log.lock().insert(Height(2001), stored);
+    (2001..=4000).for_each(insert_height);
+    wait_until(async || find_height(2000).is_none() && !run_path.exists()).await;
+    assert_eq!(find_height(2001), Some(Height(2001)));
     assert_eq!(
-        [9, 10].map(|height| index.find_account_height(address, Height(height))),
-        [None, Some(Height(10))]
+        [2000, 2001].map(|height| index.find_account_height(address, Height(height))),
+        [None, Some(Height(2001))]
     );
     writer.stop_thread();
 }

@@ -9,7 +9,7 @@ use jonquil_types::{Height, Timestamp, Transaction};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::index_rebuild::iter_written_trees;
+use crate::index_rebuild::iter_written_stores;
 use crate::mock_chain::*;
 use crate::outdated_nodes::fetch_verdict;
 
@@ -21,15 +21,15 @@ fn commit_empty_blocks(chain: &Chain, block_count: u64) {
     (0..block_count).for_each(|_| _ = chain.commit_block(Vec::new()));
 }
 
-/// Returns the directory of the tree of `node`, once that has a run.
+/// Returns the directory of the store of `node`, once that has a run.
 async fn wait_for_run(node: &Node) -> PathBuf {
-    let mut tree = None;
+    let mut store = None;
     wait_until(async || {
-        tree = iter_written_trees(node.directory.path()).next();
-        tree.is_some()
+        store = iter_written_stores(node.directory.path()).next();
+        store.is_some()
     })
     .await;
-    tree.unwrap()
+    store.unwrap()
 }
 
 async fn wait_for_confirmation(node: &Node, transaction: &Transaction) {
@@ -49,30 +49,28 @@ async fn a_retried_write_claims_no_block_that_was_backfilled_after_the_first_att
     commit_empty_blocks(&chain, BLOCK_COUNT);
     chain.set_first_stored_height(Height(2));
     let node = chain.start_node().await;
-    let tree = wait_for_run(&node).await;
-    // A stop ends the compaction, so the version that follows belongs to the second run.
+    let store = wait_for_run(&node).await;
     let node = chain.restart_node(node.stop_server().await, 0, TIP).await;
     assert_eq!(
         fetch_verdict(&node, "getTransaction", json!({"id": payment.get_id()})).await,
         "HistoryPruned"
     );
-    let pointer = fs::read(tree.join("current")).unwrap();
-    let manifest_path = tree.join(format!("v{}", u64::from_le_bytes(*pointer.first_chunk().unwrap()) + 1));
-    // Each write of that version fails with `ENOSPC`.
-    symlink("/dev/full", &manifest_path).unwrap();
-    let count_tables = || fs::read_dir(tree.join("tables")).unwrap().count();
-    let table_count = count_tables();
+    let (manifest, temporary_path) = (fs::read(store.join("manifest")).unwrap(), store.join("manifest.tmp"));
+    // Each write of the next manifest fails with `ENOSPC`.
+    symlink("/dev/full", &temporary_path).unwrap();
+    let get_change_time = || store.metadata().unwrap().modified().unwrap();
+    fs::File::open(&store).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     commit_empty_blocks(&chain, BLOCK_COUNT);
     wait_until(async || {
         chain.commit_block(Vec::new());
-        count_tables() > table_count
+        get_change_time() > std::time::UNIX_EPOCH
     })
     .await;
     let CommittedBlock { block, certificate, output, .. } = chain.get_block(Height(1));
     node.backend.block_log.lock().insert(Height(1), StoredBlock { block, certificate, output: Some(output) });
     wait_for_confirmation(&node, &payment).await;
-    fs::remove_file(manifest_path).unwrap();
-    wait_until(async || fs::read(tree.join("current")).unwrap() != pointer).await;
+    fs::remove_file(temporary_path).unwrap();
+    wait_until(async || fs::read(store.join("manifest")).unwrap() != manifest).await;
 
     chain.set_first_stored_height(Height(1));
     let node = chain.restart_node(node.stop_server().await, 0, TIP).await;
@@ -105,11 +103,11 @@ async fn the_index_of_another_history_is_rebuilt() {
     let (other_chain, chain) = (Chain::new(1), Chain::new(1));
     commit_empty_blocks(&other_chain, BLOCK_COUNT);
     let node = other_chain.start_node().await;
-    let tree = wait_for_run(&node).await;
+    let store = wait_for_run(&node).await;
     let directory = node.stop_server().await;
     // A network that is created again from the same genesis has the same chain ID.
     let [other_id, id] = [&other_chain, &chain].map(|chain| chain.genesis.compute_chain_id().to_string());
-    fs::rename(&tree, tree.to_str().unwrap().replace(&other_id, &id)).unwrap();
+    fs::rename(&store, store.to_str().unwrap().replace(&other_id, &id)).unwrap();
 
     let payment = chain.sign_transfer(1);
     chain.set_block_time(Some(payment.get_window().valid_from));
@@ -125,15 +123,15 @@ async fn a_start_deletes_only_indexes_from_a_linked_directory() {
     chain.commit_block(vec![payment.clone()]);
     let (directory, shared_directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     symlink(shared_directory.path(), directory.path().join("index")).unwrap();
-    let old_tree = shared_directory.path().join(format!("v3-{}", chain.genesis.compute_chain_id()));
+    let old_store = shared_directory.path().join(format!("v3-{}", chain.genesis.compute_chain_id()));
     let other_paths =
         ["backup", "lock", "version", "v3-other"].map(|name| shared_directory.path().join(name));
-    for path in other_paths.iter().chain([&old_tree]) {
+    for path in other_paths.iter().chain([&old_store]) {
         fs::write(path, "content").unwrap();
     }
     wait_for_confirmation(&chain.restart_node(directory, 0, TIP).await, &payment).await;
     assert_eq!(other_paths.map(|path| path.exists()), [true; 4]);
-    assert!(!old_tree.exists());
+    assert!(!old_store.exists());
 }
 
 #[tokio::test]

@@ -18,16 +18,17 @@ fn iter_entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Yields the trees of the index in the `directory` of a node that have a complete run.
-pub fn iter_written_trees(directory: &Path) -> impl Iterator<Item = PathBuf> {
-    // A run writes version 1 of the tree, and the compaction that follows it replaces that with version 2.
-    let has_run = |tree: &PathBuf| ["v1", "v2"].iter().any(|name| tree.join(name).exists());
-    iter_entries(directory.join("index")).filter(has_run)
+/// Yields the stores of the index in the `directory` of a node that have a complete run.
+pub fn iter_written_stores(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    iter_entries(directory.join("index")).filter(|store| store.join("manifest").exists())
 }
 
-/// Returns the tables of the index in the `directory` of a node, once a run is complete.
+/// Returns the files of the runs with entries in the `directory` of a node, once one is complete.
 fn list_tables(directory: &Path) -> Vec<PathBuf> {
-    iter_written_trees(directory).flat_map(|tree| iter_entries(tree.join("tables"))).collect()
+    let has_entries = |path: &PathBuf| {
+        path.extension() == Some("run".as_ref()) && path.metadata().is_ok_and(|it| it.len() > 0)
+    };
+    iter_written_stores(directory).flat_map(iter_entries).filter(has_entries).collect()
 }
 
 async fn wait_for_confirmation(node: &Node, transaction: &Transaction) {
@@ -54,11 +55,13 @@ async fn damage_at_a_read_and_a_failed_write_each_start_a_rebuild() {
 
     let table = list_tables(node.directory.path()).remove(0);
     let mut damaged_bytes = fs::read(&table).unwrap();
-    damaged_bytes[40] ^= 1;
+    damaged_bytes[4] ^= 1;
     fs::write(&table, &damaged_bytes).unwrap();
     wait_until(async || {
         wait_for_confirmation(&node, &payment).await;
-        fs::read(&table).is_ok_and(|bytes| bytes != damaged_bytes)
+        list_tables(node.directory.path())
+            .iter()
+            .any(|path| fs::read(path).is_ok_and(|bytes| bytes != damaged_bytes))
     })
     .await;
     wait_for_run().await;

@@ -16,6 +16,7 @@ mod history;
 mod huge_blocks;
 mod index_coverage;
 mod index_rebuild;
+mod large_block_history;
 mod load_balancers;
 mod lost_replies;
 mod lying_nodes;

@@ -414,6 +414,31 @@ impl MockBackend {
     }
 }
 
+struct Encodings([Vec<u8>; 2]);
+
+impl EncodedCommit for Encodings {
+    fn read_block_bytes(&self, range: std::ops::Range<u32>) -> Option<Vec<u8>> {
+        self.0[0].get(range.start as usize..range.end as usize).map(Vec::from)
+    }
+
+    fn read_receipt_bytes(&self, range: std::ops::Range<u32>) -> Option<Vec<u8>> {
+        self.0[1].get(range.start as usize..range.end as usize).map(Vec::from)
+    }
+}
+
+fn encode_commit(
+    stored: &StoredBlock,
+    is_damaged: bool,
+) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
+    let (header, output) = (stored.block.get_header().clone(), stored.output.as_ref()?);
+    let mut encodings = [encode_value(&stored.block), encode_value(&output.receipts)];
+    encodings[0].iter_mut().step_by(499).for_each(|byte| *byte ^= u8::from(is_damaged));
+    Some((
+        CertifiedHeader { header, result: output.result, certificate: stored.certificate.clone() },
+        Box::new(Encodings(encodings)),
+    ))
+}
+
 impl Backend for MockBackend {
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         self.submitted_ids.lock().extend(transactions.iter().map(Transaction::get_id));
@@ -515,6 +540,12 @@ impl Backend for MockBackend {
             return Err(std::io::Error::other("the block is damaged").into());
         }
         Ok(self.block_log.lock().get(&height).cloned())
+    }
+
+    fn open_commit(&self, height: Height) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
+        let is_damaged =
+            self.chain.ledger.lock().damaged_heights.as_ref().is_some_and(|it| it.contains(&height));
+        encode_commit(self.block_log.lock().get(&height)?, is_damaged)
     }
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {

@@ -6,15 +6,13 @@ use jonquil_types::Height;
 use rangemap::RangeSet;
 
 use super::BlockReader;
-use super::segment::is_backfilled;
-use crate::error::{StorageResult, skip_file_fault};
 
 /// An eviction also drops what the kernel has read ahead.
 const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
 /// Small commits are evicted after about this many bytes, or the same pages would be read again and again.
 const EVICTION_INTERVAL_BYTES: usize = 256 << 10;
 
-fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
+pub(super) fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
     let ranges = heights.iter().take_while(|range| range.start <= limit);
     ranges.last().map_or(Height(0), |range| limit.min(range.end - 1))
 }
@@ -57,23 +55,6 @@ impl BlockReader {
     pub fn count_missing_heights(&self, first_height: Height, last_height: Height) -> u64 {
         let heights = first_height..first_height.max(last_height + 1);
         self.catalog.read().available_heights.gaps(&heights).map(|gap| gap.end.0 - gap.start.0).sum()
-    }
-
-    /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It reads the last commit
-    /// record of each, which takes too long for a start. It also finds the damage that an earlier process knew of.
-    pub fn probe_segments(&self) -> StorageResult<()> {
-        let sealed = self.catalog.read().sealed.clone();
-        for range in sealed {
-            let height = if is_backfilled(range.sequence) { range.first_height } else { range.last_height };
-            let opened = skip_file_fault(self.open_commit(range, None, height))?;
-            if opened.is_none_or(|(_, commit)| commit.result.is_none()) {
-                // Another segment may have a copy.
-                for height in range.first_height.0..=range.last_height.0 {
-                    self.verify_commit(Height(height));
-                }
-            }
-        }
-        self.verify_marked_segments()
     }
 
     /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it

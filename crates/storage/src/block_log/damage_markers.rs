@@ -4,6 +4,7 @@
 use jonquil_types::Height;
 
 use super::BlockReader;
+use super::segment::GroupId;
 use crate::error::{IoContext, StorageResult};
 use crate::frame::remove_file;
 
@@ -15,7 +16,7 @@ impl BlockReader {
     /// because it must not fail a read, and the next damaged height repeats the attempt.
     pub(super) fn mark_damaged_segments(&self, height: Height) {
         let mut marked_sequences = self.marked_sequences.lock();
-        for (range, _) in self.locate_copies(height) {
+        for (range, _) in self.locate_copies(height).unwrap_or_default() {
             if marked_sequences.contains(&range.sequence) {
                 continue;
             }
@@ -39,7 +40,8 @@ impl BlockReader {
             names => names?,
         };
         for sequence in names.iter().filter_map(|name| name.parse().ok()) {
-            let range = self.catalog.read().iter_ranges().find(|range| range.sequence == sequence);
+            self.load_group(GroupId::for_sequence(sequence))?;
+            let range = self.catalog.read().find_segment(sequence);
             let heights = range.into_iter().flat_map(|range| range.iter_heights());
             heights.clone().for_each(|height| _ = self.verify_commit(height));
             let mut marked_sequences = self.marked_sequences.lock();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use jonquil_types::{Height, encode_value};
+use jonquil_types::{CertifiedHeader, EncodedCommit, Height, encode_value};
 
 use super::BlockReader;
 use super::record::RecordPrefix;
@@ -62,7 +62,42 @@ impl CommitExtents {
     }
 }
 
+/// The offsets of the values of two records.
+struct OpenCommit {
+    log: FrameReader,
+    block_offset: u64,
+    receipts_offset: u64,
+}
+
+impl EncodedCommit for OpenCommit {
+    fn read_block_bytes(&self, range: Range<u32>) -> Option<Vec<u8>> {
+        self.log.read_range(self.block_offset + u64::from(range.start), range.len() as u64).ok()
+    }
+
+    fn read_receipt_bytes(&self, range: Range<u32>) -> Option<Vec<u8>> {
+        self.log.read_range(self.receipts_offset + u64::from(range.start), range.len() as u64).ok()
+    }
+}
+
 impl BlockReader {
+    /// Verifies only the header, so the caller must verify the bytes that it reads. Returns `None` without receipts.
+    pub fn open_encoded_commit(
+        &self,
+        height: Height,
+    ) -> StorageResult<Option<(CertifiedHeader, Box<dyn EncodedCommit>)>> {
+        self.without_read_ahead().read_newest_copy(height, |log, commit| {
+            let Some(receipts_offset) = commit.receipts_offset else { return Ok(None) };
+            // All records of a segment have prefixes of one size.
+            let value_start = HEADER_BYTES + RecordPrefix::read_unchecked(log, HEADER_BYTES)?.1;
+            let log = FrameReader::open_frames(&*self.disk, log.get_path(), LOG_FORMAT)?;
+            log.disable_read_ahead();
+            let (block_offset, receipts_offset) =
+                (commit.body_offset + value_start, receipts_offset + value_start);
+            let source: Box<dyn EncodedCommit> = Box::new(OpenCommit { log, block_offset, receipts_offset });
+            Ok(commit.into_certified_header().map(|certified| (certified, source)))
+        })
+    }
+
     /// Verifies the checksums of the commit at `height`. Returns `None` if its block or receipts are not stored.
     pub fn locate_commit(&self, height: Height) -> StorageResult<Option<CommitExtents>> {
         let output = self.read_newest_copy(height, |log, commit| {

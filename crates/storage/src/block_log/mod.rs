@@ -6,17 +6,16 @@
 
 mod availability;
 mod backfill;
+mod catalog;
 mod damage_markers;
 mod extents;
+mod groups;
 mod reader;
 mod record;
 mod reindex;
 mod scan;
 mod segment;
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use jonquil_types::{Block, BlockId, BlockRecord, CertifiedBlock, ExecutionOutput, Height};
@@ -24,17 +23,16 @@ use parking_lot::RwLock;
 
 pub use self::backfill::BackfillWriter;
 pub use self::extents::CommitExtents;
+use self::groups::{LogListing, list_log};
+pub use self::groups::{measure_unsealed_bytes, remove_segments_below};
 pub use self::reader::BlockReader;
 use self::reader::Catalog;
 use self::record::{RecordKind, SegmentTag, read_record, read_retagged_payload};
 pub use self::segment::StoredCommit;
-use self::segment::{
-    DIRECTORY, FIRST_BACKFILL_SEQUENCE, SegmentRange, UndecidedBody, UnsealedSegment, append_commit_records,
-    format_log_path, is_backfilled, open_log, parse_log_name,
-};
+use self::segment::{UndecidedBody, UnsealedSegment, append_commit_records, format_log_path, open_log};
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult, discard_damage};
-use crate::frame::{FrameWriter, prepare_directory};
+use crate::frame::FrameWriter;
 
 /// This is also about the most that a start scans.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
@@ -57,40 +55,28 @@ pub struct BlockLog {
 impl BlockLog {
     /// Opens or creates the log. All that is readable afterwards is durable.
     pub fn open_log(disk: Arc<dyn Disk>, segment_bytes: u64) -> StorageResult<Self> {
-        let names = prepare_directory(&*disk, DIRECTORY)?;
-        let mut sequences: BTreeSet<u64> = names.iter().filter_map(|name| parse_log_name(name)).collect();
-        let indexed: Vec<_> = names.iter().filter_map(|name| SegmentRange::parse_index_name(name)).collect();
-        let used: BTreeSet<u64> =
-            sequences.iter().copied().chain(indexed.iter().map(|range| range.sequence)).collect();
-        let (mut sealed, orphans): (Vec<_>, Vec<_>) =
-            indexed.into_iter().partition(|range| sequences.contains(&range.sequence));
-        orphans.iter().try_for_each(|range| range.remove_files(&*disk))?;
-        // Files that were copied over an older copy. Retention would delete the log by the shorter index.
-        sealed.sort_by_key(|range| {
-            (range.sequence, Reverse(range.last_height.0.saturating_sub(range.first_height.0)))
-        });
-        let segments = sealed.chunk_by(|left, right| left.sequence == right.sequence);
-        segments.flat_map(|ranges| &ranges[1..]).try_for_each(|range| range.remove_index(&*disk))?;
-        sealed.dedup_by_key(|range| range.sequence);
-        for range in &sealed {
-            sequences.remove(&range.sequence);
-        }
-        let unsealed: Vec<_> = sequences
+        let LogListing {
+            mut sealed,
+            unsealed_sequences,
+            next_sequences: [next_sequence, next_backfill_sequence],
+        } = list_log(&*disk)?;
+        let unsealed: Vec<_> = unsealed_sequences
             .into_iter()
             .map(|sequence| recover_segment(&*disk, sequence))
             .collect::<Result<_, _>>()?;
-        let find_next_sequence =
-            |range: Range<u64>| used.range(range.clone()).next_back().map_or(range.start, |last| last + 1);
-        let next_sequence = find_next_sequence(0..FIRST_BACKFILL_SEQUENCE);
-        let next_backfill_sequence = find_next_sequence(FIRST_BACKFILL_SEQUENCE..u64::MAX);
         let (writer, active) = start_segment(&*disk, next_sequence, &unsealed)?;
         for segment in &unsealed {
-            sealed.extend(segment.seal_files(&*disk)?);
+            segment.seal_files(&*disk)?.into_iter().for_each(|range| sealed.insert_segment(range));
         }
-        sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
         let catalog = Arc::new(RwLock::new(Catalog::new(sealed, active)));
-        let reader =
-            BlockReader { disk, catalog, failed_indexes: Arc::default(), marked_sequences: Arc::default() };
+        let reader = BlockReader {
+            disk,
+            catalog,
+            failed_indexes: Arc::default(),
+            marked_sequences: Arc::default(),
+            group_lock: Arc::default(),
+            reads_ahead: true,
+        };
         for height in unsealed.iter().flat_map(UnsealedSegment::iter_lost_heights) {
             reader.verify_commit(height);
         }
@@ -205,32 +191,10 @@ impl BlockLog {
         let range = previous.seal_files(disk)?;
         (self.writer, self.has_outputs) = (writer, None);
         let mut catalog = self.reader.catalog.write();
-        catalog.sealed.extend(range);
+        range.into_iter().for_each(|range| catalog.sealed.insert_segment(range));
         (catalog.active, catalog.is_active_damaged) = (active, false);
         Ok(())
     }
-}
-
-/// Deletes the sealed segments that lie wholly below `height` from a log that is not open, and returns
-/// their number. Unlike `BlockLog::open_log`, it needs no free space.
-pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<usize> {
-    let names = prepare_directory(disk, DIRECTORY)?;
-    let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
-    let (mut removed, kept): (Vec<_>, Vec<_>) = ranges.partition(|range| range.last_height < height);
-    // Files that were copied over an older copy leave a second, shorter index.
-    let kept_sequences = BTreeSet::from_iter(kept.iter().map(|range| range.sequence));
-    removed.retain(|range| !kept_sequences.contains(&range.sequence));
-    removed.iter().try_for_each(|range| range.remove_files(disk))?;
-    Ok(BTreeSet::from_iter(removed.iter().map(|range| range.sequence)).len())
-}
-
-/// Returns the size of the largest segment without an index, which `BlockLog::open_log` copies.
-pub fn measure_unsealed_bytes(disk: &dyn Disk) -> StorageResult<u64> {
-    let names = prepare_directory(disk, DIRECTORY)?;
-    let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
-    let sealed = BTreeSet::from_iter(ranges.map(|range| range.sequence));
-    let mut unsealed = names.iter().filter_map(|name| parse_log_name(name)).filter(|it| !sealed.contains(it));
-    unsealed.try_fold(0, |size, sequence| Ok(size.max(open_log(disk, sequence)?.get_size())))
 }
 
 /// Makes a segment that has no index durable, and scans it.

@@ -1,7 +1,7 @@
-//! Lookup by height and deletion of old segments, from any thread.
+//! Lookup by height, from any thread.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -12,17 +12,18 @@ use jonquil_types::{
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
+use super::availability::find_included_height;
+use super::catalog::SealedSegments;
 use super::record::{RecordPrefix, read_record};
 use super::reindex::FailedIndex;
-use super::segment::{SegmentRange, StoredCommit, UnsealedSegment, format_log_path, is_backfilled, open_log};
+use super::segment::{GroupId, SegmentRange, StoredCommit, UnsealedSegment, format_log_path, open_log};
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult};
 use crate::frame::FrameReader;
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// The backfilled segments, then the live ones in ascending order of sequence. Ranges overlap where heights were written again.
-    pub sealed: Vec<SegmentRange>,
+    pub sealed: SealedSegments,
     pub active: UnsealedSegment,
     /// The end of this node's chain, or 0. A start may leave stored commits above it.
     pub last_height: Height,
@@ -48,12 +49,15 @@ pub struct BlockReader {
     pub(super) failed_indexes: Arc<Mutex<BTreeMap<u64, FailedIndex>>>,
     /// The segments whose damage marker this process has written. It is locked before `catalog`.
     pub(super) marked_sequences: Arc<Mutex<BTreeSet<u64>>>,
+    /// Held while a group is listed or the catalog file is written. It is locked directly before `catalog`.
+    pub(super) group_lock: Arc<Mutex<()>>,
+    pub(super) reads_ahead: bool,
 }
 
 impl Catalog {
-    pub fn new(sealed: Vec<SegmentRange>, active: UnsealedSegment) -> Self {
-        let ranges = sealed.iter().copied().chain(active.get_range());
-        let available_heights: RangeSet<_> = ranges.filter_map(SegmentRange::to_heights).collect();
+    /// `active` has no commit yet.
+    pub fn new(sealed: SealedSegments, active: UnsealedSegment) -> Self {
+        let available_heights = sealed.heights.clone();
         let catalog = Self {
             sealed,
             active,
@@ -61,10 +65,7 @@ impl Catalog {
             available_heights,
             ..Self::default()
         };
-        Self {
-            last_height: catalog.find_last_range().map_or(Height(0), |range| range.last_height),
-            ..catalog
-        }
+        Self { last_height: catalog.find_last_height(), ..catalog }
     }
 
     pub fn add_commit(&mut self, height: Height, offset: u64, has_output: bool) {
@@ -77,28 +78,49 @@ impl Catalog {
     }
 
     pub fn add_backfilled_segment(&mut self, range: SegmentRange, has_outputs: bool) {
-        self.sealed.insert(0, range);
+        self.sealed.insert_segment(range);
         self.block_heights.extend(range.to_heights());
         self.available_heights.extend(range.to_heights().filter(|_| has_outputs));
     }
 
+    pub fn remove_heights(&mut self, heights: Range<Height>) {
+        self.available_heights.remove(heights.clone());
+        self.block_heights.remove(heights.clone());
+        self.unreadable_heights.remove(heights);
+    }
+
+    /// Finds no segment of a group that was never listed.
+    pub fn find_segment(&self, sequence: u64) -> Option<SegmentRange> {
+        self.active
+            .get_range()
+            .filter(|range| range.sequence == sequence)
+            .or_else(|| self.sealed.find_segment(sequence))
+    }
+
     pub fn has_segment(&self, sequence: u64) -> bool {
-        self.iter_ranges().any(|range| range.sequence == sequence)
+        self.find_segment(sequence).is_some()
     }
 
-    /// Yields the newest segment first.
-    pub fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
-        self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
-    }
-
-    /// Returns the newest live segment. A backfilled one ends above it only after a start at a lower height.
-    fn find_last_range(&self) -> Option<SegmentRange> {
-        let backfilled = self.sealed.iter().take_while(|range| is_backfilled(range.sequence)).copied();
-        backfilled.chain(self.iter_ranges().next()).max_by_key(|range| range.last_height)
+    /// Returns the end of the newest live segment. A backfilled one ends above it only after a start at a lower height.
+    fn find_last_height(&self) -> Height {
+        let (backfilled, live): (Vec<_>, Vec<_>) =
+            self.sealed.groups.iter().partition(|(id, _)| id.is_backfilled());
+        let find_newest =
+            |id: GroupId| self.sealed.get_segments(id).iter().max_by_key(|range| range.sequence);
+        let live_height =
+            live.iter().rev().find_map(|(id, _)| find_newest(**id)).map(|range| range.last_height);
+        let backfilled_heights =
+            backfilled.iter().filter_map(|(_, group)| Some(group.heights.last()?.end - 1));
+        backfilled_heights.chain(live_height).max().unwrap_or_default()
     }
 }
 
 impl BlockReader {
+    /// Returns a handle that reads no more from the disk than it is asked for.
+    pub fn without_read_ahead(&self) -> Self {
+        Self { reads_ahead: false, ..self.clone() }
+    }
+
     /// Returns the height of the commit that was written last, or that of a later `BlockLog::set_last_height`.
     pub fn get_last_height(&self) -> Option<Height> {
         Some(self.catalog.read().last_height).filter(|height| *height > Height(0))
@@ -107,25 +129,30 @@ impl BlockReader {
     /// Returns the lowest height from which every block up to the last height is stored.
     pub fn get_earliest_height(&self) -> Option<Height> {
         let catalog = self.catalog.read();
-        let (last_height, mut ranges) = (catalog.last_height, Vec::from_iter(catalog.iter_ranges()));
-        drop(catalog);
-        ranges.sort_by_key(|range| Reverse(range.last_height));
-        let earliest_height = ranges.iter().fold(last_height + 1, |earliest, range| {
-            if range.contains_height(earliest - 1) { range.first_height } else { earliest }
-        });
-        Some(earliest_height).filter(|height| *height <= last_height)
+        let active_heights = catalog.active.get_range().and_then(SegmentRange::to_heights);
+        let find_run = |height| {
+            active_heights.as_ref().filter(|it| it.contains(&height)).or(catalog.sealed.heights.get(&height))
+        };
+        let mut earliest_height = catalog.last_height + 1;
+        while let Some(heights) = find_run(earliest_height - 1).filter(|it| it.start < earliest_height) {
+            earliest_height = heights.start;
+        }
+        Some(earliest_height).filter(|height| *height <= catalog.last_height)
     }
 
     /// Returns the lowest stored height, which may precede a gap.
     pub fn get_lowest_height(&self) -> Option<Height> {
-        self.catalog.read().iter_ranges().map(|range| range.first_height).min()
+        let catalog = self.catalog.read();
+        let sealed_height = catalog.sealed.heights.first().map(|heights| heights.start);
+        sealed_height.into_iter().chain(catalog.active.get_range().map(|range| range.first_height)).min()
     }
 
     /// Returns the highest stored height up to `height`, with or without receipts, or 0 if there is none.
     pub fn find_stored_height(&self, height: Height) -> Height {
         let catalog = self.catalog.read();
-        let ranges = catalog.iter_ranges().filter(|range| range.first_height <= height);
-        ranges.map(|range| range.last_height.min(height)).max().unwrap_or_default()
+        let active = catalog.active.get_range().filter(|range| range.first_height <= height);
+        find_included_height(&catalog.sealed.heights, height)
+            .max(active.map_or(Height(0), |range| range.last_height.min(height)))
     }
 
     /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.
@@ -183,19 +210,6 @@ impl BlockReader {
         })
     }
 
-    /// Deletes the sealed segments that lie wholly below `height`.
-    pub fn remove_blocks_below(&self, height: Height) -> StorageResult<()> {
-        let mut catalog = self.catalog.write();
-        let removed: Vec<_> = catalog.sealed.extract_if(.., |range| range.last_height < height).collect();
-        for heights in removed.iter().filter_map(|range| range.to_heights()) {
-            catalog.available_heights.remove(heights.clone());
-            catalog.block_heights.remove(heights.clone());
-            catalog.unreadable_heights.remove(heights);
-        }
-        drop(catalog);
-        removed.iter().try_for_each(|range| range.remove_files(&*self.disk))
-    }
-
     /// `read` returns `None` only for a copy without receipts. If no copy yields a value, `height` is missing.
     pub(super) fn read_newest_copy<T>(
         &self,
@@ -223,7 +237,7 @@ impl BlockReader {
         read: impl Fn(&FrameReader, StoredCommit) -> StorageResult<Option<T>>,
     ) -> StorageResult<Option<T>> {
         let mut result = Ok(None);
-        for (range, known_offset) in self.locate_copies(height) {
+        for (range, known_offset) in self.locate_copies(height)? {
             match self.open_commit(range, known_offset, height).and_then(|(log, commit)| read(&log, commit)) {
                 Ok(Some(value)) => return Ok(Some(value)),
                 Ok(None) => {}
@@ -244,12 +258,16 @@ impl BlockReader {
     }
 
     /// Returns the segments that hold `height`, with the commit offset for the active one.
-    pub(super) fn locate_copies(&self, height: Height) -> Vec<(SegmentRange, Option<u64>)> {
+    pub(super) fn locate_copies(&self, height: Height) -> StorageResult<Vec<(SegmentRange, Option<u64>)>> {
+        let ids = self.catalog.read().sealed.find_groups(height..height + 1);
+        ids.into_iter().try_for_each(|id| self.load_group(id))?;
         let catalog = self.catalog.read();
-        let active = &catalog.active;
-        let get_offset = || active.get_commit_offset(height);
-        let ranges = catalog.iter_ranges().filter(|range| range.contains_height(height));
-        ranges.map(|range| (range, (range.sequence == active.sequence).then(get_offset))).collect()
+        let active = catalog.active.get_range().filter(|range| range.contains_height(height));
+        let active = active.map(|range| (range, Some(catalog.active.get_commit_offset(height))));
+        Ok(active
+            .into_iter()
+            .chain(catalog.sealed.find_copies(height).into_iter().map(|range| (range, None)))
+            .collect())
     }
 
     pub(super) fn open_commit(
@@ -259,6 +277,9 @@ impl BlockReader {
         height: Height,
     ) -> StorageResult<(FrameReader, StoredCommit)> {
         let log = open_log(&*self.disk, range.sequence)?;
+        if !self.reads_ahead {
+            log.disable_read_ahead();
+        }
         let offset = known_offset.map_or_else(|| self.read_commit_offset(range, height), Ok)?;
         let commit: StoredCommit = read_record(&log, offset)?;
         if commit.header.height != height {

@@ -60,7 +60,9 @@ impl BlockReader {
     /// index. Returns whether it replaced one.
     pub fn rebuild_indexes(&self) -> StorageResult<bool> {
         let (mut failed_indexes, mut replaced) = (self.failed_indexes.lock(), Vec::new());
-        let sealed = self.catalog.read().sealed.clone();
+        let sealed = Vec::from_iter(
+            failed_indexes.keys().filter_map(|it| self.catalog.read().sealed.find_segment(*it)),
+        );
         for range in sealed {
             if let Some(index) = failed_indexes.get_mut(&range.sequence).filter(|index| !index.is_replaced) {
                 index.is_replaced = skip_file_fault(self.rebuild_index(range))?.is_some();

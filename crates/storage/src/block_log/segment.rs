@@ -2,7 +2,8 @@
 //!
 //! `<sequence>.log` holds the records of one run of consecutive heights and refers to no other
 //! segment. `<sequence>-<first height>-<last height>.index` seals it: one fixed-size frame per height
-//! with the offset of the commit record. The heights are in the name so that a start only lists files.
+//! with the offset of the commit record. The heights are in the name so that a listing suffices.
+//! Consecutive sequences form groups, each but the first of which has a directory of its own.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,6 +25,7 @@ pub(super) const DIRECTORY: &str = "blocks";
 pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 4 };
 /// Segments from this sequence on are backfilled: their records are in descending order of height.
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
+const GROUP_SEGMENT_COUNT: u64 = 1000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
 const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
 /// The index entry of a height whose records a scan has not found intact. No record has this offset.
@@ -46,6 +48,10 @@ pub(super) struct SegmentRange {
     pub first_height: Height,
     pub last_height: Height,
 }
+
+/// The segments of one directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct GroupId(pub u64);
 
 /// A body without a commit record.
 #[derive(Clone, Copy)]
@@ -79,8 +85,34 @@ impl StoredCommit {
     }
 }
 
+impl GroupId {
+    pub fn for_sequence(sequence: u64) -> Self {
+        Self(sequence / GROUP_SEGMENT_COUNT)
+    }
+
+    pub fn parse_directory_name(name: &str) -> Option<Self> {
+        name.parse().ok().map(Self).filter(|id| id.format_directory() == format!("{DIRECTORY}/{name}"))
+    }
+
+    pub fn get_first_sequence(self) -> u64 {
+        self.0.saturating_mul(GROUP_SEGMENT_COUNT)
+    }
+
+    pub fn is_backfilled(self) -> bool {
+        is_backfilled(self.get_first_sequence())
+    }
+
+    pub fn has_directory(self) -> bool {
+        ![0, FIRST_BACKFILL_SEQUENCE].contains(&self.get_first_sequence())
+    }
+
+    pub fn format_directory(self) -> String {
+        if self.has_directory() { format!("{DIRECTORY}/{:07}", self.0) } else { DIRECTORY.to_owned() }
+    }
+}
+
 pub(super) fn format_log_path(sequence: u64) -> String {
-    format!("{DIRECTORY}/{sequence:010}.log")
+    format!("{}/{sequence:010}.log", GroupId::for_sequence(sequence).format_directory())
 }
 
 pub(super) fn parse_log_name(name: &str) -> Option<u64> {
@@ -126,7 +158,8 @@ impl SegmentRange {
     }
 
     pub fn format_index_path(&self) -> String {
-        format!("{DIRECTORY}/{:010}-{}-{}.index", self.sequence, self.first_height, self.last_height)
+        let directory = GroupId::for_sequence(self.sequence).format_directory();
+        format!("{directory}/{:010}-{}-{}.index", self.sequence, self.first_height, self.last_height)
     }
 
     /// Returns `None` for the name of an index file that has no heights.
@@ -174,6 +207,10 @@ impl UnsealedSegment {
 
     /// Creates the log of a segment with a new tag. Its name is not yet durable.
     pub fn create_log(disk: &dyn Disk, sequence: u64) -> StorageResult<(FrameWriter, Self)> {
+        let id = GroupId::for_sequence(sequence);
+        if id.has_directory() && sequence == id.get_first_sequence() {
+            disk.create_directory(&id.format_directory()).add_context("create", &id.format_directory())?;
+        }
         let writer = FrameWriter::create_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
         Ok((writer, Self { tag: SegmentTag(disk.generate_secret()), ..Self::new(sequence) }))
     }

@@ -8,4 +8,5 @@ mod failed_sync;
 mod fixtures;
 mod forged_frames;
 mod other_files;
+mod segment_groups;
 mod vote_log;

@@ -343,7 +343,7 @@ fn log_that_is_damaged_or_of_another_key_is_saved_before_its_replacement() {
         disk.edit_file(VOTE_LOG_PATH, |bytes| original_bytes.clone_from(bytes)).unwrap();
         log.append_state(&state).and(log.append_state(&state)).unwrap();
         disk.lose_power(0);
-        let [saved_path, _] = <[String; 2]>::try_from(disk.list_files("").unwrap()).unwrap();
+        let [saved_path, _, _] = <[String; 3]>::try_from(disk.list_files("").unwrap()).unwrap();
         disk.edit_file(&saved_path, |bytes| assert_eq!(*bytes, original_bytes)).unwrap();
         assert_eq!(read_content(&disk), VoteLogContent::Intact(state));
     }

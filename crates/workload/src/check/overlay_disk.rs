@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Result, bail};
@@ -16,7 +16,8 @@ pub struct OverlayDisk {
     changes: FileSystemDisk,
     /// The files of `original` that were removed or replaced.
     hidden_paths: Mutex<BTreeSet<String>>,
-    _directory: TempDir,
+    original_root: PathBuf,
+    directory: TempDir,
     _lock_file: Option<File>,
 }
 
@@ -40,7 +41,8 @@ impl OverlayDisk {
             original: FileSystemDisk::new(root),
             changes: FileSystemDisk::new(directory.path()),
             hidden_paths: Mutex::default(),
-            _directory: directory,
+            original_root: std::path::absolute(root)?,
+            directory,
             _lock_file: lock_file,
         })
     }
@@ -84,8 +86,11 @@ impl Disk for OverlayDisk {
         Ok(names)
     }
 
-    /// Fails for a file of `original`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        if !self.is_hidden(from) {
+            std::os::unix::fs::symlink(self.original_root.join(from), self.directory.path().join(from))?;
+            self.hide_original(from);
+        }
         self.changes.rename_file(from, to).inspect(|()| self.hide_original(to))
     }
 
