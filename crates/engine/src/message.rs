@@ -7,8 +7,8 @@ use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header,
-    HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote, TileHashes, TileId,
+    BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, FrameOrder,
+    Hash, Header, HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote, TileHashes, TileId,
 };
 
 use crate::ReadClaim;
@@ -222,6 +222,24 @@ impl Message {
             }
             Self::Propagation(message) => Some(message.get_proposal()?.proposal.height),
             _ => self.get_votes().iter().map(|signed| signed.vote.height).max(),
+        }
+    }
+
+    /// What a commit or a read waits for is unordered, so that a lost packet delays it by no round trip.
+    pub fn get_order(&self) -> FrameOrder {
+        match self {
+            Self::SyncResponse(SyncResponse::ChangeProofs(_)) => FrameOrder::Barrier,
+            Self::Propagation(PropagationMessage::Fragments { .. }) => FrameOrder::Ordered,
+            Self::Votes(_)
+            | Self::RelayVote(_)
+            | Self::GroupVotes(_)
+            | Self::Certificate(_)
+            | Self::CatchUpRequest(_)
+            | Self::Gossip(_)
+            | Self::Propagation(_)
+            | Self::ReadProbe { .. }
+            | Self::ReadClaim { .. } => FrameOrder::Unordered,
+            _ => FrameOrder::Ordered,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use jonquil_engine::{Event, Message, SyncResponse, Verifier};
 use jonquil_exchange::{check_payload, classify_payload};
-use jonquil_network::FrameDecoder;
+use jonquil_network::{FrameDecoder, MAX_FRAME_BYTES};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Transaction, ValidatorIndex, encode_value, verify_transactions};
 
@@ -21,7 +21,7 @@ pub fn run_framing(input: &[u8]) -> bool {
     let remainder = stream.strip_prefix(encode_records(&frames).as_slice()).expect("frames are a prefix");
     let next_length = remainder.first_chunk().map(|header| u32::from_le_bytes(*header) as usize);
     assert!(next_length.is_none_or(|length| remainder.len() < 4 + length), "a complete frame was withheld");
-    assert_eq!(is_accepted, next_length.is_none_or(|length| length <= MAX_MESSAGE_BYTES));
+    assert_eq!(is_accepted, next_length.is_none_or(|length| length <= MAX_FRAME_BYTES));
     is_accepted
 }
 

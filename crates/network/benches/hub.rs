@@ -15,7 +15,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, unbounded};
 use jonquil_network::{FrameHandler, FrameSender, InboundPermit, Network, NetworkConfig, Peer, PeerEvent};
 use jonquil_types::testing::derive_validator_key;
-use jonquil_types::{ChainId, Channel, ValidatorIndex};
+use jonquil_types::{ChainId, Channel, FrameOrder, ValidatorIndex};
 use parking_lot::Mutex;
 
 const FRAME_BYTES: usize = 150;
@@ -38,7 +38,12 @@ impl FrameHandler for Echo {
         let due_at_us =
             i64::from_le_bytes(*frame.first_chunk().unwrap()) + self.expected_delay.as_micros() as i64;
         self.errors_us.lock().push(self.origin.elapsed().as_micros() as i64 - due_at_us);
-        sender.queue_frame(vec![from], Channel::Consensus, Bytes::copy_from_slice(frame));
+        sender.queue_frame(
+            vec![from],
+            Channel::Consensus,
+            FrameOrder::Ordered,
+            Bytes::copy_from_slice(frame),
+        );
         sender.flush_frames();
     }
 
@@ -82,6 +87,7 @@ fn measure_hub(validator_count: usize, is_delayed: bool) {
         index: ValidatorIndex(index as u16),
         public_key: derive_validator_key(0, ValidatorIndex(index as u16)).get_public_key(),
         addresses: vec![build_address(index).to_string()],
+        is_remote: false,
         emulated_delay: Duration::from_millis(if is_delayed { DELAYS_MS[index % 4] } else { 0 }),
     };
     let peers: Vec<_> = (0..validator_count).map(build_peer).collect();
@@ -102,7 +108,7 @@ fn measure_hub(validator_count: usize, is_delayed: bool) {
     for _ in 0..RUN_SECONDS * FRAMES_PER_SECOND / recipients.len() as u32 {
         let mut frame = (origin.elapsed().as_micros() as i64).to_le_bytes().to_vec();
         frame.resize(FRAME_BYTES, 0);
-        sender.queue_frame(recipients.clone(), Channel::Consensus, frame.into());
+        sender.queue_frame(recipients.clone(), Channel::Consensus, FrameOrder::Ordered, frame.into());
         sender.flush_frames();
         sleep(broadcast_interval);
     }

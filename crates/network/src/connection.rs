@@ -1,21 +1,29 @@
-//! One established connection: a non-blocking socket, its TLS state and its frames.
+//! One established connection: a non-blocking socket, its TLS state, its frames, and the datagrams beside it.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
+use jonquil_types::LinkTransport;
 use tokio::sync::mpsc;
 
 use crate::NetworkCounters;
-use crate::framing::{FrameDecoder, SendQueue};
+use crate::datagram::DatagramPath;
+use crate::framing::{FrameDecoder, SendQueue, split_frame};
+use crate::link_table::LinkSample;
+use crate::tcp_info::{TcpInfo, read_tcp_info};
 
 /// Plaintext per socket write. It bounds the ciphertext that a blocked connection holds.
 const WRITE_QUANTUM_BYTES: usize = 128 << 10;
+/// A new connection reports no fallback while its first probes may be in flight.
+const FIRST_PROBE_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Connection {
     pub(crate) socket: mio::net::TcpStream,
     tls: rustls::Connection,
     pub(crate) decoder: FrameDecoder,
     pub(crate) send_queue: SendQueue,
+    /// Set if the peer is in another region.
+    pub(crate) datagrams: Option<DatagramPath>,
     /// Readiness is edge-triggered, so it is remembered until the socket would block.
     pub(crate) is_readable: bool,
     pub(crate) is_writable: bool,
@@ -23,6 +31,8 @@ pub(crate) struct Connection {
     pub(crate) is_closing: bool,
     pub(crate) last_received_at: Instant,
     pub(crate) last_queued_at: Instant,
+    established_at: Instant,
+    sampled_tcp_info: TcpInfo,
     failure_sender: mpsc::Sender<io::Error>,
 }
 
@@ -31,6 +41,7 @@ impl Connection {
     pub(crate) fn new(
         stream: tokio_rustls::TlsStream<tokio::net::TcpStream>,
         failure_sender: mpsc::Sender<io::Error>,
+        open_datagrams: impl FnOnce(&mio::net::TcpStream, &rustls::Connection) -> io::Result<Option<DatagramPath>>,
     ) -> io::Result<Self> {
         let (socket, mut tls): (_, rustls::Connection) = match stream {
             tokio_rustls::TlsStream::Client(stream) => {
@@ -43,8 +54,10 @@ impl Connection {
             }
         };
         tls.set_buffer_limit(None);
+        let socket = mio::net::TcpStream::from_std(socket.into_std()?);
         Ok(Self {
-            socket: mio::net::TcpStream::from_std(socket.into_std()?),
+            datagrams: open_datagrams(&socket, &tls)?,
+            socket,
             tls,
             decoder: FrameDecoder::default(),
             send_queue: SendQueue::default(),
@@ -53,19 +66,18 @@ impl Connection {
             is_closing: false,
             last_received_at: Instant::now(),
             last_queued_at: Instant::now(),
+            established_at: Instant::now(),
+            sampled_tcp_info: TcpInfo::default(),
             failure_sender,
         })
     }
 
-    pub(crate) fn set_user_timeout(&self, timeout: Duration) -> io::Result<()> {
-        // The kernel takes a signed 32-bit count of milliseconds.
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&self.socket)
-            .set_tcp_user_timeout(Some(timeout.min(Duration::from_millis(i32::MAX as u64))))?;
-        Ok(())
+    pub(crate) fn has_unread_input(&self) -> bool {
+        self.is_readable || self.datagrams.as_ref().is_some_and(DatagramPath::is_readable)
     }
 
-    /// Performs one read into `buffer`, which all connections share, and passes on the completed frames.
+    /// Performs one read into `buffer`, which all connections share, handles as many bytes of datagrams, and passes on
+    /// the completed frames.
     pub(crate) fn read_frames(
         &mut self,
         buffer: &mut [u8],
@@ -73,6 +85,12 @@ impl Connection {
         counters: &NetworkCounters,
         mut handle_frame: impl FnMut(&[u8]),
     ) -> io::Result<()> {
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.read_frames(buffer.len(), &mut handle_frame);
+        }
+        if !self.is_readable {
+            return Ok(());
+        }
         // The handshake may have decrypted the first frames together with its own last byte.
         self.decode_plaintext(&mut handle_frame)?;
         let byte_count = match self.socket.read(buffer) {
@@ -108,7 +126,13 @@ impl Connection {
                 Err(error) => return Err(error),
             };
             let byte_count = plaintext.len();
-            self.decoder.decode_frames(plaintext, &mut handle_frame)?;
+            self.decoder.decode_frames(plaintext, |frame| {
+                let Some((number, content)) = split_frame(frame) else { return };
+                let numbered = number.zip(self.datagrams.as_mut());
+                if numbered.is_none_or(|(number, datagrams)| datagrams.link.accept_numbered_frame(number)) {
+                    handle_frame(content);
+                }
+            })?;
             reader.consume(byte_count);
         }
     }
@@ -143,6 +167,26 @@ impl Connection {
             true => self.send_queue.get_next_due_time(),
             false => None,
         }
+    }
+
+    pub(crate) fn take_sample(&mut self, now: Instant) -> LinkSample {
+        let info = read_tcp_info(&self.socket).unwrap_or(self.sampled_tcp_info);
+        let previous = std::mem::replace(&mut self.sampled_tcp_info, info);
+        let mut sample =
+            LinkSample { transport: LinkTransport::Tcp, round_trip: info.round_trip, ..Default::default() };
+        if let Some(DatagramPath { link, .. }) = &mut self.datagrams {
+            sample.counters = link.take_counters();
+            if link.is_unreachable() && now - self.established_at > FIRST_PROBE_DURATION {
+                sample.transport = LinkTransport::Fallback;
+            } else {
+                sample.transport = LinkTransport::Datagrams;
+                sample.round_trip = link.get_round_trip().unwrap_or(info.round_trip);
+            }
+        }
+        sample.counters.sent_packets += u64::from(info.sent_segments.wrapping_sub(previous.sent_segments));
+        sample.counters.lost_packets +=
+            u64::from(info.retransmitted_segments.wrapping_sub(previous.retransmitted_segments));
+        sample
     }
 
     pub(crate) fn close_with_error(self, error: io::Error) {

@@ -14,12 +14,13 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::datagram::DatagramSocket;
 use crate::handshake::{AcceptedConnection, Acceptor, Dialer};
 use crate::introduction::Introductions;
 use crate::mailbox::Mailbox;
 use crate::session::{MAX_ACCEPTED_CONNECTIONS, PeerEventHandler, PeerSessions, SharedState};
 use crate::tls::{PinnedKeys, TlsIdentity};
-use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat};
+use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat, describe_listen_error};
 
 /// A peer dials two channels on each of at most two addresses.
 const PENDING_HANDSHAKES_PER_PEER: usize = 4;
@@ -54,13 +55,22 @@ impl Connector {
         config: NetworkConfig,
         peers: watch::Receiver<Vec<Peer>>,
         mailboxes: [Arc<Mailbox>; 2],
+        datagram_socket: Arc<DatagramSocket>,
         counters: Arc<NetworkCounters>,
         handle_peer_event: PeerEventHandler,
     ) -> io::Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().thread_name("net-resolver").enable_all().build()?;
         let introductions = config.proofs.clone().map(Introductions::new);
-        let shared = Arc::new(SharedState { mailboxes, counters, handle_peer_event, introductions });
+        let shared = Arc::new(SharedState {
+            mailboxes,
+            datagram_socket,
+            peers: peers.clone(),
+            peer_timeout: config.transport.peer_timeout,
+            counters,
+            handle_peer_event,
+            introductions,
+        });
         runtime.block_on(spawn_tasks(config, peers, shared))?;
         Ok(Self { runtime })
     }
@@ -78,9 +88,8 @@ async fn spawn_tasks(
     mut peers: watch::Receiver<Vec<Peer>>,
     shared: Arc<SharedState>,
 ) -> io::Result<()> {
-    let listener = bind_listener(config.listen_address).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen_address))
-    })?;
+    let listener = bind_listener(config.listen_address)
+        .map_err(|error| describe_listen_error(config.listen_address, error))?;
     let (chain_id, own_key) = (config.chain_id, config.key.get_public_key());
     let identity = TlsIdentity::new(&config.key).map_err(io::Error::other)?;
     let client_keys = identity.pin_keys([]);
@@ -117,6 +126,7 @@ impl Supervisor {
             let _ = task.handle.await;
             self.router.accepted_senders.lock().remove(&index);
             task.sessions.close_session("it has left the mesh or has a new address");
+            self.shared.counters.links.remove_peer(index);
         }
         for peer in peers {
             if peer.index != own_index && !self.tasks.contains_key(&peer.index) {
@@ -130,6 +140,7 @@ impl Supervisor {
         let Peer { index, public_key, .. } = peer;
         let build_dialer = |address| Dialer::new(&self.identity, self.chain_id, (public_key, index), address);
         let dialers = peer.addresses.iter().cloned().map(build_dialer).collect::<io::Result<_>>()?;
+        self.shared.counters.links.insert_peer(&peer);
         let sessions = Arc::new(PeerSessions::new(peer, own_index < index, dialers, self.shared.clone()));
         let (sender, receiver) = mpsc::channel(MAX_ACCEPTED_CONNECTIONS);
         self.router.accepted_senders.lock().insert(index, sender);
@@ -168,7 +179,9 @@ impl InboundRouter {
             }
             let router = self.clone();
             handshakes.push_back(tokio::spawn(async move {
-                match router.acceptor.accept_connection(socket, router.shared.introductions.as_ref()).await {
+                let (introductions, timeout) =
+                    (router.shared.introductions.as_ref(), router.shared.get_io_timeout());
+                match router.acceptor.accept_connection(socket, introductions, timeout).await {
                     Ok(None) => {}
                     Ok(Some(accepted)) => {
                         if let Some(sender) = router.accepted_senders.lock().get(&accepted.peer) {

@@ -2,8 +2,10 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use jonquil_types::Counters;
 use jonquil_types::metrics::NetworkMetrics;
+use jonquil_types::{Channel, Counters, LinkStatus, ValidatorIndex};
+
+use crate::link_table::{LinkSample, LinkTable};
 
 #[derive(Debug, Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -23,6 +25,11 @@ pub struct NetworkCounters {
     pub(crate) disconnections: Counter,
     /// Inbound connections that failed the handshake, timed out or were evicted.
     pub(crate) rejected_handshakes: Counter,
+    pub(crate) rejected_packets: Counter,
+    datagram_frames: Counter,
+    recovered_frames: Counter,
+    resent_frames: Counter,
+    pub(crate) links: LinkTable,
 }
 
 impl Counter {
@@ -36,6 +43,18 @@ impl Counter {
 }
 
 impl NetworkCounters {
+    pub(crate) fn record_link_sample(&self, peer: ValidatorIndex, channel: Channel, sample: &LinkSample) {
+        self.datagram_frames.add_count(sample.counters.sent_frames as usize);
+        self.recovered_frames.add_count(sample.counters.recovered_frames as usize);
+        self.resent_frames.add_count(sample.counters.resent_frames as usize);
+        self.links.record_sample(peer, channel, sample);
+    }
+
+    /// Returns one entry for each other node of the mesh. It is up to a second old.
+    pub fn list_links(&self) -> Vec<LinkStatus> {
+        self.links.list_links()
+    }
+
     pub fn add_counters(&self, counters: &mut Counters) {
         NetworkMetrics {
             network_sent_bytes: self.sent_bytes.get_count(),
@@ -47,6 +66,11 @@ impl NetworkCounters {
             network_socket_writes: self.socket_writes.get_count(),
             network_disconnections: self.disconnections.get_count(),
             network_rejected_handshakes: self.rejected_handshakes.get_count(),
+            network_rejected_packets: self.rejected_packets.get_count(),
+            network_datagram_frames: self.datagram_frames.get_count(),
+            network_recovered_frames: self.recovered_frames.get_count(),
+            network_resent_frames: self.resent_frames.get_count(),
+            network_fallback_peers: self.links.count_fallbacks() as u64,
         }
         .add_counters(counters);
     }

@@ -2,16 +2,17 @@
 //! from every readable peer, so no peer delays another by more than one quantum.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use jonquil_types::{Channel, ValidatorIndex};
+use jonquil_types::{Channel, FrameOrder, ValidatorIndex};
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use crate::connection::Connection;
+use crate::datagram::{DatagramPath, Link};
 use crate::frame_budget::{FrameBudget, IncompleteFrame};
 use crate::framing::is_small_frame;
 use crate::mailbox::{Command, Mailbox};
@@ -24,18 +25,22 @@ const MAX_EVENTS_PER_POLL: usize = 1024;
 const CONSENSUS_READ_QUANTUM_BYTES: usize = 16 << 10;
 const BULK_READ_QUANTUM_BYTES: usize = 128 << 10;
 pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// Each connection is sampled for the link table in one of this many maintenance passes.
+const SAMPLE_PASS_COUNT: usize = 10;
 /// A third of the default `peer_timeout`, and no shorter because with relayed votes most connections carry
 /// nothing else. It is constant, because the receiver's `peer_timeout` may differ from the sender's.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1333);
 /// Keeps an idle bulk connection in the tables of firewalls and NATs. Unlike a TCP keepalive, it is retransmitted
 /// for the whole of `TCP_USER_TIMEOUT`.
 const BULK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
-/// Sent data may stay unacknowledged, or blocked by a closed receive window, for this multiple of `peer_timeout`.
-const USER_TIMEOUT_FACTOR: f64 = 1.25;
 /// With more peers, those intervals and `peer_timeout` grow in proportion, which bounds the rate of heartbeats.
 const MAX_UNSCALED_PEER_COUNT: f64 = 100.0;
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
-const TIMER_ROUNDING: Duration = Duration::from_micros(500);
+pub(crate) const TIMER_ROUNDING: Duration = Duration::from_micros(500);
+
+pub(crate) fn compute_timeout_scale(peer_count: usize) -> f64 {
+    (peer_count as f64 / MAX_UNSCALED_PEER_COUNT).max(1.0)
+}
 
 struct PeerSlot {
     connection: Option<Box<Connection>>,
@@ -43,6 +48,8 @@ struct PeerSlot {
     emulated_delay: Duration,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
+    /// The time of this peer's entry in `datagram_schedule`.
+    datagram_deadline: Option<Instant>,
 }
 
 pub(crate) struct EventLoop<Handler> {
@@ -59,11 +66,13 @@ pub(crate) struct EventLoop<Handler> {
     /// Due time, `scheduled_write_count` and peer: a frame is written in the order of its recipients.
     write_schedule: BinaryHeap<Reverse<(Instant, u64, usize)>>,
     scheduled_write_count: u64,
+    datagram_schedule: BTreeSet<(Instant, usize)>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     send_queue_bytes: usize,
     peer_timeout: Duration,
     next_maintenance_at: Instant,
+    maintenance_count: usize,
 }
 
 impl<Handler: FrameHandler> EventLoop<Handler> {
@@ -97,11 +106,13 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             read_schedule: Vec::new(),
             write_schedule: BinaryHeap::new(),
             scheduled_write_count: 0,
+            datagram_schedule: BTreeSet::new(),
             read_buffer: vec![0; read_quantum_bytes],
             write_buffer: Vec::new(),
             send_queue_bytes,
             peer_timeout: transport.peer_timeout,
             next_maintenance_at: Instant::now(),
+            maintenance_count: 0,
         })
     }
 
@@ -123,9 +134,9 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             events.iter().for_each(|event| self.record_readiness(event, now));
             for command in commands.drain(..) {
                 match command {
-                    Command::Send { to, frame, queued_at } => {
+                    Command::Send { to, order, frame, queued_at } => {
                         to.iter()
-                            .for_each(|peer| self.queue_frame(peer.to_usize(), frame.clone(), queued_at));
+                            .for_each(|peer| self.send_frame(peer.to_usize(), order, &frame, queued_at, now));
                     }
                     Command::SetConnection { peer, connection, emulated_delay } => {
                         self.prepare_slot(peer, emulated_delay);
@@ -137,10 +148,13 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             }
             self.write_connections(now, &mut peer_indexes);
             self.read_connections(now, &mut peer_indexes);
+            // After the reads, so that a late pass finds the acknowledgements before the timeouts.
+            self.run_datagram_timers(now, &mut peer_indexes);
             // `polled_at`, not `now`: silence is only proven up to the start of the last poll.
             if polled_at >= self.next_maintenance_at {
                 heartbeat.record_beat();
                 self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                self.maintenance_count += 1;
                 (0..self.slots.len()).for_each(|index| self.maintain_connection(index, polled_at));
             }
         }
@@ -151,7 +165,8 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             return Duration::ZERO;
         }
         let write_time = self.write_schedule.peek().map(|Reverse((write_time, ..))| *write_time);
-        write_time.map_or(self.next_maintenance_at, |time| time.min(self.next_maintenance_at)) - now
+        let datagram_time = self.datagram_schedule.first().map(|(deadline, _)| *deadline);
+        write_time.into_iter().chain(datagram_time).fold(self.next_maintenance_at, Instant::min) - now
     }
 
     fn record_readiness(&mut self, event: &mio::event::Event, now: Instant) {
@@ -173,33 +188,75 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             emulated_delay: Duration::ZERO,
             is_read_scheduled: false,
             is_write_scheduled: false,
+            datagram_deadline: None,
         }));
         self.slots[peer.to_usize()].emulated_delay = emulated_delay.saturating_sub(TIMER_ROUNDING);
     }
 
-    fn get_timeout_scale(&self) -> f64 {
-        (self.slots.len() as f64 / MAX_UNSCALED_PEER_COUNT).max(1.0)
-    }
-
     fn set_connection(&mut self, index: usize, connection: Option<Box<Connection>>) {
-        let user_timeout = self.peer_timeout.mul_f64(USER_TIMEOUT_FACTOR * self.get_timeout_scale());
+        self.sample_link(index);
         self.slots[index].connection = connection;
+        self.sample_link(index);
+        self.write_datagrams(index, Instant::now());
         let Some(connection) = &mut self.slots[index].connection else { return };
         let interest = Interest::READABLE | Interest::WRITABLE;
-        let result = self.poll.registry().register(&mut connection.socket, Token(index), interest);
-        match result.and_then(|()| connection.set_user_timeout(user_timeout)) {
+        match self.poll.registry().register(&mut connection.socket, Token(index), interest) {
             Ok(()) => self.schedule_read(index),
             Err(error) => self.close_connection(index, error),
         }
     }
 
     fn close_connection(&mut self, index: usize, error: io::Error) {
+        self.sample_link(index);
         if let Some(connection) = self.slots[index].connection.take() {
             connection.close_with_error(error);
         }
     }
 
-    fn queue_frame(&mut self, index: usize, frame: Bytes, queued_at: Instant) {
+    fn sample_link(&mut self, index: usize) {
+        let sample =
+            self.slots[index].connection.as_mut().map(|connection| connection.take_sample(Instant::now()));
+        self.counters.record_link_sample(
+            ValidatorIndex(index as u16),
+            self.channel,
+            &sample.unwrap_or_default(),
+        );
+    }
+
+    fn get_datagrams(&mut self, index: usize) -> Option<&mut DatagramPath> {
+        self.slots.get_mut(index)?.connection.as_mut()?.datagrams.as_mut()
+    }
+
+    fn send_frame(
+        &mut self,
+        index: usize,
+        order: FrameOrder,
+        frame: &Bytes,
+        queued_at: Instant,
+        now: Instant,
+    ) {
+        if order == FrameOrder::Unordered
+            && self.get_datagrams(index).is_some_and(|path| path.link.send_frame(frame, now))
+        {
+            self.counters.sent_frames.add_count(1);
+            return self.write_datagrams(index, now);
+        }
+        self.queue_frame(index, frame.clone(), queued_at, |link| {
+            (order == FrameOrder::Barrier).then(|| link.start_barrier())
+        });
+        if self.get_datagrams(index).is_some() {
+            self.schedule_datagram_timer(index);
+        }
+    }
+
+    /// Queues `frame` for TCP. `get_number` is called only if the frame is accepted.
+    fn queue_frame(
+        &mut self,
+        index: usize,
+        frame: Bytes,
+        queued_at: Instant,
+        get_number: impl FnOnce(&mut Link) -> Option<u64>,
+    ) {
         let Some(PeerSlot { connection: Some(connection), emulated_delay, .. }) = self.slots.get_mut(index)
         else {
             return self.counters.unroutable_frames.add_count(1);
@@ -212,14 +269,46 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         if queued_bytes >= self.send_queue_bytes {
             return self.counters.dropped_frames.add_count(1);
         }
-        connection.send_queue.push_frame(queued_at + *emulated_delay, frame);
+        let number = connection.datagrams.as_mut().and_then(|path| get_number(&mut path.link));
+        connection.send_queue.push_frame(queued_at + *emulated_delay, number, frame);
         connection.last_queued_at = queued_at;
         self.schedule_write(index, queued_at);
     }
 
+    /// Sends the packets that are due, and schedules the link's next timer.
+    fn write_datagrams(&mut self, index: usize, now: Instant) {
+        if let Some(path) = self.get_datagrams(index) {
+            path.write_packets(now);
+        }
+        self.schedule_datagram_timer(index);
+    }
+
+    fn schedule_datagram_timer(&mut self, index: usize) {
+        let deadline = self.get_datagrams(index).map(|path| path.get_next_deadline());
+        if let Some(previous) = std::mem::replace(&mut self.slots[index].datagram_deadline, deadline) {
+            self.datagram_schedule.remove(&(previous, index));
+        }
+        self.datagram_schedule.extend(deadline.map(|deadline| (deadline, index)));
+    }
+
+    fn run_datagram_timers(&mut self, now: Instant, peer_indexes: &mut Vec<usize>) {
+        peer_indexes.extend(self.datagram_schedule.range(..=(now, usize::MAX)).map(|(_, index)| index));
+        for index in peer_indexes.drain(..) {
+            if let Some(path) = self.get_datagrams(index) {
+                path.link.handle_timeout(now);
+            }
+            while let Some((number, frame)) =
+                self.get_datagrams(index).and_then(|path| path.link.take_expired_frame(now))
+            {
+                self.queue_frame(index, frame, now, |_| Some(number));
+            }
+            self.write_datagrams(index, now);
+        }
+    }
+
     fn schedule_read(&mut self, index: usize) {
         let slot = &mut self.slots[index];
-        let is_readable = slot.connection.as_ref().is_some_and(|connection| connection.is_readable);
+        let is_readable = slot.connection.as_ref().is_some_and(|connection| connection.has_unread_input());
         if is_readable && !slot.is_read_scheduled && slot.quota.allows_reading() {
             slot.is_read_scheduled = true;
             self.read_schedule.push(index);
@@ -263,14 +352,12 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             *is_read_scheduled = false;
             let Some(connection) = connection else { continue };
             let result = connection.read_frames(&mut self.read_buffer, now, &self.counters, |frame| {
-                if !frame.is_empty() {
-                    frame_count += 1;
-                    self.handler.handle_frame(
-                        ValidatorIndex(index as u16),
-                        frame,
-                        quota.acquire_permit(frame.len()),
-                    );
-                }
+                frame_count += 1;
+                self.handler.handle_frame(
+                    ValidatorIndex(index as u16),
+                    frame,
+                    quota.acquire_permit(frame.len()),
+                );
             });
             has_large_frame |= connection.decoder.get_incomplete_bytes() > budget.peer_bytes;
             if let Err(error) = result {
@@ -285,7 +372,10 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             self.handler.finish_batch();
         }
         // Reads are scheduled after `finish_batch`, which may throttle a sender.
-        peer_indexes.drain(..).for_each(|index| self.schedule_read(index));
+        for index in peer_indexes.drain(..) {
+            self.schedule_read(index);
+            self.schedule_datagram_timer(index);
+        }
     }
 
     fn enforce_frame_budget(&mut self, budget: FrameBudget) {
@@ -306,9 +396,12 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
     }
 
     fn maintain_connection(&mut self, index: usize, now: Instant) {
+        if (self.maintenance_count + index).is_multiple_of(SAMPLE_PASS_COUNT) {
+            self.sample_link(index);
+        }
         self.slots[index].quota.advance_throttle();
         self.schedule_read(index);
-        let (scale, peer_timeout) = (self.get_timeout_scale(), self.peer_timeout);
+        let (scale, peer_timeout) = (compute_timeout_scale(self.slots.len()), self.peer_timeout);
         let Some(connection) = &mut self.slots[index].connection else { return };
         connection.send_queue.release_idle_memory();
         // The consensus channel proves the liveness of the whole session.
@@ -320,7 +413,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
         } else if now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale) {
-            self.queue_frame(index, Bytes::new(), now);
+            self.queue_frame(index, Bytes::new(), now, |_| None);
         }
     }
 }

@@ -1,15 +1,19 @@
-//! A frame is a 32-bit little-endian length and that many bytes. An empty frame is a heartbeat.
+//! A frame is a 32-bit little-endian length and that many bytes. An empty frame is a heartbeat. Any other starts with
+//! an optional frame number in Borsh, by which the receiver recognizes what has already arrived as datagrams.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Instant;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 
 const HEADER_BYTES: usize = 4;
+/// A message and its number.
+pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 9;
 /// Memory of one queued frame beside its content.
-const QUEUE_ENTRY_BYTES: usize = size_of::<(Instant, Bytes)>();
+const QUEUE_ENTRY_BYTES: usize = size_of::<QueuedFrame>();
 /// Entries that an empty queue keeps allocated.
 const IDLE_QUEUE_CAPACITY: usize = 8;
 /// Votes and certificates are at most this large.
@@ -23,12 +27,18 @@ pub struct FrameDecoder {
     partial_frame: Vec<u8>,
 }
 
-/// Frames that wait for the socket, each with the time at which it is due.
+struct QueuedFrame {
+    due_at: Instant,
+    number: Option<u64>,
+    frame: Bytes,
+}
+
+/// Frames that wait for the socket.
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    frames: VecDeque<(Instant, Bytes)>,
-    /// Bytes of the first frame's encoding that have been taken.
-    taken_bytes: usize,
+    frames: VecDeque<QueuedFrame>,
+    /// Bytes of the first frame's content that have been taken, once its length and number have been.
+    taken_bytes: Option<usize>,
     queued_bytes: usize,
     /// The part of `queued_bytes` that small frames take.
     small_frame_bytes: usize,
@@ -37,10 +47,26 @@ pub(crate) struct SendQueue {
 /// Returns the encoded size of the frame that starts `bytes`, or of a header if that is incomplete.
 fn get_encoded_size(bytes: &[u8]) -> io::Result<usize> {
     let length = bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header)) as usize;
-    if length > MAX_MESSAGE_BYTES {
-        return Err(io::Error::other(format!("frame of {length} bytes exceeds {MAX_MESSAGE_BYTES} bytes")));
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::other(format!("frame of {length} bytes exceeds {MAX_FRAME_BYTES} bytes")));
     }
     Ok(HEADER_BYTES + length)
+}
+
+/// Appends what precedes the `content_bytes` of a frame.
+fn encode_prefix(number: Option<u64>, content_bytes: usize, output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend_from_slice(&[0; HEADER_BYTES]);
+    if content_bytes > 0 {
+        number.serialize(output).expect("writing to a Vec cannot fail");
+        let length = output.len() - start - HEADER_BYTES + content_bytes;
+        output[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    }
+}
+
+/// Returns the number and the content of a frame, or `None` for a heartbeat or a malformed number.
+pub(crate) fn split_frame(mut frame: &[u8]) -> Option<(Option<u64>, &[u8])> {
+    (!frame.is_empty()).then(|| Some((BorshDeserialize::deserialize(&mut frame).ok()?, frame)))?
 }
 
 pub(crate) fn is_small_frame(frame: &[u8]) -> bool {
@@ -75,12 +101,12 @@ impl FrameDecoder {
 }
 
 impl SendQueue {
-    pub(crate) fn push_frame(&mut self, due_at: Instant, frame: Bytes) {
+    pub(crate) fn push_frame(&mut self, due_at: Instant, number: Option<u64>, frame: Bytes) {
         self.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
         if is_small_frame(&frame) {
             self.small_frame_bytes += frame.len() + QUEUE_ENTRY_BYTES;
         }
-        self.frames.push_back((due_at, frame));
+        self.frames.push_back(QueuedFrame { due_at, number, frame });
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -92,31 +118,31 @@ impl SendQueue {
     }
 
     pub(crate) fn get_next_due_time(&self) -> Option<Instant> {
-        self.frames.front().map(|(due_at, _)| *due_at)
+        self.frames.front().map(|queued| queued.due_at)
     }
 
     /// Appends the encoding of the frames due by `now` to `output`, until that holds `max_bytes`.
     /// Returns the number of frames completed.
     pub(crate) fn encode_frames(&mut self, now: Instant, max_bytes: usize, output: &mut Vec<u8>) -> usize {
         let mut frame_count = 0;
-        while let Some((due_at, frame)) = self.frames.front()
+        while let Some(QueuedFrame { due_at, number, frame }) = self.frames.front()
             && *due_at <= now
             && output.len() < max_bytes
         {
-            if self.taken_bytes == 0 {
-                output.extend_from_slice(&(frame.len() as u32).to_le_bytes());
-                self.taken_bytes = HEADER_BYTES;
-            }
-            let rest = &frame[self.taken_bytes - HEADER_BYTES..];
+            let taken_bytes = self.taken_bytes.get_or_insert_with(|| {
+                encode_prefix(*number, frame.len(), output);
+                0
+            });
+            let rest = &frame[*taken_bytes..];
             let byte_count = rest.len().min(max_bytes.saturating_sub(output.len()));
             output.extend_from_slice(&rest[..byte_count]);
-            self.taken_bytes += byte_count;
+            *taken_bytes += byte_count;
             if byte_count == rest.len() {
                 self.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
                 if is_small_frame(frame) {
                     self.small_frame_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
                 }
-                self.taken_bytes = 0;
+                self.taken_bytes = None;
                 self.frames.pop_front();
                 frame_count += 1;
             }
@@ -148,7 +174,8 @@ mod tests {
             let build_frame = |_| (0..random.random_range(0..40)).map(|_| random.random()).collect();
             let expected: Vec<Vec<u8>> = (0..10).map(build_frame).collect();
             let mut queue = SendQueue::default();
-            expected.iter().for_each(|frame| queue.push_frame(now, frame.clone().into()));
+            let get_number = |frame: &[u8]| frame.get(20).map(|byte| u64::from(*byte));
+            expected.iter().for_each(|frame| queue.push_frame(now, get_number(frame), frame.clone().into()));
             let (mut stream, mut frame_count) = (Vec::new(), 0);
             while queue.get_next_due_time().is_some() {
                 frame_count +=
@@ -156,7 +183,12 @@ mod tests {
             }
             let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
             for chunk in stream.chunks(random.random_range(1..60)) {
-                decoder.decode_frames(chunk, |frame| decoded.push(frame.to_vec())).unwrap();
+                let record_frame = |frame: &[u8]| {
+                    let (number, content) = split_frame(frame).unwrap_or_default();
+                    assert_eq!(number, get_number(content));
+                    decoded.push(content.to_vec());
+                };
+                decoder.decode_frames(chunk, record_frame).unwrap();
             }
             assert_eq!(decoded, expected);
             assert_eq!((frame_count, queue.get_queued_bytes(), decoder.partial_frame.capacity()), (10, 0, 0));
@@ -166,11 +198,11 @@ mod tests {
     #[test]
     fn announced_length_is_limited_and_allocates_nothing() {
         let mut decoder = FrameDecoder::default();
-        let header = (MAX_MESSAGE_BYTES as u32).to_le_bytes();
+        let header = (MAX_FRAME_BYTES as u32).to_le_bytes();
         decoder.decode_frames(&[&header[..], &[7; 10]].concat(), |_| panic!("incomplete frame")).unwrap();
         assert!(decoder.partial_frame.capacity() < 64);
 
-        let header = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
+        let header = (MAX_FRAME_BYTES as u32 + 1).to_le_bytes();
         let error =
             FrameDecoder::default().decode_frames(&header, |_| panic!("oversized frame")).unwrap_err();
         assert!(error.to_string().contains("exceeds"));
@@ -180,9 +212,9 @@ mod tests {
     fn frame_is_not_encoded_before_it_is_due() {
         let (now, mut queue, mut output) = (Instant::now(), SendQueue::default(), Vec::new());
         let due_at = now + Duration::from_millis(1);
-        queue.push_frame(due_at, Bytes::from_static(b"x"));
+        queue.push_frame(due_at, None, Bytes::from_static(b"x"));
         assert_eq!(queue.encode_frames(now, 100, &mut output), 0);
         assert_eq!(queue.encode_frames(due_at, 100, &mut output), 1);
-        assert_eq!(output, b"\x01\0\0\0x");
+        assert_eq!(output, b"\x02\0\0\0\0x");
     }
 }

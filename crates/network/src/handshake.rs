@@ -19,7 +19,6 @@ use rustls::ServerConfig;
 use rustls::server::NoClientAuth;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::CHANNELS;
@@ -30,7 +29,6 @@ use crate::tls::{PinnedKeys, TlsIdentity};
 pub(crate) const WIRE_VERSION: u32 = 5;
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Boxed, because the TLS state is over a kilobyte and passes through channels and futures.
 pub(crate) type Stream = Box<TlsStream<TcpStream>>;
@@ -66,7 +64,7 @@ async fn limit_duration<T>(
     future: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     let build_error = |_| io::Error::new(ErrorKind::TimedOut, format!("{step} took more than {limit:?}"));
-    timeout(limit, future).await.map_err(build_error)?
+    tokio::time::timeout(limit, future).await.map_err(build_error)?
 }
 
 impl Dialer {
@@ -95,31 +93,46 @@ impl Dialer {
     }
 
     /// Returns the connections in the order of `CHANNELS`, once the listener has confirmed them.
-    pub(crate) async fn dial_session(&self) -> io::Result<[Stream; 2]> {
-        self.host.dial_host(CONNECT_TIMEOUT, |socket| self.open_session(socket)).await
+    pub(crate) async fn dial_session(&self, timeout: Duration) -> io::Result<[Stream; 2]> {
+        self.host.dial_host(CONNECT_TIMEOUT, |socket| self.open_session(socket, timeout)).await
     }
 
-    pub(crate) async fn dial_introduction(&self, introductions: &Introductions) -> io::Result<Epoch> {
+    pub(crate) async fn dial_introduction(
+        &self,
+        introductions: &Introductions,
+        timeout: Duration,
+    ) -> io::Result<Epoch> {
         let send_proofs = |socket: TcpStream| async {
             socket.set_nodelay(true)?;
             let server_name = socket.peer_addr()?.ip().into();
             introductions.send_proofs(self.introduction_connector.connect(server_name, socket).await?).await
         };
-        let handshake = |socket| limit_duration("the introduction", HANDSHAKE_TIMEOUT, send_proofs(socket));
+        let handshake = |socket| limit_duration("the introduction", timeout, send_proofs(socket));
         self.host.dial_host(CONNECT_TIMEOUT, handshake).await
     }
 
-    async fn open_session(&self, consensus_socket: TcpStream) -> io::Result<[Stream; 2]> {
+    async fn open_session(&self, consensus_socket: TcpStream, timeout: Duration) -> io::Result<[Stream; 2]> {
         let (address, session_id) = (consensus_socket.peer_addr()?, rand::random());
-        let consensus = self.open_channel(consensus_socket, Channel::Consensus, session_id);
+        let consensus = self.open_channel(consensus_socket, Channel::Consensus, session_id, timeout);
         let bulk = async {
-            self.open_channel(connect_socket(address, CONNECT_TIMEOUT).await?, Channel::Bulk, session_id)
-                .await
+            self.open_channel(
+                connect_socket(address, CONNECT_TIMEOUT).await?,
+                Channel::Bulk,
+                session_id,
+                timeout,
+            )
+            .await
         };
         Ok(tokio::try_join!(consensus, bulk)?.into())
     }
 
-    async fn open_channel(&self, socket: TcpStream, channel: Channel, session_id: u64) -> io::Result<Stream> {
+    async fn open_channel(
+        &self,
+        socket: TcpStream,
+        channel: Channel,
+        session_id: u64,
+        timeout: Duration,
+    ) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         let handshake = async {
             let server_name = socket.peer_addr()?.ip().into();
@@ -132,7 +145,7 @@ impl Dialer {
             stream.read_u8().await?;
             Ok(Box::new(stream.into()))
         };
-        limit_duration("the handshake", HANDSHAKE_TIMEOUT, handshake).await
+        limit_duration("the handshake", timeout, handshake).await
     }
 }
 
@@ -157,6 +170,7 @@ impl Acceptor {
         &self,
         socket: TcpStream,
         introductions: Option<&Introductions>,
+        timeout: Duration,
     ) -> io::Result<Option<AcceptedConnection>> {
         socket.set_nodelay(true)?;
         let handshake = async {
@@ -182,11 +196,11 @@ impl Acceptor {
             let session_id = stream.read_u64_le().await?;
             Ok(Some(AcceptedConnection { peer, channel, session_id, stream: Box::new(stream.into()) }))
         };
-        limit_duration("the handshake", HANDSHAKE_TIMEOUT, handshake).await
+        limit_duration("the handshake", timeout, handshake).await
     }
 }
 
-pub(crate) async fn send_confirmation(streams: &mut [Stream; 2]) -> io::Result<()> {
+pub(crate) async fn send_confirmation(streams: &mut [Stream; 2], timeout: Duration) -> io::Result<()> {
     let confirmation = async {
         for stream in streams {
             stream.write_u8(1).await?;
@@ -194,15 +208,15 @@ pub(crate) async fn send_confirmation(streams: &mut [Stream; 2]) -> io::Result<(
         }
         Ok(())
     };
-    limit_duration("the confirmation", HANDSHAKE_TIMEOUT, confirmation).await
+    limit_duration("the confirmation", timeout, confirmation).await
 }
 
-pub(crate) async fn receive_confirmation(streams: &mut [Stream; 2]) -> io::Result<()> {
+pub(crate) async fn receive_confirmation(streams: &mut [Stream; 2], timeout: Duration) -> io::Result<()> {
     let confirmation = async {
         for stream in streams {
             stream.read_u8().await?;
         }
         Ok(())
     };
-    limit_duration("the confirmation", HANDSHAKE_TIMEOUT, confirmation).await
+    limit_duration("the confirmation", timeout, confirmation).await
 }

@@ -1,8 +1,9 @@
 //! A full mesh between the validators: TCP with mutual TLS 1.3, pinned to the validator keys.
 //!
 //! A *session* with a peer is one connection per [`Channel`]. Frames are opaque. Within a session
-//! and a channel they arrive in order and at most once; a full send queue or the end of the session
-//! loses frames, so the protocol above must repeat what it needs.
+//! and a channel they arrive at most once, and as their [`jonquil_types::FrameOrder`] states; a full send queue or the
+//! end of the session loses frames, so the protocol above must repeat what it needs. Between regions, unordered
+//! frames travel as [datagrams](datagram) on the same port.
 //!
 //! The connector thread dials, accepts and performs handshakes, so unauthenticated traffic never
 //! runs on the data path. One event loop thread per channel moves the frames.
@@ -10,14 +11,17 @@
 mod connection;
 mod connector;
 mod counters;
+pub mod datagram;
 mod event_loop;
 mod frame_budget;
 mod framing;
 mod handshake;
 mod introduction;
+mod link_table;
 mod mailbox;
 mod quota;
 mod session;
+mod tcp_info;
 mod thread_heartbeat;
 mod tls;
 
@@ -33,8 +37,9 @@ use tokio::sync::{oneshot, watch};
 
 use crate::connector::Connector;
 pub use crate::counters::NetworkCounters;
+use crate::datagram::PacketRouter;
 use crate::event_loop::EventLoop;
-pub use crate::framing::FrameDecoder;
+pub use crate::framing::{FrameDecoder, MAX_FRAME_BYTES};
 pub use crate::introduction::{MAX_INTRODUCTION_BYTES, ProofExchange};
 pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
@@ -99,6 +104,8 @@ pub struct Peer {
     /// Each is `host:port`, resolved on each dial. All are dialled until one authenticates as `public_key`.
     /// Without any, the peer must dial this node.
     pub addresses: Vec<String>,
+    /// Whether the peer is in another region. Both nodes must agree on it.
+    pub is_remote: bool,
     /// Emulated one-way delay of the frames sent to this peer; zero in production.
     pub emulated_delay: Duration,
 }
@@ -144,6 +151,7 @@ pub struct Network {
     counters: Arc<NetworkCounters>,
     membership: Membership,
     stop_connector: Option<oneshot::Sender<()>>,
+    stop_router: mio::Waker,
     threads: Vec<JoinHandle<()>>,
     heartbeats: Vec<ThreadHeartbeat>,
 }
@@ -159,8 +167,12 @@ impl Membership {
     }
 }
 
+fn describe_listen_error(address: SocketAddr, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+}
+
 impl Network {
-    /// Binds `config.listen_address` and starts the three threads.
+    /// Binds `config.listen_address` and starts the four threads.
     pub fn start_mesh<Handler: FrameHandler>(
         config: NetworkConfig,
         mut build_handler: impl FnMut(Channel) -> Handler,
@@ -173,10 +185,13 @@ impl Network {
         let event_loops = [build_loop(Channel::Consensus)?, build_loop(Channel::Bulk)?];
         let mailboxes = event_loops.each_ref().map(EventLoop::get_mailbox);
         let (peer_sender, peers) = watch::channel(config.peers.clone());
+        let (router, stop_router) = PacketRouter::bind_socket(config.listen_address, counters.clone())
+            .map_err(|error| describe_listen_error(config.listen_address, error))?;
         let connector = Connector::bind_listener(
             config,
             peers,
             mailboxes.clone(),
+            router.get_socket(),
             counters.clone(),
             Box::new(handle_peer_event),
         )?;
@@ -187,12 +202,14 @@ impl Network {
             counters,
             membership: Membership(peer_sender),
             stop_connector: Some(stop_connector),
+            stop_router,
             threads: Vec::new(),
             heartbeats: Vec::new(),
         };
         for (name, event_loop) in ["net-consensus", "net-bulk"].into_iter().zip(event_loops) {
             network.spawn_thread(name, move |heartbeat| event_loop.run_until_stopped(&heartbeat))?;
         }
+        network.spawn_thread("net-datagrams", move |heartbeat| router.run_until_stopped(&heartbeat))?;
         network.spawn_thread("net-connector", move |heartbeat| {
             connector.run_until_stopped(stop_signal, heartbeat)
         })?;
@@ -230,6 +247,7 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.stop_connector = None;
+        self.stop_router.wake().expect("writing to an open eventfd cannot fail");
         self.mailboxes.iter().for_each(|mailbox| mailbox.post_command(Command::Stop));
         for thread in self.threads.drain(..) {
             // The panic hook has already reported a thread that failed.

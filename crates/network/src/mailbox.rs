@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{Channel, ValidatorIndex};
+use jonquil_types::{Channel, FrameOrder, ValidatorIndex};
 use parking_lot::Mutex;
 
 use crate::NetworkCounters;
@@ -17,6 +17,7 @@ const MAX_MAILBOX_COMMANDS: usize = 65_536;
 pub(crate) enum Command {
     Send {
         to: Vec<ValidatorIndex>,
+        order: FrameOrder,
         frame: Bytes,
         queued_at: Instant,
     },
@@ -26,7 +27,7 @@ pub(crate) enum Command {
         connection: Option<Box<Connection>>,
         emulated_delay: Duration,
     },
-    /// The inbound quota of the peer has capacity again.
+    /// The inbound quota of the peer has capacity again, or its first unread datagram has arrived.
     ResumeReading(ValidatorIndex),
     Stop,
 }
@@ -75,12 +76,18 @@ impl FrameSender {
 
     /// All recipients share `frame`, which must hold 1 to `MAX_MESSAGE_BYTES` bytes. Nothing is
     /// sent before [`Self::flush_frames`].
-    pub fn queue_frame(&mut self, to: Vec<ValidatorIndex>, channel: Channel, frame: Bytes) {
+    pub fn queue_frame(
+        &mut self,
+        to: Vec<ValidatorIndex>,
+        channel: Channel,
+        order: FrameOrder,
+        frame: Bytes,
+    ) {
         if !(1..=MAX_MESSAGE_BYTES).contains(&frame.len()) {
             tracing::error!("dropped a frame of {} bytes; expected 1 to {MAX_MESSAGE_BYTES}", frame.len());
             return self.counters.dropped_frames.add_count(to.len());
         }
-        self.batches[channel as usize].push(Command::Send { to, frame, queued_at: Instant::now() });
+        self.batches[channel as usize].push(Command::Send { to, order, frame, queued_at: Instant::now() });
     }
 
     /// Never blocks on a socket.

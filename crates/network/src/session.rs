@@ -13,17 +13,21 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use jonquil_types::{Backoff, Channel};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::connection::Connection;
-use crate::handshake::{
-    AcceptedConnection, Dialer, HANDSHAKE_TIMEOUT, Stream, receive_confirmation, send_confirmation,
-};
+use crate::datagram::{DatagramPath, DatagramSocket};
+use crate::event_loop::compute_timeout_scale;
+use crate::handshake::{AcceptedConnection, Dialer, Stream, receive_confirmation, send_confirmation};
 use crate::introduction::Introductions;
 use crate::mailbox::{Command, Mailbox};
 use crate::{NetworkCounters, Peer, PeerEvent};
 
+/// A multiple of `peer_timeout` above 1, so that a silent peer is reported as such.
+const IO_TIMEOUT_FACTOR: f64 = 1.25;
+/// The largest value of `TCP_USER_TIMEOUT`.
+const MAX_IO_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
 /// Applies instead while the peer rejects this node's key, since each attempt costs it three TLS handshakes.
@@ -41,6 +45,9 @@ pub(crate) type PeerEventHandler = Box<dyn Fn(PeerEvent) + Send + Sync>;
 
 pub(crate) struct SharedState {
     pub(crate) mailboxes: [Arc<Mailbox>; 2],
+    pub(crate) datagram_socket: Arc<DatagramSocket>,
+    pub(crate) peers: watch::Receiver<Vec<Peer>>,
+    pub(crate) peer_timeout: Duration,
     pub(crate) counters: Arc<NetworkCounters>,
     pub(crate) handle_peer_event: PeerEventHandler,
     pub(crate) introductions: Option<Introductions>,
@@ -61,6 +68,14 @@ struct InboundConnections {
     accepted: mpsc::Receiver<AcceptedConnection>,
     /// A peer may dial several addresses of this node at once. The oldest connection is first.
     unpaired: VecDeque<AcceptedConnection>,
+}
+
+impl SharedState {
+    /// Limits a handshake, and how long sent data may stay unacknowledged or blocked by a closed receive window.
+    pub(crate) fn get_io_timeout(&self) -> Duration {
+        let factor = IO_TIMEOUT_FACTOR * compute_timeout_scale(self.peers.borrow().len());
+        self.peer_timeout.min(MAX_IO_TIMEOUT).mul_f64(factor).min(MAX_IO_TIMEOUT)
+    }
 }
 
 impl PeerSessions {
@@ -115,10 +130,11 @@ impl PeerSessions {
     /// Returns `None` once the listener is gone.
     async fn accept_session(&self, inbound: &mut InboundConnections) -> Option<[Stream; 2]> {
         loop {
-            let mut streams = inbound.pair_connections().await?;
+            let timeout = self.shared.get_io_timeout();
+            let mut streams = inbound.pair_connections(timeout).await?;
             if self.is_selector
-                || send_confirmation(&mut streams).await.is_ok()
-                    && receive_confirmation(&mut streams).await.is_ok()
+                || send_confirmation(&mut streams, timeout).await.is_ok()
+                    && receive_confirmation(&mut streams, timeout).await.is_ok()
             {
                 return Some(streams);
             }
@@ -138,7 +154,7 @@ impl PeerSessions {
             let delay = backoff.record_failure();
             let delay = if is_rejected { delay } else { delay.min(MAX_REDIAL_DELAY) };
             sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            let error = match dialer.dial_session().await {
+            let error = match dialer.dial_session(self.shared.get_io_timeout()).await {
                 Ok(streams) => return streams,
                 Err(error) => error,
             };
@@ -148,7 +164,7 @@ impl PeerSessions {
             if error.kind() == ErrorKind::InvalidData
                 && let Some(introductions) = self.shared.introductions.as_ref().filter(|it| it.has_proofs())
             {
-                match dialer.dial_introduction(introductions).await {
+                match dialer.dial_introduction(introductions, self.shared.get_io_timeout()).await {
                     // The peer may need many pages of proofs. It can cause this only once per epoch.
                     Ok(epoch) if Some(epoch) > peer_epoch => {
                         peer_epoch = Some(epoch);
@@ -185,12 +201,14 @@ impl PeerSessions {
         replacement: impl Future<Output = Option<[Stream; 2]>>,
     ) -> io::Result<Option<[Stream; 2]>> {
         if self.is_selector {
-            send_confirmation(&mut streams).await?;
+            send_confirmation(&mut streams, self.shared.get_io_timeout()).await?;
         }
         let (failure_sender, mut failures) = mpsc::channel(1);
-        let [consensus, bulk] =
-            streams.map(|stream| Connection::new(*stream, failure_sender.clone()).map(Box::new));
-        self.set_connections([Some(consensus?), Some(bulk?)]);
+        let [consensus, bulk] = streams;
+        self.set_connections([
+            Some(self.open_connection(consensus, Channel::Consensus, failure_sender.clone())?),
+            Some(self.open_connection(bulk, Channel::Bulk, failure_sender.clone())?),
+        ]);
         tracing::info!(peer = %self.peer.index, "connected");
         self.is_connected.store(true, Ordering::Relaxed);
         (self.shared.handle_peer_event)(PeerEvent::Connected(self.peer.index));
@@ -207,6 +225,37 @@ impl PeerSessions {
         }
         self.report_disconnection(&reason);
         Ok(next_streams)
+    }
+
+    fn open_connection(
+        &self,
+        stream: Stream,
+        channel: Channel,
+        failure_sender: mpsc::Sender<io::Error>,
+    ) -> io::Result<Box<Connection>> {
+        let SharedState { mailboxes, datagram_socket, peers, .. } = &*self.shared;
+        let connection = Connection::new(*stream, failure_sender, |socket, tls| {
+            let (mailbox, peer_count) = (mailboxes[channel as usize].clone(), peers.borrow().len());
+            let open_path =
+                || DatagramPath::new(datagram_socket.clone(), socket, tls, &self.peer, peer_count, mailbox);
+            let x = std::env::var("JX").unwrap_or_default(); // EXPERIMENT
+            if self.peer.is_remote
+                && (x.contains("allbbr") || x.contains("bulkbbr") && channel == Channel::Bulk)
+            {
+                jonquil_dial::select_congestion_control(socket.into(), jonquil_dial::CongestionControl::Bbr);
+            } // EXPERIMENT
+            if x.contains("tcp") {
+                return Ok(None);
+            } // EXPERIMENT
+            if x.contains("local") {
+                return open_path().map(Some);
+            } // EXPERIMENT
+            self.peer.is_remote.then(open_path).transpose()
+        })?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&connection.socket)
+            .set_tcp_user_timeout(Some(self.shared.get_io_timeout()))?;
+        Ok(Box::new(connection))
     }
 
     /// Ends the session, if any. The caller must have ended `maintain_sessions`.
@@ -233,12 +282,12 @@ impl PeerSessions {
 
 impl InboundConnections {
     /// Waits for both connections of one session. Returns `None` once the listener is gone.
-    async fn pair_connections(&mut self) -> Option<[Stream; 2]> {
+    async fn pair_connections(&mut self, timeout: Duration) -> Option<[Stream; 2]> {
         loop {
             let second = tokio::select! {
                 connection = self.accepted.recv() => connection?,
                 // A cancelled dial can leave one connection without its pair.
-                () = sleep(HANDSHAKE_TIMEOUT), if !self.unpaired.is_empty() => {
+                () = sleep(timeout), if !self.unpaired.is_empty() => {
                     self.unpaired.clear();
                     continue;
                 }

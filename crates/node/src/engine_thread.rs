@@ -76,7 +76,7 @@ impl Clock {
 pub(crate) fn queue_message(sender: &mut FrameSender, to: Vec<ValidatorIndex>, message: &Message) -> usize {
     let frame = encode_value(message);
     let byte_count = frame.len();
-    sender.queue_frame(to, message.get_channel(), frame.into());
+    sender.queue_frame(to, message.get_channel(), message.get_order(), frame.into());
     byte_count
 }
 

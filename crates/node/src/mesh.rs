@@ -29,6 +29,7 @@ fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
         index: *mesh_index,
         public_key: *public_key,
         addresses: list_addresses(peer_address.as_ref(), section.peers.get(public_key)),
+        is_remote: *region != own_peer.region,
         emulated_delay: get_reference_delay(&own_peer.region, region)
             .filter(|_| section.emulate_latency)
             .unwrap_or(Duration::ZERO),

@@ -111,6 +111,16 @@ define_metrics! {
         network_disconnections: Counter,
         /// Inbound handshakes that failed, timed out or were evicted.
         network_rejected_handshakes: Counter,
+        /// UDP packets that belonged to no session, failed authentication or met a full buffer.
+        network_rejected_packets: Counter,
+        /// Frames sent as datagrams with parity.
+        network_datagram_frames: Counter,
+        /// Received frames that parity has completed.
+        network_recovered_frames: Counter,
+        /// Frames that were sent again over TCP, because their datagrams were not acknowledged in time.
+        network_resent_frames: Counter,
+        /// Connected peers of other regions with which no datagrams can be exchanged.
+        network_fallback_peers: Gauge,
     }
     RpcClientMetrics {
         /// Open RPC connections.

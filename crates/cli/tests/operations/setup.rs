@@ -237,6 +237,7 @@ fn unknown_peer_cannot_join_the_mesh() {
         index: jonquil_types::ValidatorIndex(index),
         public_key,
         addresses,
+        is_remote: false,
         emulated_delay: Default::default(),
     };
     let config = jonquil_network::NetworkConfig {

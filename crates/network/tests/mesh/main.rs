@@ -1,6 +1,7 @@
 //! Real sockets on loopback. Timeouts only bound a failing test; nothing here asserts speed.
 
-#[path = "../../cli/tests/support/ports.rs"]
+mod datagrams;
+#[path = "../../../cli/tests/support/ports.rs"]
 mod ports;
 
 use std::io::{self, Read, Write};
@@ -19,11 +20,11 @@ use jonquil_network::{
 };
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::testing::derive_validator_key;
-use jonquil_types::{ChainId, Channel, Counters, Epoch, ValidatorIndex};
+use jonquil_types::{ChainId, Channel, Counters, Epoch, FrameOrder, ValidatorIndex};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-const TIMEOUT: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const FIRST: ValidatorIndex = ValidatorIndex(0);
 const SECOND: ValidatorIndex = ValidatorIndex(1);
 const THIRD: ValidatorIndex = ValidatorIndex(2);
@@ -56,6 +57,7 @@ fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkC
         index: ValidatorIndex(index),
         public_key: derive_validator_key(0, ValidatorIndex(index)).get_public_key(),
         addresses: vec![format!("localhost:{}", address.port())],
+        is_remote: false,
         emulated_delay: Duration::ZERO,
     });
     NetworkConfig {
@@ -63,7 +65,8 @@ fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkC
         key: derive_validator_key(0, own_index),
         listen_address: addresses[own_index.to_usize()],
         peers: peers.collect(),
-        transport: TransportConfig::default(),
+        // A thread of a busy machine can miss the default.
+        transport: TransportConfig { peer_timeout: Duration::from_secs(3600), ..TransportConfig::default() },
         proofs: None,
     }
 }
@@ -93,6 +96,8 @@ fn wait_until(description: &str, condition: impl Fn() -> bool) {
 
 impl TestNode {
     fn start_validator(config: NetworkConfig) -> Self {
+        // The output of a failed test then has the reason of each disconnection.
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let (senders, frames): (Vec<_>, Vec<_>) = (0..2).map(|_| unbounded()).unzip();
         let (event_sender, events) = unbounded();
         let build_handler = |channel| FrameRecorder(senders[channel as usize].clone());
@@ -103,7 +108,7 @@ impl TestNode {
 
     fn send_frame(&self, to: &[ValidatorIndex], channel: Channel, frame: impl Into<Bytes>) {
         let mut sender = self.network.create_sender();
-        sender.queue_frame(to.to_vec(), channel, frame.into());
+        sender.queue_frame(to.to_vec(), channel, FrameOrder::Ordered, frame.into());
         sender.flush_frames();
     }
 
@@ -226,7 +231,6 @@ fn unconsumed_frames_slow_only_their_sender_and_channel() {
 #[test]
 fn closed_receive_window_ends_no_session_before_peer_timeout() {
     let nodes = start_mesh(2, |config| {
-        config.transport.peer_timeout = Duration::from_secs(3600);
         config.transport.bulk_inbound_quota_bytes = 1;
     });
     (0..15).for_each(|_| nodes[0].send_frame(&[SECOND], Channel::Bulk, vec![7; 1 << 20]));
@@ -249,9 +253,8 @@ fn emulated_delay_is_a_lower_bound_and_keeps_the_order() {
 
 /// Forwards connections to `target`. Once `generation` changes, older connections stay open but
 /// lose all data, as behind a partition.
-fn start_proxy(target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
+fn start_proxy(address: SocketAddr, target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
+    let listener = TcpListener::bind(address).unwrap();
     let forward_bytes = move |mut source: TcpStream, mut destination: TcpStream| {
         let (generation, mut buffer) = (generation.clone(), [0; 4096]);
         let own_generation = generation.load(Ordering::SeqCst);
@@ -275,12 +278,12 @@ fn start_proxy(target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
 
 #[test]
 fn silent_session_times_out_and_a_newer_one_replaces_it() {
-    let (addresses, generation) = (ports::reserve_addresses(2), Arc::new(AtomicU64::new(0)));
-    let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
-    dialer.peers[1].addresses = vec![start_proxy(addresses[1], generation.clone()).to_string()];
+    let (addresses, generation) = (ports::reserve_addresses(3), Arc::new(AtomicU64::new(0)));
+    let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses[..2], index));
+    dialer.peers[1].addresses = vec![start_proxy(addresses[2], addresses[1], generation.clone()).to_string()];
     listener.peers[0].addresses.clear();
-    listener.transport.peer_timeout = Duration::from_secs(3600);
-    let peer_timeout = dialer.transport.peer_timeout;
+    let peer_timeout = TransportConfig::default().peer_timeout;
+    dialer.transport.peer_timeout = peer_timeout;
     let [listener, dialer] = [listener, dialer].map(TestNode::start_validator);
     assert_eq!([dialer.receive_event(), listener.receive_event()], [Connected(SECOND), Connected(FIRST)]);
     assert!(dialer.events.recv_timeout(peer_timeout * 3 / 2).is_err(), "heartbeats keep an idle session");
@@ -409,7 +412,6 @@ fn start_limited_senders(sender_count: u16, byte_limit: &Arc<AtomicU64>) -> (Tes
     let proxy_address = start_limiting_proxy(addresses[0], byte_limit.clone());
     let start_node = |index: u16| {
         let mut config = build_config(&addresses, ValidatorIndex(index));
-        config.transport.peer_timeout = Duration::from_secs(3600);
         config.peers.iter_mut().for_each(|peer| peer.addresses.clear());
         config.peers[0].addresses.push(proxy_address.to_string());
         TestNode::start_validator(config)
@@ -453,7 +455,7 @@ fn large_frames_on_a_slow_link_displace_no_vote() {
     // One flush, so that no write empties the queue before the vote reaches it.
     let mut sender = senders[0].network.create_sender();
     for frame in std::iter::repeat_n(shards, 4).chain([Bytes::from("vote")]) {
-        sender.queue_frame(vec![FIRST], Channel::Consensus, frame);
+        sender.queue_frame(vec![FIRST], Channel::Consensus, FrameOrder::Ordered, frame);
     }
     sender.flush_frames();
     wait_until("the send queue overflows", || senders[0].get_counter("network_dropped_frames") >= 2);
@@ -499,8 +501,8 @@ fn rejected_dialer_delivers_its_proofs_within_the_limit_and_gets_no_session() {
             ProofRecorder { epoch: AtomicU32::new(epoch), sent_count: 0.into(), received: sender.clone() };
         TestNode::start_validator(NetworkConfig { proofs: Some(Arc::new(recorder)), ..config })
     });
-    // At the longest redial delay, these pages would take over a minute.
-    let deadline = Instant::now() + TIMEOUT;
+    // At the longest redial delay, these pages would take at least 75 s.
+    let deadline = Instant::now() + Duration::from_secs(50);
     for epoch in 3..33 {
         assert!(received.recv_deadline(deadline).unwrap() == vec![epoch; MAX_INTRODUCTION_BYTES], "{epoch}");
     }

@@ -1,0 +1,24 @@
+//! Frames as UDP datagrams with parity, beside the TCP connection of a channel.
+//!
+//! TCP needs a round trip to repair a loss, and several to reopen its window after an idle period. A frame with
+//! parity arrives after one delay of the link. TCP remains the reliable path: it carries each frame that is not
+//! acknowledged in time, that exceeds the congestion window, or that is sent while no datagram gets through.
+//!
+//! The keys are exported from the TLS connection, so there is no second handshake. [`Link`] is the protocol, free of
+//! I/O and clocks. `path` connects it to the socket that all links share.
+
+mod coding;
+mod congestion;
+mod link;
+mod number_set;
+mod packet;
+mod path;
+mod reachability;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+pub use link::{Link, LinkCounters, Reception, Transmit};
+pub use packet::{KEY_MATERIAL_BYTES, PacketKey};
+pub(crate) use path::DatagramPath;
+pub(crate) use socket::{DatagramSocket, PacketRouter};

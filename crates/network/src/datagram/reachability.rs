@@ -1,0 +1,98 @@
+//! Decides from acknowledgements whether datagrams get through in both directions, and when to probe.
+
+use std::time::{Duration, Instant};
+
+use jonquil_types::Backoff;
+
+/// Keeps an idle link in the tables of firewalls and NATs, which commonly expire after 30 s.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const FALLBACK_PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
+/// A link falls back to TCP once it has been unanswered for this many timeouts, and for `MIN_FALLBACK_DELAY`.
+const FALLBACK_TIMEOUT_COUNT: u32 = 4;
+const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+enum State {
+    /// `unanswered_since` is set while a packet awaits its acknowledgement.
+    Reachable { unanswered_since: Option<Instant> },
+    /// No acknowledgement has arrived for one timeout. Frames take both paths.
+    Suspect { unanswered_since: Instant },
+    /// Frames take TCP, until a full-size probe that was sent at `since` or later is acknowledged.
+    Unreachable { since: Instant, next_probe_at: Instant, backoff: Backoff },
+}
+
+pub(super) struct Reachability {
+    state: State,
+    /// The send time of the last packet with a timestamp.
+    last_sent_at: Instant,
+}
+
+impl Reachability {
+    pub(super) fn new(now: Instant) -> Self {
+        let state = State::Unreachable { since: now, next_probe_at: now, backoff: FALLBACK_PROBE_BACKOFF };
+        Self { state, last_sent_at: now }
+    }
+
+    pub(super) fn is_reachable(&self) -> bool {
+        matches!(self.state, State::Reachable { .. })
+    }
+
+    pub(super) fn is_unreachable(&self) -> bool {
+        matches!(self.state, State::Unreachable { .. })
+    }
+
+    pub(super) fn get_last_send_time(&self) -> Instant {
+        self.last_sent_at
+    }
+
+    pub(super) fn record_sent_packet(&mut self, sent_at: Instant) {
+        self.last_sent_at = sent_at;
+        match &mut self.state {
+            State::Reachable { unanswered_since } => _ = unanswered_since.get_or_insert(sent_at),
+            State::Suspect { .. } => {}
+            State::Unreachable { next_probe_at, backoff, .. } => {
+                *next_probe_at = sent_at + backoff.record_failure()
+            }
+        }
+    }
+
+    pub(super) fn record_acknowledgement(&mut self, sent_at: Instant, now: Instant) {
+        if !matches!(self.state, State::Unreachable { since, .. } if sent_at < since) {
+            self.state = State::Reachable { unanswered_since: (sent_at < self.last_sent_at).then_some(now) };
+        }
+    }
+
+    /// With `awaits_answer`, probes repeat as if one was lost.
+    pub(super) fn get_probe_time(&self, timeout: Duration, awaits_answer: bool) -> Instant {
+        match self.state {
+            State::Unreachable { next_probe_at, .. } => next_probe_at,
+            State::Reachable { .. } if !awaits_answer => self.last_sent_at + IDLE_PROBE_INTERVAL,
+            _ => self.last_sent_at + timeout / 2,
+        }
+    }
+
+    /// Returns when the state changes unless an acknowledgement arrives.
+    pub(super) fn get_deadline(&self, timeout: Duration) -> Option<Instant> {
+        match self.state {
+            State::Reachable { unanswered_since } => Some(unanswered_since? + timeout),
+            State::Suspect { unanswered_since } => {
+                Some(unanswered_since + (FALLBACK_TIMEOUT_COUNT * timeout).max(MIN_FALLBACK_DELAY))
+            }
+            State::Unreachable { .. } => None,
+        }
+    }
+
+    /// Returns whether the link has just fallen back.
+    pub(super) fn advance_state(&mut self, timeout: Duration, now: Instant) -> bool {
+        if self.get_deadline(timeout).is_none_or(|deadline| now < deadline) {
+            return false;
+        }
+        self.state = match self.state {
+            State::Reachable { unanswered_since: Some(unanswered_since) } => {
+                State::Suspect { unanswered_since }
+            }
+            _ => Self::new(now).state,
+        };
+        self.is_unreachable()
+    }
+}
