@@ -307,7 +307,8 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
     }
 
     fn schedule_read(&mut self, index: usize) {
-        let slot = &mut self.slots[index];
+        // The first datagram of a peer can precede its first connection.
+        let Some(slot) = self.slots.get_mut(index) else { return };
         let is_readable = slot.connection.as_ref().is_some_and(|connection| connection.has_unread_input());
         if is_readable && !slot.is_read_scheduled && slot.quota.allows_reading() {
             slot.is_read_scheduled = true;
@@ -415,5 +416,38 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         } else if now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale) {
             self.queue_frame(index, Bytes::new(), now, |_| None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::ChainId;
+    use jonquil_types::testing::derive_validator_key;
+
+    use super::*;
+    use crate::InboundPermit;
+
+    struct NoFrames;
+
+    impl FrameHandler for NoFrames {
+        fn handle_frame(&mut self, _: ValidatorIndex, _: &[u8], _: InboundPermit) {}
+
+        fn finish_batch(&mut self) {}
+    }
+
+    #[test]
+    fn datagram_before_the_first_connection_causes_no_panic() {
+        let config = NetworkConfig {
+            chain_id: ChainId([1; 32]),
+            key: derive_validator_key(0, ValidatorIndex(0)),
+            listen_address: ([127, 0, 0, 1], 0).into(),
+            peers: Vec::new(),
+            transport: Default::default(),
+            proofs: None,
+        };
+        let event_loop = EventLoop::new(Channel::Consensus, &config, NoFrames, Arc::default()).unwrap();
+        event_loop.mailbox.post_command(Command::ResumeReading(ValidatorIndex(3)));
+        event_loop.mailbox.post_command(Command::Stop);
+        event_loop.run_until_stopped(&ThreadHeartbeat::new("test"));
     }
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use jonquil_dial::{CongestionControl, select_congestion_control};
 use jonquil_types::{Backoff, Channel};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -238,20 +239,11 @@ impl PeerSessions {
             let (mailbox, peer_count) = (mailboxes[channel as usize].clone(), peers.borrow().len());
             let open_path =
                 || DatagramPath::new(datagram_socket.clone(), socket, tls, &self.peer, peer_count, mailbox);
-            let x = std::env::var("JX").unwrap_or_default(); // EXPERIMENT
-            if self.peer.is_remote
-                && (x.contains("allbbr") || x.contains("bulkbbr") && channel == Channel::Bulk)
-            {
-                jonquil_dial::select_congestion_control(socket.into(), jonquil_dial::CongestionControl::Bbr);
-            } // EXPERIMENT
-            if x.contains("tcp") {
-                return Ok(None);
-            } // EXPERIMENT
-            if x.contains("local") {
-                return open_path().map(Some);
-            } // EXPERIMENT
             self.peer.is_remote.then(open_path).transpose()
         })?;
+        if self.peer.is_remote {
+            select_congestion_control((&connection.socket).into(), CongestionControl::Bbr);
+        }
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&connection.socket)
             .set_tcp_user_timeout(Some(self.shared.get_io_timeout()))?;
