@@ -5,7 +5,6 @@ use std::sync::LazyLock;
 use jonquil_engine::{Event, Message, SyncResponse, Verifier};
 use jonquil_exchange::{check_payload, classify_payload};
 use jonquil_network::{FrameDecoder, MAX_FRAME_BYTES};
-use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Transaction, ValidatorIndex, encode_value, verify_transactions};
 
 use crate::edit::{decode_canonical, encode_records};
