@@ -50,7 +50,8 @@ fn exports_of_an_earlier_stall_are_refused() {
     for loss in ["rm -r data", "rm data/votes.log"] {
         let mut network = prepare_rebuild();
         network.workspace.run_json(REBUILD_COMMAND);
-        run_until_height(&mut network, 20);
+        // The committed height in a vote log can be a window below its last vote.
+        run_until_height(&mut network, 20 + jonquil_types::limits::MAX_HEIGHT_WINDOW);
         let workspace = &network.workspace;
         run_shell(workspace, loss);
         workspace.assert_failure(REBUILD_COMMAND, "no open request");
