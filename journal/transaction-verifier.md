@@ -72,3 +72,32 @@ the gain is below the noise.
 
 **Votes** cost 30 µs each, mostly in point decompression. `ed25519-zebra` takes only encoded keys in a batch, so the validators'
 keys cannot be decompressed in advance without writing the batch equation here. They were left alone.
+
+## Cached keys, small jobs and forgeries
+
+Without IFMA, signatures take half of a validator's CPU time. A prototype on the AVX2 backend of `curve25519-dalek` had the signers of the built-in workload. Median µs per signature, alternating on a shared
+machine on which one point decompression took 6.7 µs:
+
+| Job | 32 | 128 | 256 | 512 | 2,048 |
+|---|---|---|---|---|---|
+| `ed25519-zebra` | 32.2 | 28.3 | 26.0 | 23.3 | 21.3 |
+| The batch equation written here | 32.0 | 27.1 | 25.6 | 22.4 | 20.3 |
+| With 4,096 cached keys: **chosen** | 29.0 | 25.0 | 22.9 | 20.6 | 19.6 |
+| With 65,536 | 28.5 | 25.1 | 23.6 | 20.5 | 20.1 |
+| With those and the SHA-512 of `ring` | 28.7 | 25.5 | 23.2 | 20.8 | 21.1 |
+
+The cache gains 8 to 12%, where the target needs 35%. What remains is the decompression of each `R`, which is always new, and the multiscalar multiplication. An origin could send the x coordinate of `R`
+along, but the library builds no point from coordinates. `ed25519-simd` also needs IFMA. A vectorized square root would mean our own field arithmetic, which I rejected. Jobs of 512 instead of 128 gain another 18%, and come
+with gossip that is cut once per block.
+
+`dalek` is now the default without IFMA. `zebra` stays for operators who want audited code, for votes, and as the only verifier that rejects.
+
+With IFMA, in one run of `cargo bench -p jonquil-mempool --bench signatures` on the shared machine:
+
+| Job | 1 | 3 | 4 | 8 | 16 | 1,024 | With 1 forged | With 1 in each chunk |
+|---|---|---|---|---|---|---|---|---|
+| `dalek` | 28 | 23 | 19 | 19 | 17 | 14.5 | 33 | 67 |
+| `commonware` | 27, singly | 51 | 37 | 22 | 15 | 7.1 | 24 | 67 |
+
+A `commonware` batch has a fixed cost of about 150 µs, so `auto` uses `dalek` below 12 signatures, and one or two are verified singly. A failed batch is verified again in chunks of 64. One forgery
+therefore triples the cost of its job. Before, it caused the single verification of the whole job, like the last column, which now also pays for one pass over the chunks.

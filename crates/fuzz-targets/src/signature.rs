@@ -7,8 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_types::{
-    ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, build_signed_bytes,
-    is_valid_commonware_batch,
+    ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, TransactionVerifier, build_signed_bytes,
 };
 use sha2::{Digest, Sha512};
 
@@ -89,7 +88,9 @@ impl Case {
 /// libFuzzer counts only inputs, and an input has up to 600 signatures.
 fn check_batch(checks: &[SignatureCheck], expected: bool) {
     static SIGNATURE_COUNT: AtomicUsize = AtomicUsize::new(0);
-    assert_eq!(is_valid_commonware_batch(checks), expected, "{checks:?}");
+    for verifier in [TransactionVerifier::Commonware, TransactionVerifier::Dalek] {
+        assert_eq!(verifier.is_valid_batch(checks), expected, "{verifier:?}, {checks:?}");
+    }
     let total = SIGNATURE_COUNT.fetch_add(checks.len(), Ordering::Relaxed) + checks.len();
     if total % REPORT_INTERVAL < checks.len() {
         eprintln!("compared {total} signatures");

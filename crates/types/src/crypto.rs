@@ -1,5 +1,6 @@
 //! Ed25519 under the ZIP-215 rules, which give single and batch verification the same verdict.
 
+use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
 
@@ -96,14 +97,16 @@ impl SignatureCheck {
 /// Returns one verdict per check. A failed batch is verified singly, which is cheaper than bisection
 /// when an attacker chooses the number of bad signatures.
 pub fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
-    if checks.len() > 1 {
-        let mut verifier = batch::Verifier::new();
-        checks.iter().for_each(|check| verifier.queue(check.to_batch_item()));
-        if verifier.verify(rand::rng()).is_ok() {
-            return vec![true; checks.len()];
-        }
+    if checks.len() > 1 && is_valid_zebra_batch(checks) {
+        return vec![true; checks.len()];
     }
     checks.iter().map(SignatureCheck::is_valid).collect()
+}
+
+pub(crate) fn is_valid_zebra_batch(checks: impl IntoIterator<Item: Borrow<SignatureCheck>>) -> bool {
+    let mut verifier = batch::Verifier::new();
+    checks.into_iter().for_each(|check| verifier.queue(check.borrow().to_batch_item()));
+    verifier.verify(rand::rng()).is_ok()
 }
 
 impl SigningKey {

@@ -17,8 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_VALIDITY_WINDOW};
 use crate::{
-    Address, ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Timestamp,
-    TransactionId, TransactionVerifier, build_signed_bytes, hash_messages, hash_parts,
+    Address, ChainId, PublicKey, Signature, SignatureDomain, SigningKey, Timestamp, TransactionId,
+    TransactionVerifier, hash_messages, hash_parts,
 };
 
 const INDEPENDENT_VERSION: u8 = 1;
@@ -392,15 +392,6 @@ impl Transaction {
     pub(crate) fn split_signature(&self) -> (&[u8], Signature) {
         let signature_offset = self.0.len() - SIGNATURE_BYTES;
         (&self.0[ENCODING_OFFSET..signature_offset], Signature(self.read_field(signature_offset)))
-    }
-
-    pub(crate) fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
-        let (message, signature) = self.split_signature();
-        SignatureCheck {
-            public_key: self.get_signer(),
-            signature,
-            signed_bytes: build_signed_bytes(SignatureDomain::Transaction, chain_id, message),
-        }
     }
 }
 

@@ -1,63 +1,100 @@
 //! The choice of library for transaction signatures, the largest CPU cost of a validator. Votes,
 //! proposals and certificates always use `ed25519-zebra`.
 
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
-use commonware_parallel::Sequential;
+mod commonware;
+mod dalek;
+
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::is_valid_zebra_batch;
 use crate::{
-    ChainId, PublicKey, SignatureCheck, SignatureDomain, Transaction, build_signed_bytes, verify_signatures,
+    ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, Transaction, build_signed_bytes,
 };
 
-/// Both libraries follow ZIP-215, so validators need not agree on it. See `journal/transaction-verifier.md`.
+/// Fewer signatures are cheaper singly.
+const MIN_BATCH_LENGTH: usize = 3;
+/// A batch of `Commonware` has a fixed cost of about 150 µs.
+const MIN_COMMONWARE_LENGTH: usize = 12;
+/// A failed batch is verified again in chunks of this length, and a failed chunk singly. Unlike bisection, that costs
+/// little more than single verification however many signatures are forged.
+const CHUNK_LENGTH: usize = 64;
+
+/// All follow ZIP-215, so validators need not agree on it. See `journal/transaction-verifier.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum TransactionVerifier {
-    /// `Commonware` on a processor with AVX-512 IFMA, and `Zebra` on any other, where that is the faster one.
+    /// `Commonware` on a processor with AVX-512 IFMA, and `Dalek` on any other, where that is the fastest.
     #[default]
     Auto,
     /// `ed25519-zebra`. For operators who accept only audited code.
     Zebra,
+    /// This project's batch equation on `curve25519-dalek`, with a cache of decompressed keys.
+    Dalek,
     /// `commonware-cryptography-curve25519`, which is unaudited and faster with AVX-512 IFMA.
     Commonware,
 }
 
-/// A public key, a signature, a namespace and a message.
-type Entry<'a> = (VerifyingKey, Signature, &'a [u8], &'a [u8]);
+/// A signature of `prefix ‖ message`.
+struct BorrowedCheck<'a> {
+    public_key: PublicKey,
+    signature: Signature,
+    prefix: &'a [u8],
+    message: &'a [u8],
+}
+
+impl<'a> From<&'a SignatureCheck> for BorrowedCheck<'a> {
+    fn from(SignatureCheck { public_key, signature, signed_bytes }: &'a SignatureCheck) -> Self {
+        let prefix_length = signed_bytes.first().map_or(0, |length| 1 + usize::from(*length));
+        let (prefix, message) = signed_bytes.split_at(prefix_length.min(signed_bytes.len()));
+        Self { public_key: *public_key, signature: *signature, prefix, message }
+    }
+}
+
+impl BorrowedCheck<'_> {
+    fn to_check(&self) -> SignatureCheck {
+        let signed_bytes = [self.prefix, self.message].concat();
+        SignatureCheck { public_key: self.public_key, signature: self.signature, signed_bytes }
+    }
+}
 
 impl TransactionVerifier {
     /// Returns one verdict per check. Only `ed25519-zebra` ever rejects a signature.
     pub fn verify_signatures(self, checks: &[SignatureCheck]) -> Vec<bool> {
-        if !self.uses_commonware() {
-            verify_signatures(checks)
-        } else if is_valid_commonware_batch(checks) {
-            vec![true; checks.len()]
-        } else {
-            checks.iter().map(SignatureCheck::is_valid).collect()
-        }
+        self.verify_checks(&Vec::from_iter(checks.iter().map(BorrowedCheck::from)))
     }
 
-    /// Like [`Self::verify_signatures`], but copies no message where the library can borrow it.
+    /// Whether this verifier's batch equation holds for `checks`.
+    pub fn is_valid_batch(self, checks: &[SignatureCheck]) -> bool {
+        self.accepts_batch(&Vec::from_iter(checks.iter().map(BorrowedCheck::from)))
+    }
+
     pub(crate) fn compute_verdicts(self, chain_id: ChainId, transactions: &[&Transaction]) -> Vec<bool> {
-        let checks = transactions.iter().map(|transaction| transaction.build_signature_check(chain_id));
-        let prefix = build_signed_bytes(SignatureDomain::Transaction, chain_id, &[]);
-        let entries = transactions.iter().map(|transaction| {
+        let prefix = &build_signed_bytes(SignatureDomain::Transaction, chain_id, &[]);
+        self.verify_checks(&Vec::from_iter(transactions.iter().map(|transaction| {
             let (message, signature) = transaction.split_signature();
-            decode_entry(&transaction.get_signer(), &signature, (split_namespace(&prefix)?.0, message))
-        });
-        if !self.uses_commonware() {
-            verify_signatures(&Vec::from_iter(checks))
-        } else if is_valid_batch(entries) {
-            vec![true; transactions.len()]
+            BorrowedCheck { public_key: transaction.get_signer(), signature, prefix, message }
+        })))
+    }
+
+    fn verify_checks(self, checks: &[BorrowedCheck]) -> Vec<bool> {
+        if checks.len() >= MIN_BATCH_LENGTH && self.accepts_batch(checks) {
+            vec![true; checks.len()]
+        } else if checks.len() >= 2 * CHUNK_LENGTH {
+            checks.chunks(CHUNK_LENGTH).flat_map(|chunk| self.verify_checks(chunk)).collect()
         } else {
-            checks.map(|check| check.is_valid()).collect()
+            checks.iter().map(|check| check.to_check().is_valid()).collect()
         }
     }
 
-    fn uses_commonware(self) -> bool {
-        self == Self::Commonware || self == Self::Auto && has_avx512_ifma()
+    fn accepts_batch(self, checks: &[BorrowedCheck]) -> bool {
+        match self {
+            Self::Auto if checks.len() >= MIN_COMMONWARE_LENGTH && has_avx512_ifma() => {
+                commonware::is_valid_batch(checks)
+            }
+            Self::Commonware => commonware::is_valid_batch(checks),
+            Self::Auto | Self::Dalek => dalek::is_valid_batch(checks),
+            Self::Zebra => is_valid_zebra_batch(checks.iter().map(BorrowedCheck::to_check)),
+        }
     }
 }
 
@@ -66,44 +103,4 @@ fn has_avx512_ifma() -> bool {
     return is_x86_feature_detected!("avx512ifma");
     #[cfg(not(target_arch = "x86_64"))]
     false
-}
-
-/// Whether `commonware-cryptography-curve25519` accepts every one of `checks`.
-pub fn is_valid_commonware_batch(checks: &[SignatureCheck]) -> bool {
-    is_valid_batch(checks.iter().map(|check| {
-        decode_entry(&check.public_key, &check.signature, split_namespace(&check.signed_bytes)?)
-    }))
-}
-
-fn is_valid_batch<'a>(mut decoded: impl ExactSizeIterator<Item = Option<Entry<'a>>>) -> bool {
-    // Collecting into an `Option` would grow the vector by doubling, and an entry has about 300 bytes.
-    let mut entries = Vec::with_capacity(decoded.len());
-    decoded.try_for_each(|entry| entry.map(|entry| entries.push(entry))).is_some_and(|()| {
-        VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &entries,
-            |_, (public_key, signature, namespace, message)| BatchEntry {
-                namespace,
-                message,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
-    })
-}
-
-/// Splits `signed_bytes` into the namespace and the message, which the library frames again itself.
-fn split_namespace(signed_bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (namespace_length, rest) = signed_bytes.split_first().filter(|(length, _)| **length < 0x80)?;
-    rest.split_at_checked((*namespace_length).into())
-}
-
-fn decode_entry<'a>(
-    public_key: &PublicKey,
-    signature: &crate::Signature,
-    (namespace, message): (&'a [u8], &'a [u8]),
-) -> Option<Entry<'a>> {
-    let public_key = VerifyingKey::decode(Copying(&public_key.0[..])).ok()?;
-    Some((public_key, Signature::decode(Copying(&signature.0[..])).ok()?, namespace, message))
 }

@@ -10,7 +10,8 @@ use jonquil_types::*;
 
 use crate::cases::*;
 
-const VERIFIERS: [TransactionVerifier; 2] = [TransactionVerifier::Zebra, TransactionVerifier::Commonware];
+const VERIFIERS: [TransactionVerifier; 3] =
+    [TransactionVerifier::Zebra, TransactionVerifier::Dalek, TransactionVerifier::Commonware];
 
 /// Tests 1 to 3 of RFC 8032, section 7.1: secret key, public key, message, signature.
 const RFC_8032_VECTORS: [[&str; 4]; 3] = [
@@ -47,15 +48,15 @@ fn build_ordinary_check() -> SignatureCheck {
     SignatureCheck { public_key: key.get_public_key(), signature, signed_bytes: build_test_message() }
 }
 
-/// Verifies each check singly, in a batch with an ordinary signature, and in one batch with all others.
+/// Verifies each check singly, in a batch with ordinary signatures, and in one batch with all others.
 fn assert_verdicts(cases: &[(SignatureCheck, bool)]) {
     let ordinary = build_ordinary_check();
     for (check, is_valid) in cases {
         assert_eq!(check.is_valid(), *is_valid, "{check:?}");
         assert_eq!(verify_signatures(std::slice::from_ref(check)), [*is_valid], "{check:?}");
         for verifier in VERIFIERS {
-            let verdicts = verifier.verify_signatures(&[check.clone(), ordinary.clone()]);
-            assert_eq!(verdicts, [*is_valid, true], "{verifier:?}, {check:?}");
+            let verdicts = verifier.verify_signatures(&[check.clone(), ordinary.clone(), ordinary.clone()]);
+            assert_eq!(verdicts, [*is_valid, true, true], "{verifier:?}, {check:?}");
         }
     }
     let (checks, expected): (Vec<_>, Vec<_>) = cases.iter().cloned().unzip();
@@ -65,15 +66,26 @@ fn assert_verdicts(cases: &[(SignatureCheck, bool)]) {
 /// A failed batch falls back to single verification, which would hide a batch verifier that is too strict.
 fn assert_batch_verifiers_agree(cases: &[(SignatureCheck, bool)]) {
     for (check, is_valid) in cases {
-        let mut batch = ed25519_zebra::batch::Verifier::new();
-        let signature = ed25519_zebra::Signature::from_bytes(&check.signature.0);
-        batch.queue((check.public_key.0.into(), signature, &check.signed_bytes));
-        assert_eq!(batch.verify(rand::rng()).is_ok(), *is_valid, "zebra, {check:?}");
-        assert_eq!(
-            is_valid_commonware_batch(std::slice::from_ref(check)),
-            *is_valid,
-            "commonware, {check:?}"
-        );
+        for verifier in VERIFIERS {
+            assert_eq!(
+                verifier.is_valid_batch(std::slice::from_ref(check)),
+                *is_valid,
+                "{verifier:?}, {check:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn forgeries_whose_errors_cancel_are_found_in_a_large_batch() {
+    for forged_indexes in [[0, 1], [63, 64], [130, 257]] {
+        let mut checks = vec![build_ordinary_check(); 258];
+        for (index, error) in forged_indexes.into_iter().zip([Scalar::ONE, -Scalar::ONE]) {
+            let response = checks[index].signature.0.last_chunk_mut().unwrap();
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+        }
+        let expected = Vec::from_iter((0..checks.len()).map(|index| !forged_indexes.contains(&index)));
+        VERIFIERS.iter().for_each(|verifier| assert_eq!(verifier.verify_signatures(&checks), expected));
     }
 }
 
