@@ -47,15 +47,21 @@ failed before, and none in three runs afterwards. The three set-ups of the last 
 
 **Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.
 
-## Open bugs
+## Five later bugs
 
-A model tester found these. Commit 96a2af10 has a draft for each but the last, and also CORS and health checks with OPTIONS. It was reverted, because its test
-`submission_leaves_an_active_backend_whose_blocks_are_outdated` times out, its Python test has not run, and its change to the signer has had no simulator seeds.
-
-| Symptom | Cause | Tried |
+| Symptom | Cause | Change |
 |---|---|---|
-| A book stream begins with an outdated snapshot, unmarked | Only reads check the age | Streams report it. The new CLI test passes |
-| A rolling restart fails reads of a client with two balancers | Retries require a single endpoint, but both connections reach one backend | Always repeat a read whose connection ends. The new test passes |
-| Fsyncs of 600 to 800 ms cause recurring stalls | Consecutive writes of the two logs count as one hung write | A timer for each log: 0 of 437 payments refused, against 21 of 440 |
-| Payments wait on a delayed backend that claims to be active | Nothing starts a search | Search when no block follows a submission. Its test fails, for an unknown cause |
-| A restarted node refuses HTTP payments | Its port opens before it is active | Opening a follower's port once it is active, or after 3 s: 0 of 6,223 refused, against 14 of 6,684. But `follower_reports_its_health_and_halts` then found the port closed in one of two runs |
+| A book stream began with an outdated snapshot, unmarked | Only reads checked the age | Streams have `get_outdated_header`, which the CLI and Python report |
+| A rolling restart failed reads of a client with two balancers | Retries required a single endpoint, but both connections reached one backend | A read whose connection ends is always repeated. Handshakes are repeated once every other endpoint has failed within 3 s |
+| Fsyncs of 600 to 800 ms caused recurring stalls | Consecutive writes of the two logs counted as one hung write | [A timer for each log](bug-disk-probe-slows-votes.md): 0 of 437 payments refused, against 21 of 440 |
+| Payments waited on a delayed backend that claimed to be active | Nothing started a search | The client times one accepted transaction at a time, and searches if that is unconfirmed after 1 s and two block intervals |
+| A restarted follower refused HTTP payments | Its port opened before it was active, and before the balancer had marked it down | The port opens once it is active, or after 3 s: 0 of 6,223 refused, against 14 of 6,684 |
+
+**What failed.**
+
+- Starting the search from the router's probes did nothing, because a route with one endpoint sends none.
+- Searching when no block followed a submission missed a backend whose blocks all arrive, but late. The age of a confirmed block would depend on the client's clock.
+- The first test of the search timed out, although a trace showed the move to the better backend. The overdue checks had used up `max_send_count` on the old one. A move now allows one more send.
+- With the delayed port, a halted follower reported its phase before it answered RPC. The health checks now get the status only once the port is open.
+- Delaying the port of validators too hid their status during a recovery, when operators need it.
+- Holding the early calls instead was not built: it still refuses them if the start takes longer than the hold, whereas a closed port sends them to another backend.

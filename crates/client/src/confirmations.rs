@@ -83,9 +83,6 @@ impl Endpoint {
         }
         self.prove_receipts(&header, delivery);
         self.report_height(height);
-        if self.context.is_outdated_time(header.header.time) {
-            self.start_backend_search();
-        }
         Ok(())
     }
 

@@ -71,6 +71,10 @@ impl Driver {
         query(&self.state.lock().router)
     }
 
+    pub fn is_unresolved(&self, id: TransactionId) -> bool {
+        self.state.lock().waiters.contains_key(&id)
+    }
+
     fn read_time(&self) -> MonotonicTime {
         MonotonicTime(0) + self.started_at.elapsed()
     }

@@ -3,7 +3,6 @@
 mod backends;
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -43,10 +42,8 @@ pub(crate) struct EndpointState {
     backend_search: BackendSearch,
     /// The time of the last fault or unhealthy answer.
     failed_at: locks::Mutex<Option<Instant>>,
-    /// Held by the task of `Endpoint::watch_progress`.
-    progress_lock: Arc<Mutex<()>>,
-    /// The highest height whose certificate this endpoint has shown.
-    shown_height: AtomicU64,
+    /// Held by the task of `Endpoint::watch_confirmation`.
+    watch_lock: Arc<Mutex<()>>,
     pauses: MethodPauses,
     read_permits: Semaphore,
     pub linking_lock: Mutex<()>,
@@ -70,8 +67,7 @@ impl EndpointState {
             connector: Connector::new(name)?,
             backend_search: BackendSearch::new(),
             failed_at: locks::Mutex::default(),
-            progress_lock: Arc::default(),
-            shown_height: 0.into(),
+            watch_lock: Arc::default(),
             pauses: MethodPauses::default(),
             read_permits,
             linking_lock: Mutex::default(),
@@ -95,7 +91,6 @@ impl Endpoint {
 
     /// Reports that the node has shown the certificate of `height`.
     pub fn report_height(&self, height: Height) {
-        self.get_state().shown_height.fetch_max(height.0, Ordering::Relaxed);
         self.context.handle_event(Event::Certified { endpoint: self.index, height });
     }
 
@@ -124,6 +119,7 @@ impl Endpoint {
         connection.mark_replaced();
         self.start_receiver(&successor, confirmations);
         if purpose == Some(Purpose::Interactive) {
+            self.context.handle_event(Event::BackendReplaced(self.index));
             self.report_fault(Fault::Disconnected);
         }
     }
@@ -291,9 +287,8 @@ impl Endpoint {
         for (transaction, result) in transactions.iter().zip(results) {
             replies.push(self.verify_reply(transaction, result, &mut headers).await?);
         }
-        if replies.iter().any(|reply| matches!(reply, Reply::Pending { .. })) {
-            self.watch_progress();
-        }
+        let accepted = transactions.iter().zip(&replies).filter(|it| matches!(it.1, Reply::Pending { .. }));
+        self.watch_confirmation(accepted.map(|(transaction, _)| transaction));
         Ok(replies)
     }
 

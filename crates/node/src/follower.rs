@@ -5,6 +5,8 @@
 //! rpc, feed (own followers) ─► forwarding ─► feed (upstream sessions)
 //! ```
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
 use jonquil_exchange::Exchange;
@@ -22,6 +24,9 @@ use crate::node::{NodeBase, Observers, Role};
 use crate::threads::ThreadPriority::Normal;
 use crate::workers::{ExecutionStage, spawn_backfill, spawn_execution, spawn_storage};
 use crate::{KeylessHome, Node};
+
+/// A load balancer that has not noticed a restart retries elsewhere after a closed port, but not after a refusal.
+const MAX_RPC_OPEN_DELAY: Duration = Duration::from_secs(3);
 
 impl SubmissionSink for SubmissionQueue {
     fn queue_submission(
@@ -126,6 +131,7 @@ impl Node {
                 never = forwarding_heartbeat.record_beats() => match never {},
             }
         })?;
+        node.open_rpc_port(MAX_RPC_OPEN_DELAY)?;
         let rpc_address = node.get_rpc_address();
         tracing::info!(upstreams = ?config.upstreams, %chain_id, %rpc_address, "started as a follower");
         Ok(node)

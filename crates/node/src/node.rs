@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jonquil_engine::{BootState, Verifier};
@@ -91,7 +92,7 @@ impl NodeBase {
         Ok((Self { verifier, monitoring, follower_feed, _disk: disk }, boot_state, workers))
     }
 
-    /// Listens for followers and for RPC. The caller then adds its threads to the node.
+    /// Listens for followers, and on a validator for RPC. The caller then adds its threads to the node.
     pub(crate) fn start_serving<Key>(
         self,
         home: &Home<Key>,
@@ -119,9 +120,8 @@ impl NodeBase {
         let (runtime, rpc_server) = start_rpc_server(home, validator_index, region, backend)?;
         runtime.spawn(read_barrier.run_rounds(self.verifier.clone(), validator.is_some(), send_read_probe));
         let (feed, monitor) = (rpc_server.get_feed(), self.monitoring.monitor.clone());
-        monitor.attach_feed(feed.clone());
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };
-        let node = Node {
+        let mut node = Node {
             close_queues,
             threads: ThreadSet::new(observers.monitor.watchdog.clone()),
             rpc_address: rpc_server.get_local_address(),
@@ -130,6 +130,9 @@ impl NodeBase {
             _network: validator.map(|role| role.network),
             base: self,
         };
+        if validator_index.is_some() {
+            node.open_rpc_port(Duration::ZERO)?;
+        }
         Ok((node, observers))
     }
 }
@@ -137,6 +140,15 @@ impl NodeBase {
 impl Node {
     pub fn get_rpc_address(&self) -> SocketAddr {
         self.rpc_address
+    }
+
+    /// See [`RpcServer::open_port`]. The health checks fail until this returns.
+    pub(crate) fn open_rpc_port(&mut self, max_delay: Duration) -> Result<()> {
+        if let Some(server) = &mut self.rpc_server {
+            self.runtime.block_on(server.open_port(max_delay))?;
+            self.base.monitoring.monitor.attach_feed(server.get_feed());
+        }
+        Ok(())
     }
 
     /// Runs until `shutdown` completes or a thread fails, then stops the node.
@@ -203,6 +215,6 @@ fn start_rpc_server<Key>(
         account_index: home.config.rpc.account_index,
         limits: home.config.rpc.limits.clone(),
     };
-    let server = runtime.block_on(RpcServer::start_serving(config, backend))?;
+    let server = runtime.block_on(RpcServer::bind_port(config, backend))?;
     Ok((runtime, server))
 }

@@ -6,15 +6,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{ChainId, ValidatorIndex};
-use tokio::net::UnixStream;
+use jonquil_types::{ChainId, NodePhase, ValidatorIndex};
+use tokio::net::{TcpSocket, UnixStream};
 use tokio::task::JoinSet;
 
 use crate::index::{IndexWriter, TransactionIndex};
 use crate::service::Service;
 use crate::tip::ChainTip;
-use crate::transport::{Drain, accept_connections, bind_listener};
+use crate::transport::{Drain, LISTEN_BACKLOG, accept_connections, bind_socket};
 use crate::{Backend, Feed, RpcLimits};
+
+const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
@@ -44,6 +46,9 @@ pub enum StartError {
 
 pub struct RpcServer {
     local_address: SocketAddr,
+    /// `None` once the port is open.
+    socket: Option<TcpSocket>,
+    service: Arc<Service>,
     feed: Feed,
     /// Accept connections, watch the membership and measure the delay.
     tasks: JoinSet<()>,
@@ -55,9 +60,16 @@ impl RpcServer {
     /// Starts serving on the current Tokio runtime. The state of `backend` should be at the last
     /// height of the block log: index entries above its height are written again.
     pub async fn start_serving(config: RpcConfig, backend: Arc<dyn Backend>) -> Result<Self, StartError> {
+        let mut server = Self::bind_port(config, backend).await?;
+        server.open_port(Duration::ZERO).await?;
+        Ok(server)
+    }
+
+    /// As [`Self::start_serving`], but the port refuses connections until [`Self::open_port`].
+    pub async fn bind_port(config: RpcConfig, backend: Arc<dyn Backend>) -> Result<Self, StartError> {
         let build_listen_error = |error| StartError::Listen { address: config.listen_address, error };
-        let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
-        let local_address = listener.local_addr().map_err(build_listen_error)?;
+        let socket = bind_socket(config.listen_address).map_err(build_listen_error)?;
+        let local_address = socket.local_addr().map_err(build_listen_error)?;
         let probe_sockets = UnixStream::pair().map_err(StartError::Probe)?;
         let tip = Arc::new(ChainTip::new(backend.clone(), config.validator_index.is_some()));
         let has_accounts = config.account_index.unwrap_or(config.validator_index.is_none());
@@ -72,11 +84,25 @@ impl RpcServer {
         let service = Arc::new(Service::new(&config, backend, tip, index));
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
         let (mut tasks, drain) = (JoinSet::new(), Drain::default());
-        tasks.spawn(accept_connections(listener, service.clone(), drain.clone()));
         tasks.spawn(service.clone().watch_membership());
         let probed = service.clone();
         tasks.spawn(async move { probed.state.get_shedder().probe_sockets(probe_sockets).await });
-        Ok(Self { local_address, feed, tasks, drain, index_writer })
+        Ok(Self { local_address, socket: Some(socket), service, feed, tasks, drain, index_writer })
+    }
+
+    /// Starts listening once the node is active or halted, or else after `max_delay`.
+    pub async fn open_port(&mut self, max_delay: Duration) -> Result<(), StartError> {
+        let (Some(socket), address) = (self.socket.take(), self.local_address) else { return Ok(()) };
+        let deadline = tokio::time::Instant::now() + max_delay;
+        while tokio::time::Instant::now() < deadline
+            && !matches!(self.service.get_status().engine.phase, NodePhase::Active | NodePhase::Halted)
+        {
+            tokio::time::sleep(PHASE_POLL_INTERVAL).await;
+        }
+        let listener =
+            socket.listen(LISTEN_BACKLOG).map_err(|error| StartError::Listen { address, error })?;
+        self.tasks.spawn(accept_connections(listener, self.service.clone(), self.drain.clone()));
+        Ok(())
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -95,6 +121,7 @@ impl RpcServer {
     /// Closes the port, every connection and the index.
     pub async fn stop_serving(mut self) {
         self.tasks.shutdown().await;
+        drop(self.service);
         let _ = tokio::task::spawn_blocking(|| self.index_writer.stop_thread()).await;
     }
 }

@@ -1,10 +1,13 @@
 //! Metrics, health checks, logs, shutdown and the halt height.
 
 use std::collections::BTreeSet;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
 use crate::network::{Network, Operator, VALIDATOR_COUNT};
+use crate::support::wait_until;
 
 const HALT_HEIGHT: f64 = 20.0;
 
@@ -148,7 +151,10 @@ fn follower_reports_its_health_and_halts() {
         .run_init(workspace, &format!("--follower --upstreams 127.0.0.1:{}", network.operators[0].feed_port));
     workspace.run_json("genesis install --home follower --from net");
     follower.edit_config(workspace, |text| text + "[engine]\nhalt_height = 5");
+    let started_at = Instant::now();
     follower.start_node(workspace);
+    wait_until("the RPC port opens", || TcpStream::connect(("127.0.0.1", follower.rpc_port)).is_ok());
+    assert!(started_at.elapsed() >= Duration::from_secs(3), "an inactive follower has opened its port early");
     network.start_nodes(0..VALIDATOR_COUNT);
     network.operators[0].wait_for_metric("height", 15.0);
     follower.wait_for_readiness("halted: height 5,");

@@ -6,13 +6,12 @@
 //! only selects a connection, whose answers are verified like any others.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use jonquil_api::{ErrorKind, NodeStatus, RpcError, methods};
-use jonquil_types::{Backoff, NodePhase};
+use jonquil_types::{Backoff, NodePhase, Timestamp, Transaction};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -95,22 +94,23 @@ impl Endpoint {
         })
     }
 
-    /// Starts a search if no block follows an accepted submission. A backend whose blocks are delayed claims to be active,
-    /// and the router compares only different endpoints.
-    pub(super) fn watch_progress(&self) {
-        if self.can_fail_over() {
+    /// Times one of the `accepted` transactions at a time, and starts a search if its confirmation is late. A backend
+    /// whose blocks are delayed claims to be active, and the router compares only different endpoints.
+    pub(super) fn watch_confirmation<'a>(&self, mut accepted: impl Iterator<Item = &'a Transaction>) {
+        let Ok(guard) = self.get_state().watch_lock.clone().try_lock_owned() else { return };
+        let now = Timestamp::read_system_clock();
+        let Some(sample) = accepted.find(|it| !it.is_skip() && it.get_window().valid_from <= now) else {
             return;
-        }
-        let Ok(guard) = self.get_state().progress_lock.clone().try_lock_owned() else { return };
-        let (context, index, shown_height) =
-            (Arc::downgrade(&self.context), self.index, self.get_state().shown_height.load(Relaxed));
+        };
+        let (context, index, id) = (Arc::downgrade(&self.context), self.index, sample.get_id());
         let delay = MAX_LAG + self.context.get_block_interval() * 2;
         tokio::spawn(async move {
-            tokio::time::sleep(delay).await;
-            drop(guard);
-            if let Some(context) = context.upgrade()
-                && context.endpoints[index].shown_height.load(Relaxed) == shown_height
-            {
+            let _guard = guard;
+            loop {
+                tokio::time::sleep(delay).await;
+                let Some(context) = context.upgrade().filter(|it| it.driver.is_unresolved(id)) else {
+                    return;
+                };
                 context.get_endpoint(index).start_backend_search();
             }
         });

@@ -90,6 +90,8 @@ pub enum Event<C = Confirmation> {
     },
     /// The endpoint has granted the latest `Action::Watch`.
     Watched(EndpointIndex),
+    /// The endpoint now reaches a better node. `Fault::Disconnected` follows.
+    BackendReplaced(EndpointIndex),
     /// The verified latest height of the endpoint.
     Probed {
         endpoint: EndpointIndex,
@@ -272,6 +274,7 @@ impl<C> Router<C> {
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
             Event::Certified { endpoint, height } => self.routes.record_height(endpoint, height, time),
+            Event::BackendReplaced(endpoint) => self.streams.allow_resends(endpoint),
             Event::Watched(endpoint) => self.routes.record_watch(endpoint, time),
             Event::Confirmed { endpoint, confirmations } => {
                 self.checks.record_confirmations(endpoint, confirmations.len());

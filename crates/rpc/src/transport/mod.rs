@@ -30,7 +30,7 @@ use crate::service::Service;
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The subscribers of a failed node all connect at once.
-const LISTEN_BACKLOG: u32 = 4096;
+pub const LISTEN_BACKLOG: u32 = 4096;
 /// Time between TCP keepalive probes. A connection whose client has vanished must not count against its
 /// address forever.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -38,11 +38,11 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// connection, which may discard the response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+pub fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    Ok(socket)
 }
 
 fn configure_stream(stream: &TcpStream) -> io::Result<()> {

@@ -284,3 +284,19 @@ async fn read_survives_the_stop_of_a_backend_of_two_balancers() {
     };
     tokio::join!(waiting_client.get_account(get_address(1)), stop_backend).0.unwrap();
 }
+
+#[tokio::test]
+async fn submission_leaves_an_active_backend_whose_blocks_are_outdated() {
+    let Deployment { chain, nodes, client, .. } = start_deployment().await;
+    let (second_client, balancers) = connect_through_two_balancers(&chain, &nodes[0]).await;
+    isolate_node(&nodes[0], NodePhase::Active);
+    (0..50).for_each(|_| _ = chain.commit_block(Vec::new()));
+    chain.start_producing(BLOCK_INTERVAL);
+    let sign_transfer = |account| chain.build_signer(account).sign_operation(build_transfer(1), &[]).unwrap();
+    expect_confirmed(client.submit_transaction(sign_transfer(2)).await);
+    // Both connections of this client reach the outdated node, so neither looks worse than the other.
+    let outcome = second_client.submit_transaction(sign_transfer(3));
+    wait_until(async || balancers.iter().all(|it| it.connection_count.load(Relaxed) > 0)).await;
+    balancers.iter().for_each(|it| *it.backends.lock() = vec![nodes[1].get_endpoint()]);
+    expect_confirmed(outcome.await);
+}

@@ -18,6 +18,20 @@ enum Decision {
 }
 
 impl<C> Streams<C> {
+    /// Allows one more send of each transaction at `endpoint` that has used up `max_send_count`.
+    pub fn allow_resends(&mut self, endpoint: EndpointIndex) {
+        let streams = self.streams.values().filter(|stream| stream.endpoint == endpoint);
+        for id in Vec::from_iter(streams.flat_map(|stream| stream.ids.values().copied())) {
+            // The refusal of an open call subtracts its send too.
+            while let entry = &self.entries[&id]
+                && !self.can_send(entry)
+                && entry.history.send_count > entry.history.open_call_count as usize
+            {
+                self.get_entry(id).history.send_count -= 1;
+            }
+        }
+    }
+
     /// Decides on the refused transactions of a stream that has none in flight.
     pub(super) fn review_refusals(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
         let stream = &self.streams[&key];
