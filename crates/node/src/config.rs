@@ -20,6 +20,8 @@ pub const DEFAULT_RPC_PORT: u16 = 26601;
 pub const DEFAULT_MONITORING_PORT: u16 = 26660;
 /// More would verify faster than the engine and execution threads can follow.
 const MAX_DEFAULT_VERIFICATION_THREADS: usize = 4;
+/// These threads take over a million submissions per second.
+const MAX_DEFAULT_VALIDATOR_RPC_THREADS: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -138,10 +140,13 @@ impl ThreadSection {
 }
 
 impl NodeConfig {
+    /// By default, RPC can occupy at most half of a validator's cores, so that no client delays a vote.
     pub fn get_rpc_thread_count(&self) -> usize {
-        self.threads
-            .rpc
-            .map_or_else(|| if self.follower.is_some() { count_cores() } else { 1 }, NonZeroUsize::get)
+        let default_count = match self.follower {
+            Some(_) => count_cores(),
+            None => (count_cores() / 2).clamp(1, MAX_DEFAULT_VALIDATOR_RPC_THREADS),
+        };
+        self.threads.rpc.map_or(default_count, NonZeroUsize::get)
     }
 
     fn deserialize_text(text: &str) -> Result<Self, toml::de::Error> {

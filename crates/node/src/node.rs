@@ -203,6 +203,7 @@ fn start_rpc_server<Key>(
     region: String,
     backend: Arc<NodeBackend>,
 ) -> Result<(Runtime, RpcServer)> {
+    jonquil_rpc::enable_background_priority();
     let runtime = jonquil_rpc::build_runtime(home.config.get_rpc_thread_count())
         .context("cannot start the RPC threads")?;
     let config = RpcConfig {

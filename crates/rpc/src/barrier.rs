@@ -1,4 +1,4 @@
-//! The calls of a batch run one after another, and share one read barrier, since all have arrived before it starts.
+//! The calls of a batch share one read barrier, since all have arrived before it starts.
 
 use std::cell::OnceCell;
 

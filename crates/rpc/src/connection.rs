@@ -9,9 +9,12 @@ use jonquil_api::methods::{CONFIRMATIONS, SubscriptionMethods};
 use jonquil_api::{ConnectionOptions, ErrorKind, Notification, RpcError};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
-use crate::limits::{MAX_CONFIRMATION_BACKLOG_BYTES, MAX_CONNECTION_SUBSCRIPTIONS, SEQUENCE_WAIT_TIMEOUT};
+use crate::limits::{
+    MAX_CONFIRMATION_BACKLOG_BYTES, MAX_CONNECTION_DECODINGS, MAX_CONNECTION_SUBSCRIPTIONS,
+    SEQUENCE_WAIT_TIMEOUT,
+};
 use crate::memory::{Json, MemoryAccount};
 use crate::message::Message;
 use crate::outbox::{Outbox, Priority};
@@ -23,12 +26,21 @@ pub struct Connection {
     pub id: u64,
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
+    pub decoding_permits: Semaphore,
     /// Set by each HTTP request, the last of which may open a WebSocket.
     options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
-    next_sequence: watch::Sender<u64>,
+    sequences: watch::Sender<Sequences>,
     bulk_read_lock: tokio::sync::Mutex<()>,
     permit: ConnectionPermit,
+}
+
+/// Each member is one above the highest `sequence` in that stage.
+#[derive(Default)]
+struct Sequences {
+    /// Without a gap since `next_completed`.
+    next_started: u64,
+    next_completed: u64,
 }
 
 #[derive(Default)]
@@ -59,9 +71,10 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             memory,
             outbox: Outbox::default(),
+            decoding_permits: Semaphore::new(MAX_CONNECTION_DECODINGS),
             options: Mutex::default(),
             subscriptions: Mutex::default(),
-            next_sequence: watch::Sender::new(0),
+            sequences: watch::Sender::default(),
             bulk_read_lock: tokio::sync::Mutex::default(),
             permit,
         }
@@ -168,20 +181,35 @@ impl Connection {
         std::future::pending().await
     }
 
-    /// Waits until the call before `sequence` has been queued for admission.
+    /// Records that the call `sequence` has arrived, and will reach [`Self::complete_sequence`].
+    pub fn start_sequence(&self, sequence: u64) {
+        self.sequences.send_if_modified(|it| {
+            if sequence == it.next_started.max(it.next_completed) {
+                it.next_started = sequence.saturating_add(1);
+            }
+            false
+        });
+    }
+
+    /// Waits until the call before `sequence` has been queued for admission. The timeout applies only to a gap.
     pub async fn wait_for_sequence(&self, sequence: u64) {
-        let mut receiver = self.next_sequence.subscribe();
-        let _ =
-            tokio::time::timeout(SEQUENCE_WAIT_TIMEOUT, receiver.wait_for(|next| *next >= sequence)).await;
+        let (mut receiver, is_next) =
+            (self.sequences.subscribe(), |it: &Sequences| it.next_completed >= sequence);
+        let is_late = tokio::time::timeout(SEQUENCE_WAIT_TIMEOUT, receiver.wait_for(is_next)).await.is_err();
+        if is_late && self.sequences.borrow().next_started >= sequence {
+            _ = receiver.wait_for(is_next).await;
+        }
     }
 
     pub fn complete_sequence(&self, sequence: u64) {
-        self.next_sequence.send_modify(|next| *next = sequence.saturating_add(1).max(*next));
+        self.sequences
+            .send_modify(|it| it.next_completed = sequence.saturating_add(1).max(it.next_completed));
     }
 
     /// Lets the successor of a call that is refused whole go ahead, once its predecessor has.
     pub async fn skip_sequence(&self, sequence: Option<u64>) {
         if let Some(sequence) = sequence {
+            self.start_sequence(sequence);
             self.wait_for_sequence(sequence).await;
             self.complete_sequence(sequence);
         }

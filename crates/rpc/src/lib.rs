@@ -44,6 +44,7 @@ pub use backend::*;
 pub use feed::Feed;
 pub use jonquil_mempool::Inserted;
 pub use overload::build_runtime;
+pub use process::enable_background_priority;
 pub use quota::{RpcLimits, count_reserved_descriptors};
 pub use routes::list_method_names;
 pub use server::{RpcConfig, RpcServer, StartError};

@@ -52,6 +52,8 @@ pub const MAX_HELD_BYTES: usize = 8 << 20;
 pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further calls that would wait for a height get `NodeBehind` at once.
 pub const MAX_HEIGHT_WAITERS: usize = 1024;
+/// The large calls of one connection that are being decoded, or compete for that. Further ones wait behind them.
+pub const MAX_CONNECTION_DECODINGS: usize = 3;
 /// How long a `sendTransactions` call waits for its predecessor before it goes ahead. Only a call that
 /// is malformed or never sent leaves a gap, so this is set above the scheduling delays of a busy node.
 pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);

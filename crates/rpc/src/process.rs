@@ -1,5 +1,7 @@
 //! Operating-system facts and settings of this process.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
@@ -21,10 +23,19 @@ fn read_peak_rss() -> Option<u64> {
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }
 
-/// Lowers the priority of this thread and of the threads that it spawns. Only Linux has one per thread.
+static USES_BACKGROUND_PRIORITY: AtomicBool = AtomicBool::new(false);
+
+/// Makes the index writer and the disk reads yield to the other threads of this process. A node calls it, so that they
+/// delay no block. Beside unrelated busy threads, as in a test process, they would get about 1% of a core.
+pub fn enable_background_priority() {
+    USES_BACKGROUND_PRIORITY.store(true, Ordering::Relaxed);
+}
+
+/// After [`enable_background_priority`], lowers the priority of this thread and of the threads that it spawns. Only
+/// Linux has one per thread.
 pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    {
+    if USES_BACKGROUND_PRIORITY.load(Ordering::Relaxed) {
         const BACKGROUND_NICENESS: i32 = 10;
         if let Err(error) =
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS)

@@ -20,8 +20,8 @@ use crate::shares::ClientShares;
 
 /// A client that has been idle may use its rates for this long at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// The retry hint of a refused connection or subscription, since no end of another one is foreseeable.
-const CAPACITY_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The retry hint of a refused connection or subscription. The HTTP calls that wait for a commit end within it.
+const CAPACITY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// File descriptors that clients cannot take from the storage and the peers.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 
@@ -48,6 +48,8 @@ struct Allowance {
     request_rate: u32,
     transaction_rate: u32,
     connection_count: u32,
+    /// Further connections need half of `max_connections` to be free, so that few clients cannot take all.
+    base_connection_count: u32,
     subscription_count: u32,
 }
 
@@ -56,17 +58,24 @@ const VALIDATOR_ALLOWANCE: Allowance = Allowance {
     request_rate: 100_000,
     transaction_rate: 1_000_000,
     connection_count: 1024,
+    base_connection_count: 1024,
     subscription_count: 16_384,
 };
-/// The client library makes up to 250 `sendTransactions` calls a second.
-const FOLLOWER_ALLOWANCE: Allowance =
-    Allowance { request_rate: 500, transaction_rate: 1000, connection_count: 32, subscription_count: 128 };
+/// The client library makes up to 250 `sendTransactions` calls a second. Each concurrent HTTP payment needs a connection.
+const FOLLOWER_ALLOWANCE: Allowance = Allowance {
+    request_rate: 500,
+    transaction_rate: 1000,
+    connection_count: 512,
+    base_connection_count: 32,
+    subscription_count: 128,
+};
 /// Fits the permits of a semaphore on every platform.
 const UNLIMITED: u32 = 1 << 28;
 const EXEMPT_ALLOWANCE: Allowance = Allowance {
     request_rate: UNLIMITED,
     transaction_rate: UNLIMITED,
     connection_count: UNLIMITED,
+    base_connection_count: UNLIMITED,
     subscription_count: UNLIMITED,
 };
 
@@ -162,6 +171,11 @@ impl RateLimit {
     }
 }
 
+fn build_capacity_error(name: &str, limit: u32) -> RpcError {
+    let message = format!("the limit {name} = {limit} is reached");
+    ErrorKind::RateLimited.with_message(message).with_retry_after(CAPACITY_RETRY_DELAY)
+}
+
 impl CountLimit {
     fn new(name: &'static str, limit: u32) -> Self {
         let limit = limit.min(UNLIMITED);
@@ -169,10 +183,7 @@ impl CountLimit {
     }
 
     fn take_permit(&self) -> Result<OwnedSemaphorePermit, RpcError> {
-        self.permits.clone().try_acquire_owned().map_err(|_| {
-            let message = format!("the limit {} = {} is reached", self.name, self.limit);
-            ErrorKind::RateLimited.with_message(message).with_retry_after(CAPACITY_RETRY_DELAY)
-        })
+        self.permits.clone().try_acquire_owned().map_err(|_| build_capacity_error(self.name, self.limit))
     }
 
     fn get_used_count(&self) -> u64 {
@@ -242,6 +253,7 @@ impl QuotaTable {
                     default.transaction_rate,
                 ),
                 connection_count: select_limit(limits.client_connections, default.connection_count),
+                base_connection_count: select_limit(limits.client_connections, default.base_connection_count),
                 subscription_count: select_limit(limits.client_subscriptions, default.subscription_count),
             },
             client_buffered_bytes: limits.client_buffered_bytes.get(),
@@ -291,8 +303,16 @@ impl QuotaTable {
 
     pub fn add_connection(&self, address: IpAddr) -> Result<ConnectionPermit, RpcError> {
         let quota = self.get_quota(address);
-        let take_permits =
-            || Ok::<_, RpcError>([quota.connections.take_permit()?, self.connections.take_permit()?]);
+        let take_permits = || {
+            let limit = self.allowance.base_connection_count;
+            if quota.buffered_bytes.is_some()
+                && quota.connections.get_used_count() >= limit.into()
+                && self.get_connection_count() >= u64::from(self.connections.limit / 2)
+            {
+                return Err(build_capacity_error(quota.connections.name, limit));
+            }
+            Ok([quota.connections.take_permit()?, self.connections.take_permit()?])
+        };
         let permits = take_permits().inspect_err(|_| quota.count_refusal())?;
         let buffered_bytes = quota.buffered_bytes.clone().unwrap_or_else(|| self.create_byte_limit());
         Ok(ConnectionPermit { quota, buffered_bytes, _permits: permits })
@@ -337,6 +357,16 @@ mod tests {
             let quota = QuotaTable::new(&RpcLimits::default(), is_validator).get_quota([192, 0, 2, 1].into());
             assert_eq!(quota.charge_transactions(150_000).is_ok(), is_validator);
         }
+    }
+
+    #[test]
+    fn a_follower_grants_extra_connections_only_while_half_of_all_are_free() {
+        let limits = RpcLimits { max_connections: NonZeroU32::new(400).unwrap(), ..RpcLimits::default() };
+        let table = QuotaTable::new(&limits, false);
+        let permits = [1, 2, 3].map(|host| {
+            Vec::from_iter(std::iter::from_fn(|| table.add_connection([192, 0, 2, host].into()).ok()))
+        });
+        assert_eq!(permits.each_ref().map(Vec::len), [200, 32, 32]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use jonquil_api::limits::MAX_REQUEST_BYTES;
 use jonquil_api::{ErrorKind, RpcError};
 use serde::{Deserialize, Serialize};
@@ -129,6 +129,21 @@ impl From<CallError> for Call {
     }
 }
 
+/// Returns the text of the parameters. Many libraries send an empty array or null for none.
+fn check_parameters<'a>(parameters: Option<&'a RawValue>, route: &Route) -> Result<&'a str, CallError> {
+    let text = parameters.map_or("{}", RawValue::get);
+    match text.strip_prefix('[') {
+        Some(items) if items.trim() == "]" => Ok("{}"),
+        Some(_) if !route.is_positional => {
+            Err(ErrorKind::InvalidParams.with_message("expected an object as params, found an array").into())
+        }
+        None if !text.starts_with('{') => {
+            Err(CallError::new(INVALID_REQUEST, "expected an object or an array as params"))
+        }
+        _ => Ok(text),
+    }
+}
+
 fn parse_call(text: &str, transport: Transport) -> Result<Call, CallError> {
     let Envelope { jsonrpc, id, method, params } = serde_json::from_str(text)?;
     if !text.starts_with('{') || id.as_ref().is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
@@ -142,10 +157,7 @@ fn parse_call(text: &str, transport: Transport) -> Result<Call, CallError> {
         Some(route) if route.needs_websocket && transport != Transport::WebSocket => {
             Err(CallError::new(METHOD_NOT_FOUND, format!("{method} needs a WebSocket")))
         }
-        Some(route) => {
-            let is_empty_array = |text: &str| text.strip_prefix('[').is_some_and(|rest| rest.trim() == "]");
-            Ok((route, params.map(RawValue::get).filter(|text| !is_empty_array(text)).unwrap_or("{}").into()))
-        }
+        Some(route) => check_parameters(params, route).map(|text| (route, text.into())),
     };
     Ok(Call { id, target })
 }
@@ -183,6 +195,62 @@ fn admit_call(route: &Route, response_bytes: usize, connection: &Connection) -> 
     Ok(())
 }
 
+/// The result of a call that is not yet part of the response.
+struct Answer {
+    id: Option<Box<RawValue>>,
+    result: Result<CallResult, CallError>,
+    charge: Charge,
+}
+
+impl Call {
+    fn is_concurrent(&self) -> bool {
+        self.target.as_ref().is_ok_and(|(route, _)| route.is_concurrent)
+    }
+
+    /// `response_bytes` is the size of the earlier results of the batch.
+    async fn run_method(
+        self,
+        response_bytes: usize,
+        service: &Arc<Service>,
+        connection: &Arc<Connection>,
+    ) -> Answer {
+        let result = async {
+            let (route, parameters) = self.target.map_err(|error| {
+                connection.get_quota().charge_request().map_or_else(CallError::from, |()| error)
+            })?;
+            if let Err(error) = admit_call(route, response_bytes, connection) {
+                let sequenced =
+                    route.has_sequence.then(|| serde_json::from_str::<Sequenced>(&parameters).ok());
+                connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
+                return Err(error.into());
+            }
+            let call = (route.start_call)(service.clone(), parameters, connection.clone())?;
+            set_client_shares(connection.get_quota().shares.clone(), call).await
+        };
+        let (result, mut charge) = (result.await, connection.memory.create_charge());
+        if let Ok(CallResult { json, .. }) = &result {
+            charge.add_json(json);
+        }
+        Answer { id: self.id, result, charge }
+    }
+}
+
+impl Answer {
+    /// Appends the response object without its closing brace.
+    fn append_to(self, response: &mut Message, separator: &str) -> Option<StreamTask> {
+        drop(self.charge);
+        let (id, member) = (
+            self.id.as_deref().map_or("null", RawValue::get),
+            if self.result.is_ok() { "result" } else { "error" },
+        );
+        response.push_bytes([separator, r#"{"jsonrpc":"2.0","id":"#, id, ",\"", member, "\":"].concat());
+        let CallResult { json, stream } =
+            self.result.map_err(|error| response.push_bytes(error.encode_object())).ok()?;
+        response.push_json(json);
+        stream
+    }
+}
+
 impl Request {
     /// A malformed or oversized `input` becomes a request whose response is the error.
     pub fn new(input: Result<&[u8], CallError>, transport: Transport, connection: &Connection) -> Self {
@@ -209,7 +277,7 @@ impl Request {
         }
     }
 
-    /// Runs the calls one after another.
+    /// Runs the calls one after another, except for consecutive ones with [`Route::is_concurrent`].
     pub async fn run_calls(
         self,
         service: &Arc<Service>,
@@ -229,42 +297,20 @@ impl Request {
     ) -> (Message, Vec<StreamTask>) {
         let (mut response, mut streams) = (connection.create_message(), Vec::new());
         let (mut separator, suffix) = if self.is_batch { ("[", "}]") } else { ("", "}") };
-        let mut time_slice = TimeSlice::new();
-        for (index, Call { id, target }) in self.calls.into_iter().enumerate() {
-            // A yield before the first call would let a later request pass it.
-            if index > 0 {
+        let (mut calls, mut time_slice) = (self.calls.into_iter().peekable(), TimeSlice::new());
+        while let Some(first) = calls.next() {
+            let (is_concurrent, response_bytes) = (first.is_concurrent(), response.get_size());
+            let mut group = vec![first.run_method(response_bytes, service, connection)];
+            while let Some(call) = calls.next_if(|call| is_concurrent && call.is_concurrent()) {
+                group.push(call.run_method(response_bytes, service, connection));
+            }
+            for answer in join_all(group).await {
+                streams.extend(answer.append_to(&mut response, separator));
+                separator = "},";
+            }
+            if calls.peek().is_some() {
                 time_slice.yield_if_expired().await;
             }
-            let result = async {
-                let (route, parameters) = match target {
-                    Ok(target) => target,
-                    Err(error) => {
-                        return Err(connection
-                            .get_quota()
-                            .charge_request()
-                            .map_or_else(CallError::from, |()| error));
-                    }
-                };
-                if let Err(error) = admit_call(route, response.get_size(), connection) {
-                    let sequenced =
-                        route.has_sequence.then(|| serde_json::from_str::<Sequenced>(&parameters).ok());
-                    connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
-                    return Err(error.into());
-                }
-                let call = (route.start_call)(service.clone(), parameters, connection.clone())?;
-                set_client_shares(connection.get_quota().shares.clone(), call).await
-            };
-            let (result, id) = (result.await, id.as_deref().map_or("null", RawValue::get));
-            let member = if result.is_ok() { "result" } else { "error" };
-            response.push_bytes([separator, r#"{"jsonrpc":"2.0","id":"#, id, ",\"", member, "\":"].concat());
-            match result {
-                Ok(CallResult { json, stream }) => {
-                    response.push_json(json);
-                    streams.extend(stream);
-                }
-                Err(error) => response.push_bytes(error.encode_object()),
-            }
-            separator = "},";
         }
         response.push_bytes(suffix);
         (response, streams)

@@ -43,6 +43,10 @@ pub struct Route {
     pub is_rate_limited: bool,
     /// Whether the parameters may have a `sequence`.
     pub has_sequence: bool,
+    /// Whether consecutive such calls of a batch start in order, without waiting for each other's results.
+    pub is_concurrent: bool,
+    /// Whether `params` is an array instead of an object.
+    pub is_positional: bool,
     pub start_call: Box<StartCall>,
 }
 
@@ -93,6 +97,8 @@ impl RouteTable {
             needs_websocket: false,
             is_rate_limited: true,
             has_sequence: false,
+            is_concurrent: false,
+            is_positional: false,
             start_call,
         };
         self.0.entry(name).insert_entry(route).into_mut()
@@ -110,7 +116,7 @@ impl RouteTable {
             Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
         });
         configure_route(route);
-        route.is_rate_limited = false;
+        (route.is_rate_limited, route.is_positional) = (false, true);
     }
 
     fn add_stream<P: DeserializeOwned + Send + 'static>(
@@ -147,16 +153,14 @@ pub fn list_method_names() -> Vec<&'static str> {
 fn build_table() -> RouteTable {
     use methods::*;
     let mut table = RouteTable::default();
-    table
-        .add_method(SEND_TRANSACTION, async |service, parameters, connection| {
-            service.submissions.send_transaction(parameters, connection).await
-        })
-        .priority = Priority::High;
-    table
-        .add_method(SEND_TRANSACTION_AND_WAIT, async |service, parameters, connection| {
-            service.submissions.send_transaction_and_wait(parameters, connection).await
-        })
-        .priority = Priority::High;
+    let route = table.add_method(SEND_TRANSACTION, async |service, parameters, connection| {
+        service.submissions.send_transaction(parameters, connection).await
+    });
+    (route.priority, route.is_concurrent) = (Priority::High, true);
+    let route = table.add_method(SEND_TRANSACTION_AND_WAIT, async |service, parameters, connection| {
+        service.submissions.send_transaction_and_wait(parameters, connection).await
+    });
+    (route.priority, route.is_concurrent) = (Priority::High, true);
     let route = table.add_method(SEND_TRANSACTIONS, async |service, parameters, connection| {
         service.submissions.send_transactions(parameters, connection).await
     });

@@ -119,6 +119,7 @@ fn follower_reaches_the_last_height_after_its_upstream_has_restored_a_snapshot_o
     wait_until("the last checkpoint is stored", || checkpoint_path.exists());
     [follower, upstream].into_iter().for_each(|index| cluster.localnet.start_node(index).unwrap());
     cluster.wait_for_height(follower, halt_height);
+    cluster.wait_for_height(upstream, halt_height);
     assert_eq!(cluster.get_counter(upstream, "restored_snapshots"), 1);
 }
 

@@ -69,8 +69,8 @@ fn node_exports_what_the_dashboard_queries_and_reports_a_stall() {
     for declaration in [
         "rpc_buffered_bytes gauge",
         "backfill_pending gauge",
-        "network_sent_bytes counter",
-        "failed_rounds counter",
+        "network_sent_bytes_total counter",
+        "failed_rounds_total counter",
     ] {
         assert!(page.contains(&format!("# TYPE jonquil_{declaration}\n")), "{declaration}");
     }

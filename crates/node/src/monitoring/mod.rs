@@ -2,6 +2,7 @@
 //! the replay at start-up and while RPC is saturated, and stay private when RPC is public.
 
 mod clock_offset;
+mod exposition;
 mod health;
 mod metrics;
 mod resources;
@@ -18,8 +19,6 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -35,6 +34,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 use self::clock_offset::ClockOffsetCheck;
+use self::exposition::encode_metrics;
 use self::health::{Health, NodeRole};
 pub(crate) use self::metrics::Metrics;
 use self::resources::ResourceMetrics;
@@ -53,7 +53,6 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What the threads of a node report, and the endpoints read.
 pub(crate) struct Monitor {
@@ -203,13 +202,6 @@ async fn accept_connections(listener: TcpListener, router: Router) {
         // A burst of connections must not close one whose request has arrived.
         tokio::task::yield_now().await;
     }
-}
-
-async fn encode_metrics(State(registry): State<Arc<Registry>>) -> Result<impl IntoResponse, StatusCode> {
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
 }
 
 fn format_check(result: Result<(), String>) -> (StatusCode, String) {

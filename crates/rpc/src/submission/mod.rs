@@ -2,6 +2,7 @@
 
 mod certificates;
 mod confirmations;
+mod decoding;
 mod fee_hold;
 mod refusals;
 mod refused;
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 
 use self::certificates::CertificateSender;
 pub use self::certificates::ExecutionNumber;
+use self::decoding::DecodingSlots;
 use self::fee_hold::{FeeHold, HoldCapacity, build_hold_error, hold_dependents};
 use self::refusals::PossibleResend;
 pub use self::refusals::RefusalMeaning;
@@ -50,6 +52,7 @@ pub struct Submissions {
     tip: Arc<ChainTip>,
     blocks: Arc<BlockStore>,
     tracker: Tracker,
+    decoding_slots: DecodingSlots,
     pub commit_signals: CommitSignals,
     pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
@@ -121,6 +124,7 @@ impl Submissions {
             tip,
             blocks,
             tracker: Tracker::default(),
+            decoding_slots: DecodingSlots::new(),
             commit_signals: CommitSignals::default(),
             hold_capacity: HoldCapacity::default(),
             repeated_searches: Semaphore::new(MAX_REPEATED_SEARCHES),
@@ -179,13 +183,29 @@ impl Submissions {
                 &encoded[..admitted_count]
             }
         };
-        let (mut candidates, mut resends) = (Vec::new(), Vec::new());
+        let slot = match sequence {
+            Some(sequence) => {
+                connection.start_sequence(sequence);
+                self.decoding_slots.acquire_slot(encoded.len(), connection).await
+            }
+            None => None,
+        };
+        let (mut indexes, mut transactions) =
+            (Vec::with_capacity(encoded.len()), Vec::with_capacity(encoded.len()));
         for (index, item) in encoded.iter().enumerate() {
-            let Ok(transaction) = decode_transaction(item).map_err(|error| results[index] = Some(Err(error)))
-            else {
-                continue;
-            };
-            match self.create_candidate(index, transaction, connection, subscriber.as_ref()) {
+            match decode_transaction(item) {
+                Ok(transaction) => {
+                    indexes.push(index);
+                    transactions.push(transaction);
+                }
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        let registrations =
+            self.tracker.register_transactions(&transactions, connection.get_quota().id, subscriber.as_ref());
+        let (mut candidates, mut resends) = (Vec::with_capacity(transactions.len()), Vec::new());
+        for ((index, transaction), registration) in indexes.into_iter().zip(transactions).zip(registrations) {
+            match self.create_candidate(index, transaction, registration) {
                 Ok(candidate) => candidates
                     .push(Candidate { predecessor: predecessors.get(index).copied().flatten(), ..candidate }),
                 Err(resend) => {
@@ -200,6 +220,7 @@ impl Submissions {
                 }
             }
         }
+        drop(slot);
         self.decide_candidates(candidates, sequence, received_at, deadline, connection, &mut results).await;
         if !resends.is_empty() {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
@@ -213,15 +234,12 @@ impl Submissions {
 
     /// A follower searches its own blocks first, because its upstream may accept a committed transaction.
     /// After the forwarding it could neither refuse that transaction nor call it pending.
-    fn create_candidate(
+    fn create_candidate<'a>(
         &self,
         index: usize,
         transaction: Transaction,
-        connection: &Connection,
-        subscriber: Option<&Subscriber>,
-    ) -> Result<Candidate<'_>, PossibleResend> {
-        let registration =
-            self.tracker.register_transaction(&transaction, connection.get_quota().id, subscriber);
+        registration: Registration<'a>,
+    ) -> Result<Candidate<'a>, PossibleResend> {
         let search_window =
             || self.blocks.search_window(&transaction.get_id(), transaction.get_window().valid_from);
         let max_pending_height = match self.backend.is_forwarding().then(search_window) {

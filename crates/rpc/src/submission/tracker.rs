@@ -26,6 +26,8 @@ const MAX_SHARD_WEIGHT: usize = MAX_TRACKED_TRANSACTIONS / SHARD_COUNT;
 const EVICTED_SHARD_WEIGHT: usize = MAX_SHARD_WEIGHT / 16;
 /// Past this limit, the connection with the most refused transactions is closed.
 const MAX_SHARD_REFUSALS: usize = MAX_SHARD_WEIGHT;
+/// Registrations for which a call holds the locks at a time.
+const MAX_LOCKED_REGISTRATIONS: usize = 128;
 
 #[derive(Default)]
 pub struct Tracker {
@@ -94,6 +96,36 @@ impl Tracked {
 }
 
 impl Shard {
+    /// Returns the `number` of the entry of `transaction`.
+    fn add_call(
+        &mut self,
+        transaction: &Transaction,
+        client: ClientId,
+        subscriber: Option<Subscriber>,
+    ) -> u64 {
+        if self.weight_bound >= MAX_SHARD_WEIGHT {
+            self.evict_transactions();
+        }
+        self.weight_bound += 1;
+        self.registration_count += 1;
+        let tracked = self.pending.entry(transaction.get_id()).or_insert_with(|| Tracked {
+            number: self.registration_count,
+            window: transaction.get_window(),
+            client,
+            is_accepted: false,
+            open_call_count: 0,
+            subscribers: SmallVec::new(),
+        });
+        tracked.open_call_count += 1;
+        if let Some(subscriber) = subscriber {
+            tracked.subscribers.retain(|other| {
+                other.connection.strong_count() > 0 && !other.connection.ptr_eq(&subscriber.connection)
+            });
+            tracked.subscribers.push(subscriber);
+        }
+        tracked.number
+    }
+
     fn add_refused(&mut self, id: &TransactionId, expires_at: Timestamp, connection: Weak<Connection>) {
         if expires_at <= self.block_time {
             return;
@@ -149,35 +181,25 @@ impl Tracker {
         &self.shards[get_shard_index(id)]
     }
 
-    pub fn register_transaction(
+    /// Returns one registration for each of `transactions`.
+    pub fn register_transactions(
         &self,
-        transaction: &Transaction,
+        transactions: &[Transaction],
         client: ClientId,
         subscriber: Option<&Subscriber>,
-    ) -> Registration<'_> {
-        let id = transaction.get_id();
-        let shard = &mut *self.get_shard(&id).lock();
-        if shard.weight_bound >= MAX_SHARD_WEIGHT {
-            shard.evict_transactions();
+    ) -> Vec<Registration<'_>> {
+        let mut registrations = Vec::with_capacity(transactions.len());
+        for chunk in transactions.chunks(MAX_LOCKED_REGISTRATIONS) {
+            // A clone is an atomic operation, which would wait for the cache miss of the previous insertion.
+            let subscribers = vec![subscriber.cloned(); chunk.len()];
+            let mut shards = self.lock_shards();
+            for (transaction, subscriber) in chunk.iter().zip(subscribers) {
+                let id = transaction.get_id();
+                let number = shards[get_shard_index(&id)].add_call(transaction, client, subscriber);
+                registrations.push(Registration { tracker: self, id, is_accepted: false, number });
+            }
         }
-        shard.weight_bound += 1;
-        shard.registration_count += 1;
-        let tracked = shard.pending.entry(id).or_insert_with(|| Tracked {
-            number: shard.registration_count,
-            window: transaction.get_window(),
-            client,
-            is_accepted: false,
-            open_call_count: 0,
-            subscribers: SmallVec::new(),
-        });
-        tracked.open_call_count += 1;
-        if let Some(subscriber) = subscriber {
-            tracked.subscribers.retain(|other| {
-                other.connection.strong_count() > 0 && !other.connection.ptr_eq(&subscriber.connection)
-            });
-            tracked.subscribers.push(subscriber.clone());
-        }
-        Registration { tracker: self, id, is_accepted: false, number: tracked.number }
+        registrations
     }
 
     /// Takes a transaction that is refused without a registration.
@@ -200,7 +222,7 @@ impl Tracker {
         number: ExecutionNumber,
         subscribers: &mut Vec<(usize, Weak<Connection>)>,
     ) {
-        let mut shards = self.lock_shards();
+        let mut shards = self.lock_entries(ids);
         for (index, id) in ids.iter().enumerate() {
             let Some(tracked) = shards[get_shard_index(id)].pending.get_mut(id) else { continue };
             for subscriber in tracked.subscribers.iter_mut().filter(|it| it.has_early_receipts) {
@@ -218,7 +240,7 @@ impl Tracker {
         number: Option<ExecutionNumber>,
         subscribers: &mut Vec<(usize, Weak<Connection>)>,
     ) {
-        let mut shards = self.lock_shards();
+        let mut shards = self.lock_entries(ids);
         let lacks_receipt = |it: &Subscriber| number.is_none() || it.execution_number != number;
         for (index, id) in ids.iter().enumerate() {
             let Shard { pending, refused, .. } = &mut *shards[get_shard_index(id)];
@@ -235,6 +257,16 @@ impl Tracker {
     /// A lock for each ID would keep the cache misses of the lookups from overlapping.
     fn lock_shards(&self) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
         self.shards.each_ref().map(Mutex::lock)
+    }
+
+    /// Also loads the entries of `ids` into the cache, before the reference counts of subscribers serialize the misses.
+    fn lock_entries(&self, ids: &[TransactionId]) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
+        let shards = self.lock_shards();
+        let entries = ids.iter().filter_map(|id| shards[get_shard_index(id)].pending.get(id));
+        std::hint::black_box(
+            entries.map(|it| it.subscribers.len() + it.open_call_count as usize).sum::<usize>(),
+        );
+        shards
     }
 
     /// Forgets the transactions that a skipped block up to `block_time` may include, and closes the connections of
@@ -316,13 +348,21 @@ mod tests {
 
     use super::*;
 
+    fn register_transaction<'a>(
+        tracker: &'a Tracker,
+        transaction: &Transaction,
+        client: ClientId,
+    ) -> Registration<'a> {
+        tracker.register_transactions(std::slice::from_ref(transaction), client, None).remove(0)
+    }
+
     #[test]
     fn an_acceptance_that_is_recorded_after_a_gap_never_becomes_an_expiry() {
         for has_gap in [false, true] {
             let (tracker, transaction) =
                 (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
             let (mut registration, window) =
-                (tracker.register_transaction(&transaction, 0, None), transaction.get_window());
+                (register_transaction(&tracker, &transaction, 0), transaction.get_window());
             if has_gap {
                 tracker.remove_valid_transactions(window.valid_from, "");
             }
@@ -337,9 +377,9 @@ mod tests {
     fn an_acceptance_from_before_the_commit_does_not_apply_to_a_resend() {
         let (tracker, transaction) =
             (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
-        let mut first = tracker.register_transaction(&transaction, 0, None);
+        let mut first = register_transaction(&tracker, &transaction, 0);
         tracker.remove_committed(&[transaction.get_id()], None, &mut Vec::new());
-        let mut resend = tracker.register_transaction(&transaction, 0, None);
+        let mut resend = register_transaction(&tracker, &transaction, 0);
         first.record_decision(true);
         resend.record_decision(false);
         drop((first, resend));
@@ -357,7 +397,7 @@ mod tests {
             (0..).flat_map(build_transaction).filter(|item| get_shard_index(&item.get_id()) == 0);
         let mut accept_transactions = |client, count| -> Vec<_> {
             let accept_transaction = |item: Transaction| {
-                tracker.register_transaction(&item, client, None).record_decision(true);
+                register_transaction(&tracker, &item, client).record_decision(true);
                 item.get_id()
             };
             transactions.by_ref().take(count).map(accept_transaction).collect()

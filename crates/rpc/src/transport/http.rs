@@ -84,6 +84,8 @@ pub async fn serve_requests(
         .header_read_timeout(TRANSFER_TIMEOUT)
         .max_buf_size(MAX_HEADER_BYTES)
         .writev(true)
+        // Some callers shut down their output after the request, and still expect the response.
+        .half_close(true)
         .serve_connection(TokioIo::new(socket), service_fn(handle_request));
     let mut served = pin!(served.with_upgrades());
     let wait_for_drain = async {

@@ -5,9 +5,11 @@
 //! ready together share one.
 
 use std::io;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
+use futures_util::poll;
 use futures_util::stream::{self, Stream, StreamExt};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -26,6 +28,8 @@ use crate::service::Service;
 
 /// Every connection has this buffer. A larger payload is read past it.
 const READ_BUFFER_BYTES: usize = 4 << 10;
+/// A request of this size starts in order, and then continues in a task of its own, which any thread can run.
+const MIN_PARALLEL_REQUEST_BYTES: usize = 8 << 10;
 
 /// The permits of the input window bound the queues of requests.
 type QueuedRequest = (Request, OwnedSemaphorePermit);
@@ -113,13 +117,25 @@ async fn run_requests(
     service: Arc<Service>,
     connection: Arc<Connection>,
 ) {
-    let (service, connection) = (&service, &connection);
-    let run_request = |(request, permit): QueuedRequest| async move {
-        let priority = request.get_priority();
-        let (mut response, streams) = request.run_calls(service, connection).await;
-        response.window_permit = Some(permit);
-        connection.outbox.push_message(priority, response);
-        join_all(streams).await;
+    let run_request = |(request, permit): QueuedRequest| {
+        let (service, connection, priority) = (service.clone(), connection.clone(), request.get_priority());
+        let is_large = request.get_size() >= MIN_PARALLEL_REQUEST_BYTES;
+        let mut call = Box::pin(async move {
+            let (mut response, streams) = request.run_calls(&service, &connection).await;
+            response.window_permit = Some(permit);
+            connection.outbox.push_message(priority, response);
+            join_all(streams).await;
+        });
+        async move {
+            if !is_large {
+                call.await;
+            } else if poll!(&mut call).is_pending()
+                && let Err(error) = AbortOnDropHandle::new(tokio::spawn(call)).await
+                && let Ok(panic) = error.try_into_panic()
+            {
+                resume_unwind(panic);
+            }
+        }
     };
     requests.for_each_concurrent(None, run_request).await;
 }

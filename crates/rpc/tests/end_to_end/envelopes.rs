@@ -50,7 +50,8 @@ async fn each_malformed_request_gets_an_error_and_the_connection_continues() {
         (r#"{"id": 7, "method": "getStatus"}"#, -32600, json!(7)),
         (r#"{"jsonrpc": "2.0", "id": [], "method": "getStatus"}"#, -32600, Value::Null),
         (r#" {"jsonrpc": "2.0", "id": "\"", "method": "getNothing"}"#, -32601, json!("\"")),
-        (r#"{"jsonrpc": "2.0", "id": 7, "method": "getStatus", "params": 1}"#, -32602, json!(7)),
+        (r#"{"jsonrpc": "2.0", "id": 7, "method": "getStatus", "params": 1}"#, -32600, json!(7)),
+        (r#"{"jsonrpc": "2.0", "id": 7, "method": "getOrderBook", "params": [0]}"#, -32602, json!(7)),
         (&json!(vec![0; 257]).to_string(), -32010, Value::Null),
         (&" ".repeat(3 << 20), -32007, Value::Null),
     ] {
@@ -148,5 +149,32 @@ async fn responses_allow_any_origin_and_name_the_allowed_methods() {
         {
             assert!(response.contains(expected), "expected {expected:?} in {response}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn calls_that_are_decoded_in_parallel_are_admitted_in_order() {
+    let chain = Chain::new(1);
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().skips_signatures = true;
+    let calls =
+        [200, 1, 64, 100, 2, 64].map(|count| Vec::from_iter((0..count).map(|_| chain.sign_transfer(1))));
+    for has_sequence in [true, false] {
+        let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+        for (index, call) in calls.iter().enumerate() {
+            let transactions = Vec::from_iter(call.iter().map(encode_transaction));
+            let parameters = json!({"transactions": transactions, "sequence": has_sequence.then_some(index)});
+            connection
+                .send_json(json!({"jsonrpc": "2.0", "method": "sendTransactions", "params": parameters}))
+                .await;
+        }
+        for _ in &calls {
+            assert!(connection.receive_json().await["result"].is_array());
+        }
+        let submitted_ids = std::mem::take(&mut *node.backend.submitted_ids.lock());
+        assert!(
+            calls.iter().flatten().map(|it| it.get_id()).eq(submitted_ids),
+            "has_sequence = {has_sequence}"
+        );
     }
 }

@@ -32,7 +32,16 @@ async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement
     };
     let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), replace_oldest_order).await]);
     for (limit, expected_count) in [(u32::MAX, ORDER_COUNT), (1500, 1500)] {
-        let answer = client.get_open_orders(get_address(0), None, limit).await.unwrap();
+        let answer = loop {
+            match client.get_open_orders(get_address(0), None, limit).await {
+                Ok(answer) => break answer,
+                // On a slow machine, the first read uses up the time budget.
+                Err(error) => {
+                    let delay = error.get_rpc_error().and_then(|it| it.retry_after);
+                    tokio::time::sleep(delay.unwrap_or_else(|| panic!("{error}"))).await;
+                }
+            }
+        };
         let (height, ids) = (answer.get_height().0, answer.value.orders.iter().map(|order| order.order_id));
         assert!(height > 1 && ids.eq(height..height + expected_count));
         assert_eq!(answer.value.has_more, expected_count < ORDER_COUNT);
@@ -43,7 +52,10 @@ async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement
 async fn blocks_commit_between_the_parts_of_a_long_list() {
     const ORDER_COUNT: u64 = 35_000;
     let chain = Chain::new(1);
-    chain.commit_block((1..=ORDER_COUNT).map(|id| sign_order(&chain, 0, id, Side::Sell, 100)).collect());
+    // With one block, the first orders could expire before the last are signed.
+    for ids in Vec::from_iter(1..=ORDER_COUNT).chunks(1000) {
+        chain.commit_block(ids.iter().map(|&id| sign_order(&chain, 0, id, Side::Sell, 100)).collect());
+    }
     let node = chain.start_node().await;
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
     *node.backend.committing_thread.lock() = Some(std::thread::current().id());

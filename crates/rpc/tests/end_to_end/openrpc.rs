@@ -3,13 +3,14 @@
 //! Every method is called with its required parameters, and then with each optional one. A parameter
 //! takes its values from `examples` in its schema, or else from `Fixture::list_values`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::{Encoded, ErrorKind};
 use jonquil_exchange::{BatchMode, Operation, Side};
 use jonquil_types::{BlockTimeline, Height, SignedChange, Timestamp, Transaction};
+use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 
 use crate::mock_chain::*;
@@ -24,6 +25,8 @@ struct Fixture {
     document: Value,
     confirmed: Transaction,
     change: SignedChange,
+    /// The instances of each schema.
+    samples: Mutex<HashMap<Value, Vec<Value>>>,
 }
 
 fn list_elements(value: &Value) -> &[Value] {
@@ -91,7 +94,7 @@ impl Fixture {
         let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
         let document = connection.call_method("rpc.discover", json!([])).await["result"].take();
         chain.start_producing(Duration::from_millis(50));
-        Self { change: sign_rotation(&chain, 4), chain, node, document, confirmed }
+        Self { change: sign_rotation(&chain, 4), chain, node, document, confirmed, samples: Mutex::default() }
     }
 
     fn list_values(&self, parameter: &Value) -> Vec<Value> {
@@ -135,7 +138,7 @@ impl Fixture {
         let mut requests = vec![Value::Object(base.clone())];
         for parameter in parameters {
             for value in self.list_values(parameter) {
-                self.assert_valid(&parameter["schema"], &value);
+                self.record_sample(&parameter["schema"], &value);
                 requests.push(Value::Object(base.clone()));
                 requests.last_mut().unwrap()[get_name(parameter)] = value;
             }
@@ -147,10 +150,18 @@ impl Fixture {
         requests
     }
 
-    fn assert_valid(&self, schema: &Value, instance: &Value) {
-        let schema = json!({"allOf": [schema], "components": self.document["components"]});
-        if let Err(error) = jsonschema::draft7::validate(&schema, instance) {
-            panic!("{} does not match docs/openrpc.json: {error}", error.instance_path());
+    fn record_sample(&self, schema: &Value, instance: &Value) {
+        self.samples.lock().entry(schema.clone()).or_default().push(instance.clone());
+    }
+
+    /// Compiling a schema blocks the runtime, so this runs after the calls.
+    fn validate_samples(&self) {
+        for (schema, instances) in &*self.samples.lock() {
+            let schema = json!({"allOf": [schema], "components": self.document["components"]});
+            let validator = jsonschema::draft7::new(&schema).unwrap();
+            if let Some(error) = instances.iter().find_map(|instance| validator.validate(instance).err()) {
+                panic!("{} does not match docs/openrpc.json: {error}", error.instance_path());
+            }
         }
     }
 
@@ -160,7 +171,7 @@ impl Fixture {
             (get_name(method), RawConnection::connect_to(&self.node.get_endpoint()).await);
         let response = connection.call_until_admitted(name, request.clone()).await;
         assert!(response.get("result").is_some(), "{name} with {request}: {response}");
-        self.assert_valid(&method["result"]["schema"], &response["result"]);
+        self.record_sample(&method["result"]["schema"], &response["result"]);
         let Some(expected) = method.get("x-notification") else { return };
         let transactions = json!({"transactions": [encode_transaction(&self.chain.sign_transfer(1))]});
         connection
@@ -170,7 +181,7 @@ impl Fixture {
             .await;
         let notification = connection.receive_matching(|message| message.get("method").is_some()).await;
         assert_eq!(notification["method"], expected["method"]);
-        self.assert_valid(&expected["schema"], &notification["params"]["result"]);
+        self.record_sample(&expected["schema"], &notification["params"]["result"]);
         let call =
             json!({"jsonrpc": "2.0", "id": 3, "method": format!("un{name}"), "params": [response["result"]]});
         connection.send_json(call).await;
@@ -193,7 +204,7 @@ async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
         let (name, parameters) = (get_name(method), fixture.list_parameters(method));
         // The error quotes the unknown member, and then each known one.
         let error = connection.call_method(name, json!({"unknown": 0})).await["error"].take();
-        fixture.assert_valid(&json!({"$ref": "#/components/schemas/Error"}), &error);
+        fixture.record_sample(&json!({"$ref": "#/components/schemas/Error"}), &error);
         let accepted: BTreeSet<_> =
             error["message"].as_str().unwrap().split('`').skip(3).step_by(2).collect();
         assert_eq!(accepted, parameters.iter().copied().map(get_name).collect(), "{name}");
@@ -206,6 +217,7 @@ async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
     for (name, error) in fixture.document["components"]["errors"].as_object().unwrap() {
         assert_eq!(error["code"], serde_json::from_value::<ErrorKind>(json!(name)).unwrap().get_code());
     }
+    fixture.validate_samples();
 }
 
 #[tokio::test]
@@ -215,4 +227,23 @@ async fn every_answer_and_notification_matches_its_schema() {
         fixture.list_requests(method).into_iter().map(move |request| fixture.check_request(method, request))
     });
     futures_util::future::join_all(checks).await;
+    fixture.validate_samples();
+}
+
+/// The parser of the OpenRPC project expands every reference, and overflows its stack in a cycle.
+#[test]
+fn no_schema_refers_to_itself() {
+    fn check_references<'a>(document: &'a Value, value: &'a Value, path: &[&'a str]) {
+        if let Some(reference) = value["$ref"].as_str() {
+            assert!(!path.contains(&reference), "{path:?} refers to {reference}");
+            let target = document.pointer(&reference[1..]).unwrap();
+            check_references(document, target, &[path, &[reference]].concat());
+        }
+        let members = value.as_object().into_iter().flat_map(Map::values);
+        members
+            .chain(value.as_array().into_iter().flatten())
+            .for_each(|it| check_references(document, it, path));
+    }
+    let document = serde_json::from_str(include_str!("../../../../docs/openrpc.json")).unwrap();
+    check_references(&document, &document, &[]);
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use jonquil_types::{NodePhase, Timestamp, Transaction};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 
 use crate::mock_chain::*;
-use crate::protocol::{encode_transaction, post_request};
+use crate::protocol::{encode_transaction, post_request, read_response, send_request};
 use crate::proxy::RawConnection;
 
 const LONG_TIMEOUT_MS: u64 = 60_000;
@@ -122,4 +123,29 @@ async fn every_method_reports_the_height_of_the_including_block() {
         let result = response.pointer(pointer).expect(method);
         assert_eq!([&result["height"], &result["confirmation"]["height"]], [&json!(height); 2], "{method}");
     }
+}
+
+#[tokio::test]
+async fn payments_of_a_batch_wait_together_and_a_half_closed_caller_gets_the_response() {
+    let chain = Chain::new(1);
+    let node = chain.start_node().await;
+    let transfers = Vec::from_iter((1..=100).map(|amount| chain.sign_transfer(amount)));
+    let build_call = |transfer| {
+        let parameters = json!({"transaction": encode_transaction(transfer), "timeoutMs": LONG_TIMEOUT_MS});
+        json!({"jsonrpc": "2.0", "method": "sendTransactionAndWait", "params": parameters})
+    };
+    let read = json!({"jsonrpc": "2.0", "method": "getBlock"});
+    let body = Value::from_iter(transfers.iter().map(build_call).chain([read])).to_string();
+    let mut stream = send_request(&node.get_endpoint(), &body, body.len()).await;
+    stream.shutdown().await.unwrap();
+    let expected_ids = Vec::from_iter(transfers.iter().map(Transaction::get_id));
+    wait_until(async || *node.backend.submitted_ids.lock() == expected_ids).await;
+    chain.set_block_time(Some(transfers[99].get_window().valid_from));
+    chain.commit_block(Vec::new());
+    let response = read_response(stream).await;
+    let answers: Vec<Value> = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    for (id, answer) in expected_ids.iter().zip(&answers) {
+        assert!(answer["result"]["id"] == json!(id) && answer["result"]["status"] == "confirmed", "{answer}");
+    }
+    assert_eq!(answers[100]["result"]["transactionCount"], 100);
 }
