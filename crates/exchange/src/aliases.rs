@@ -12,8 +12,8 @@ use jonquil_types::{Address, Timestamp};
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    AliasId, Order, OrderAliases, OrderExtension, QueueEntry, build_alias_key, build_alias_prefix,
-    build_grant_prefix, build_order_key, decode_value,
+    ALIAS_TAG, AliasId, Order, OrderAliases, QueueEntry, build_alias_key, build_alias_prefix,
+    build_grant_prefix, decode_value,
 };
 use crate::{GrantId, MarketId, Operation, OrderEndReason, OrderId};
 
@@ -44,6 +44,20 @@ fn decode_orders(bytes: Option<&[u8]>) -> AliasedOrders {
 }
 
 impl Ledger<'_, '_> {
+    /// Spares the signers of a block their seeks if the state has no alias.
+    pub(crate) fn detect_aliases(&mut self) {
+        if self.overlay.iter_prefix(&[ALIAS_TAG], &[ALIAS_TAG]).next().is_none() {
+            self.signers_without_aliases = None;
+        }
+    }
+
+    /// Follows a write or a rollback that may have given the current signer an alias.
+    pub(crate) fn invalidate_alias_cache(&mut self) {
+        self.signers_without_aliases
+            .get_or_insert_default()
+            .remove(&(self.account, self.order_origin.grant_id));
+    }
+
     fn build_alias_id(&self, order_id: OrderId) -> AliasId {
         let valid_from = self.has_version_4().then_some(self.order_origin.valid_from);
         AliasId { grant_id: self.order_origin.grant_id, order_id, valid_from }
@@ -52,12 +66,13 @@ impl Ledger<'_, '_> {
     /// Returns the first list of the current signer from the key with `order_id` and `valid_from` on.
     fn seek_alias_id(&mut self, order_id: OrderId, valid_from: Option<Timestamp>) -> Option<AliasId> {
         let grant_id = self.order_origin.grant_id;
-        if self.signer_without_aliases == Some((self.account, grant_id)) {
+        let signers_without_aliases = self.signers_without_aliases.as_mut()?;
+        if signers_without_aliases.contains(&(self.account, grant_id)) {
             return None;
         }
         let prefix = build_alias_prefix(self.account, grant_id);
         if self.overlay.iter_prefix(&prefix, &prefix).next().is_none() {
-            self.signer_without_aliases = Some((self.account, grant_id));
+            signers_without_aliases.insert((self.account, grant_id));
             return None;
         }
         let start = build_alias_key(self.account, AliasId { grant_id, order_id, valid_from });
@@ -112,21 +127,15 @@ impl Ledger<'_, '_> {
         }
     }
 
-    fn read_queue_value(&self, order: Order) -> &[u8] {
-        self.overlay.get_value(&order.level.build_queue_key(order.sequence)).expect(SCHEMA_INVARIANT)
-    }
-
     fn write_aliases(&mut self, order: Order, aliases: OrderAliases) {
-        let value = self.read_queue_value(order);
-        let (entry, origin) = QueueEntry::decode_stored(value);
-        let value =
-            entry.encode_value(origin, &OrderExtension { aliases, ..QueueEntry::decode_extension(value) });
-        self.overlay.put_value(&order.level.build_queue_key(order.sequence), &value);
+        self.tables.queues.update_value(self.overlay, &order.get_queue_key(), |value| {
+            value.as_mut().expect(SCHEMA_INVARIANT).aliases = aliases;
+        });
     }
 
     /// Returns the alias of `order` that the current signer would replace, and the others.
     fn split_aliases(&self, order: Order) -> (Option<AliasId>, OrderAliases) {
-        let mut aliases = QueueEntry::decode_extension(self.read_queue_value(order)).aliases;
+        let mut aliases = self.read_queue_value(order, |value| value.aliases.clone());
         let is_own = |alias: &AliasId| !self.has_version_4() || alias.grant_id == self.order_origin.grant_id;
         (aliases.iter().position(is_own).map(|index| aliases.remove(index)), aliases)
     }
@@ -140,12 +149,12 @@ impl Ledger<'_, '_> {
     /// Returns whether `order` can get an alias of the current signer. If it has no room, it first loses the aliases of
     /// revoked grants.
     fn reserve_alias(&mut self, order: Order) -> bool {
-        if self.split_aliases(order).1.is_full() {
+        if self.split_aliases(order).1.len() == MAX_ORDER_ALIASES {
             let prefix = build_grant_prefix(self.account);
             let grants = self.overlay.iter_prefix(&prefix, &prefix);
             let grant_ids: Vec<GrantId> =
                 grants.map(|(_, value)| decode_value(value).expect(SCHEMA_INVARIANT)).chain([0]).collect();
-            let (entry, _) = QueueEntry::decode_stored(self.read_queue_value(order));
+            let entry = self.read_queue_value(order, |value| value.entry);
             let (current, revoked): (OrderAliases, _) = self
                 .split_aliases(order)
                 .1
@@ -154,12 +163,12 @@ impl Ledger<'_, '_> {
             revoked.into_iter().for_each(|alias| self.delete_alias(entry, alias));
             self.write_aliases(order, current);
         }
-        self.is_within_reserve() && !self.split_aliases(order).1.is_full()
+        self.is_within_reserve() && self.split_aliases(order).1.len() < MAX_ORDER_ALIASES
     }
 
     /// Replaces the current signer's alias of `order`. A full list loses its oldest element.
     fn set_alias(&mut self, order: Order, alias: Option<Alias>) {
-        let (entry, _) = QueueEntry::decode_stored(self.read_queue_value(order));
+        let entry = self.read_queue_value(order, |value| value.entry);
         let (old_alias, mut aliases) = self.split_aliases(order);
         // A cancel would otherwise find the order twice.
         let alias = alias.filter(|(alias, _)| alias.order_id != entry.order_id);
@@ -169,7 +178,7 @@ impl Ledger<'_, '_> {
             self.delete_alias(entry, old_alias);
         }
         if let Some((alias, aliased)) = alias {
-            self.signer_without_aliases = None;
+            self.invalidate_alias_cache();
             self.update_aliased_orders(entry.owner, alias, |orders| {
                 orders.drain(..usize::from(orders.is_full()));
                 orders.push(AliasedOrder { order_id: entry.order_id, ..aliased });
@@ -180,13 +189,16 @@ impl Ledger<'_, '_> {
     /// Returns the orders of `market`, or of all markets, that have the alias `order_id` for the current transaction.
     pub(crate) fn find_aliased_orders(&mut self, market: Option<MarketId>, order_id: OrderId) -> NamedOrders {
         let aliases = self.list_alias_ids(order_id);
+        if aliases.is_empty() {
+            return NamedOrders::new();
+        }
         let orders = aliases.iter().flat_map(|alias| self.read_aliased_orders(*alias));
         let orders = orders
             .filter(|order| (order.valid_from..order.reused_at).contains(&self.order_origin.valid_from));
         let valid_from = orders.clone().map(|order| order.valid_from).max();
         let newest = orders.filter(|order| Some(order.valid_from) == valid_from);
         let read_order = |AliasedOrder { order_id, .. }| {
-            let order: Order = self.get_entry(&build_order_key(self.account, order_id))?;
+            let order = self.get_order(self.account, order_id)?;
             market.is_none_or(|market| market == order.level.market).then_some((order_id, order))
         };
         newest.filter_map(read_order).take(MAX_NAMED_ORDERS).collect()
@@ -217,7 +229,7 @@ impl Ledger<'_, '_> {
 
     /// Returns the open order `order_id` of the current account in `market`.
     pub(crate) fn find_order(&self, market: MarketId, order_id: OrderId) -> Option<Order> {
-        let order: Order = self.get_entry(&build_order_key(self.account, order_id))?;
+        let order = self.get_order(self.account, order_id)?;
         (order.level.market == market).then_some(order)
     }
 }

@@ -58,7 +58,7 @@ impl TransactionContext<'_, '_, '_> {
         let (trade_count, paid_fee) = (self.ledger.trades.len(), self.ledger.paid_fee);
         let end_count = self.ledger.order_ends.len();
         self.ledger.budget.limit_batch_steps(self.ledger.count_affordable_steps(0));
-        self.ledger.overlay.begin_savepoint();
+        self.ledger.tables.begin_savepoint(self.ledger.overlay);
         self.ledger.truncating_limit = None;
         let execute_item = |item_index: u32| match self.execute_item(items, item_index as usize) {
             Ok(receipt) if receipt.is_incomplete() => {
@@ -69,14 +69,11 @@ impl TransactionContext<'_, '_, '_> {
         };
         let outcome: Result<Vec<Receipt>, _> = (0..items.len() as u32).map(execute_item).collect();
         self.ledger.budget.end_reversible_batch(outcome.is_err());
+        self.ledger.tables.end_savepoint(self.ledger.overlay, outcome.is_err());
         match outcome {
-            Ok(results) => {
-                self.ledger.overlay.release_savepoint();
-                Receipt::Batch { results }
-            }
+            Ok(results) => Receipt::Batch { results },
             Err((item_index, reason)) => {
-                self.ledger.overlay.roll_back_to_savepoint();
-                self.ledger.signer_without_aliases = None;
+                self.ledger.invalidate_alias_cache();
                 self.ledger.trades.truncate(trade_count);
                 self.ledger.order_ends.truncate(end_count);
                 let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;

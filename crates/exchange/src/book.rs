@@ -6,9 +6,9 @@ use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    Balance, Level, LevelId, Order, OrderExtension, QueueEntry, build_level_prefix, build_order_key,
-    convert_price_rank, decode_value, encode_inline,
+    Balance, Level, LevelId, Order, QueueEntry, QueueValue, build_level_prefix, convert_price_rank,
 };
+use crate::tables::OrderKey;
 use crate::{FailureReason, Fill, OrderEndReason, OrderId, Receipt, TimeInForce, Trade};
 
 #[derive(Clone, Copy)]
@@ -66,16 +66,11 @@ impl Ledger<'_, '_> {
 
     /// Returns the best level of the market and side of `start` whose price is not better than that of `start`.
     fn find_first_level(&mut self, start: LevelId) -> Option<(LevelId, Level)> {
-        let start_key = start.build_level_key();
-        if let Some(level) = self.get_entry(&start_key) {
+        if let Some(level) = self.get_level(start) {
             return Some((start, level));
         }
-        let prefix = build_level_prefix(start.market, start.side);
-        let (key, value) = self.overlay.iter_prefix(&prefix, &start_key).next()?;
-        Some((
-            LevelId::decode_key(key).expect(SCHEMA_INVARIANT),
-            decode_value(value).expect(SCHEMA_INVARIANT),
-        ))
+        let (prefix, start_key) = (build_level_prefix(start.market, start.side), start.build_level_key());
+        self.tables.levels.iter_prefix(self.overlay, (&prefix, &start_key), LevelId::decode_stored_key).next()
     }
 
     /// Matches `order`, then rests or drops the unfilled quantity.
@@ -154,8 +149,7 @@ impl Ledger<'_, '_> {
 
     /// Whether the signer of the current transaction placed `order` with a greater `valid_from`.
     pub fn is_later_order(&self, order: Order) -> bool {
-        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        let (_, origin) = QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT));
+        let origin = self.read_queue_value(order, |value| value.origin);
         origin.grant_id == self.order_origin.grant_id && origin.valid_from > self.order_origin.valid_from
     }
 
@@ -175,8 +169,7 @@ impl Ledger<'_, '_> {
     }
 
     fn match_order(&mut self, taker: &mut Taker, entry: QueueEntry, level: &mut Level) {
-        let order: Order =
-            self.get_entry(&build_order_key(entry.owner, entry.order_id)).expect(SCHEMA_INVARIANT);
+        let order = self.get_order(entry.owner, entry.order_id).expect(SCHEMA_INVARIANT);
         level.min_sequence = order.sequence;
         let (filled_quantity, reason) = if entry.owner == taker.owner {
             taker.self_trade_order_ids.push(entry.order_id);
@@ -245,30 +238,27 @@ impl Ledger<'_, '_> {
         let mut sequence = 0;
         self.update_level(level_id, |level| sequence = level.append_order(quantity));
         let order = Order { level: level_id, sequence, quantity, time_in_force };
-        self.put_entry(&build_order_key(owner, order_id), &order);
-        let extension = OrderExtension { deposit: self.pay_order_deposit(level_id), ..Default::default() };
-        self.overlay.insert_value(
-            &level_id.build_queue_key(sequence),
-            &QueueEntry { owner, order_id }.encode_value(self.order_origin, &extension),
-        );
+        self.tables
+            .orders
+            .update_value(self.overlay, &OrderKey(owner, order_id), |value| *value = Some(order));
+        let (entry, deposit) = (QueueEntry { owner, order_id }, self.pay_order_deposit(level_id));
+        let value = QueueValue { entry, origin: self.order_origin, aliases: Vec::new(), deposit };
+        self.tables.queues.insert_value(self.overlay, &order.get_queue_key(), value);
         self.update_order_index(owner, level_id.market, order_id, true);
         self.change_order_count(owner, 1);
     }
 
     /// Subtracts `quantity` from `order`, and deletes it if nothing remains.
     fn reduce_order(&mut self, entry: QueueEntry, order: Order, quantity: u64) {
-        let order_key = build_order_key(entry.owner, entry.order_id);
-        if quantity < order.quantity {
-            self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
-        } else {
-            self.overlay.delete_value(&order_key);
-            let mut extension = OrderExtension::default();
-            self.overlay.update_value(&order.level.build_queue_key(order.sequence), |value| {
-                extension = QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT));
-                None::<&[u8]>
-            });
-            self.refund_order_deposit(entry.owner, order.level, extension.deposit);
-            for alias in extension.aliases {
+        let remainder =
+            (quantity < order.quantity).then(|| Order { quantity: order.quantity - quantity, ..order });
+        let key = &OrderKey(entry.owner, entry.order_id);
+        self.tables.orders.update_value(self.overlay, key, |value| *value = remainder);
+        if remainder.is_none() {
+            let value = self.tables.queues.update_value(self.overlay, &order.get_queue_key(), Option::take);
+            let QueueValue { aliases, deposit, .. } = value.expect(SCHEMA_INVARIANT);
+            self.refund_order_deposit(entry.owner, order.level, deposit);
+            for alias in aliases {
                 self.delete_alias(entry, alias);
             }
             self.update_order_index(entry.owner, order.level.market, entry.order_id, false);
@@ -278,11 +268,14 @@ impl Ledger<'_, '_> {
 
     /// A level without orders is the default for `update`, and absent in the state.
     fn update_level(&mut self, level_id: LevelId, update: impl FnOnce(&mut Level)) {
-        self.overlay.update_value(&level_id.build_level_key(), |bytes| {
-            let mut level =
-                bytes.map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default();
-            update(&mut level);
-            (level.order_count > 0).then(|| encode_inline(&level))
+        let is_first_write = !self.tables.levels.is_written(&level_id);
+        self.tables.levels.update_value(self.overlay, &level_id, |value| {
+            let level = value.get_or_insert_default();
+            if is_first_write {
+                self.initial_levels.push((level_id, *level));
+            }
+            update(level);
+            value.take_if(|level| level.order_count == 0);
         });
     }
 }

@@ -4,9 +4,9 @@ use jonquil_types::Address;
 
 use crate::budget::{ALIAS_SKIP_COUNT, Step};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::order_index::list_orders;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{Order, build_order_key};
+use crate::schema::Order;
+use crate::tables::OrderKey;
 use crate::{MarketId, Operation, OrderEndReason, OrderId, Receipt};
 
 const MIN_CANDIDATE_COUNT: usize = 8;
@@ -92,13 +92,13 @@ impl Ledger<'_, '_> {
         count: usize,
     ) -> Vec<(OrderId, Order)> {
         let Some(market) = market.filter(|_| self.read_order_count(owner).has_index) else {
-            return list_orders(self.overlay, owner, start_id, count);
+            return self.list_orders(owner, start_id, count);
         };
         let ids = self.list_indexed_ids(owner, market, start_id, count);
-        self.overlay.prefetch_keys(ids.iter().map(|id| build_order_key(owner, *id)));
-        ids.into_iter()
-            .map(|id| (id, self.get_entry(&build_order_key(owner, id)).expect(SCHEMA_INVARIANT)))
-            .collect()
+        self.tables
+            .orders
+            .prefetch_keys(self.overlay, &Vec::from_iter(ids.iter().map(|id| OrderKey(owner, *id))));
+        ids.into_iter().map(|id| (id, self.get_order(owner, id).expect(SCHEMA_INVARIANT))).collect()
     }
 
     fn select_orders(

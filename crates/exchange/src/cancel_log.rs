@@ -6,16 +6,15 @@
 
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_state::MAX_VALUE_BYTES;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Address, Timestamp};
 
 use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    CANCEL_LOG_KEY, FULL_PAGE_TAG, HEAD_PAGE_TAG, InlineBytes, build_head_page_key, concatenate_parts,
-    get_key_suffix,
+    CANCEL_LOG_KEY, FULL_PAGE_TAG, HEAD_PAGE_TAG, InlineBytes, concatenate_parts, get_key_suffix,
 };
+use crate::tables::{HeadPageKey, append_value};
 use crate::{FailureReason, GrantId, MarketId, Operation, OrderId, Receipt};
 
 /// Above this count, the oldest full pages are deleted before they expire.
@@ -62,6 +61,12 @@ struct PageHeader {
     previous_page_number: u64,
 }
 
+#[derive(Clone, Default)]
+pub struct Page {
+    header: PageHeader,
+    records: ArrayVec<Record, CANCEL_LOG_PAGE_LENGTH>,
+}
+
 /// The new orders of one transaction that must not execute.
 #[derive(Default)]
 pub(crate) struct VoidedOrders {
@@ -78,6 +83,12 @@ impl CancelLog {
         new_page_count: 0,
         head_cursor: [0; 40],
     };
+
+    fn create_head_page(&mut self, header: PageHeader) -> Page {
+        self.head_count += 1;
+        self.new_page_count += 1;
+        Page { header, records: ArrayVec::new() }
+    }
 
     pub fn count_pages(&self) -> u64 {
         self.head_count + self.next_page_number - self.first_page_number
@@ -147,8 +158,26 @@ impl Target {
     }
 }
 
-fn decode_page(mut bytes: &[u8]) -> (PageHeader, &[Record]) {
-    (PageHeader::deserialize(&mut bytes).expect(SCHEMA_INVARIANT), bytes.as_chunks().0)
+impl Page {
+    pub fn decode_stored(mut bytes: &[u8]) -> Self {
+        let header = PageHeader::deserialize(&mut bytes).expect(SCHEMA_INVARIANT);
+        Self { header, records: bytes.as_chunks().0.try_into().expect(SCHEMA_INVARIANT) }
+    }
+
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        append_value(&self.header, bytes);
+        bytes.extend_from_slice(self.records.as_flattened());
+    }
+
+    /// Returns the encoding of this full page, which gets `page_number`, and becomes the empty page that follows it.
+    fn take_full_page(&mut self, page_number: u64) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(size_of::<Self>());
+        self.append_to(&mut bytes);
+        self.records.clear();
+        (self.header.previous_valid_from, self.header.previous_page_number) =
+            (self.header.max_valid_from, page_number);
+        bytes
+    }
 }
 
 fn build_full_page_key(page_number: u64) -> InlineBytes {
@@ -156,8 +185,8 @@ fn build_full_page_key(page_number: u64) -> InlineBytes {
 }
 
 /// Whether every transaction that `page` can void has expired at `time`.
-fn is_page_expired(page: &[u8], time: Timestamp) -> bool {
-    decode_page(page).0.max_valid_from + MAX_VALIDITY_WINDOW <= time
+fn is_page_expired(mut page: &[u8], time: Timestamp) -> bool {
+    PageHeader::deserialize(&mut page).expect(SCHEMA_INVARIANT).max_valid_from + MAX_VALIDITY_WINDOW <= time
 }
 
 impl Ledger<'_, '_> {
@@ -168,12 +197,15 @@ impl Ledger<'_, '_> {
         if new_orders.clone().next().is_none() {
             return voided;
         }
-        let mut key = build_head_page_key(self.account, self.order_origin.grant_id);
-        if self.overlay.get_value(&key).is_none_or(|page| decode_page(page).0.max_valid_from <= valid_from) {
+        let key = &HeadPageKey(self.account, self.order_origin.grant_id);
+        let copy_later_page =
+            |page: &Page| (page.header.max_valid_from > valid_from).then(|| Box::new(page.clone()));
+        let Some(head_page) = self.tables.head_pages.read_value(self.overlay, key, copy_later_page).flatten()
+        else {
             return voided;
-        }
-        let mut orders = Vec::from_iter(new_orders);
-        while let Some((header, records)) = self.overlay.get_value(&key).map(decode_page) {
+        };
+        let (mut orders, mut page, mut is_full_page) = (Vec::from_iter(new_orders), Some(*head_page), false);
+        while let Some(Page { header, records }) = page {
             let cancels = records.iter().map(Target::decode_record);
             for (target, _) in cancels.filter(|(_, cancel_valid_from)| *cancel_valid_from > valid_from) {
                 voided.orders.extend(orders.extract_if(.., |order| target.matches_order(*order)));
@@ -182,10 +214,14 @@ impl Ledger<'_, '_> {
                 return voided;
             }
             // The head page may hold only one record, so the first full page takes no step.
-            if key[0] == FULL_PAGE_TAG && !self.budget.take_step(Step::PageRead) {
+            if is_full_page && !self.budget.take_step(Step::PageRead) {
                 break;
             }
-            key = build_full_page_key(header.previous_page_number);
+            page = self
+                .overlay
+                .get_value(&build_full_page_key(header.previous_page_number))
+                .map(Page::decode_stored);
+            is_full_page = true;
         }
         VoidedOrders { is_incomplete: true, ..voided }
     }
@@ -208,66 +244,52 @@ impl Ledger<'_, '_> {
         if let Some(floor) = self.find_cancel_floor(self.account) {
             self.create_head_page(self.account, floor);
         }
-        let key = build_head_page_key(self.account, self.order_origin.grant_id);
-        let stored_page = self.overlay.get_value(&key).map(decode_page);
-        self.cancel_log.head_count += u64::from(stored_page.is_none());
-        self.cancel_log.new_page_count += u32::from(stored_page.is_none());
-        let (mut header, stored_records) = stored_page.unwrap_or_default();
-        let mut records = ArrayVec::<Record, CANCEL_LOG_PAGE_LENGTH>::new();
-        records.try_extend_from_slice(stored_records).expect(SCHEMA_INVARIANT);
-        for target in targets {
-            let record = target.encode_record(valid_from);
-            if let Some(other) =
-                records.iter_mut().find(|other| other[..TARGET_BYTES] == record[..TARGET_BYTES])
-            {
-                *other = target.encode_record(valid_from.max(Target::decode_record(other).1));
-            } else {
-                if records.is_full() {
-                    header = self.push_full_page(header, &records.take());
+        let (log, mut full_pages) = (&mut self.cancel_log, Vec::new());
+        let key = &HeadPageKey(self.account, self.order_origin.grant_id);
+        self.tables.head_pages.update_value(self.overlay, key, |page| {
+            let page = page.get_or_insert_with(|| log.create_head_page(PageHeader::default()));
+            for target in targets {
+                let record = target.encode_record(valid_from);
+                if let Some(other) =
+                    page.records.iter_mut().find(|other| other[..TARGET_BYTES] == record[..TARGET_BYTES])
+                {
+                    *other = target.encode_record(valid_from.max(Target::decode_record(other).1));
+                } else {
+                    if page.records.is_full() {
+                        full_pages.push((log.next_page_number, page.take_full_page(log.next_page_number)));
+                        log.next_page_number += 1;
+                        log.new_page_count += 1;
+                    }
+                    page.records.push(record);
                 }
-                records.push(record);
+                page.header.max_valid_from = page.header.max_valid_from.max(valid_from);
             }
-            header.max_valid_from = header.max_valid_from.max(valid_from);
+        });
+        for (page_number, bytes) in full_pages {
+            self.overlay.insert_value(&build_full_page_key(page_number), &bytes);
         }
-        self.put_page(&key, header, &records);
     }
 
     /// Gives the own key of `account` a head page, unless it has one, whose cancels up to `valid_from` count as evicted.
     pub(crate) fn create_head_page(&mut self, account: Address, valid_from: Timestamp) {
-        let key = build_head_page_key(account, 0);
-        if self.overlay.get_value(&key).is_none() {
-            self.cancel_log.head_count += 1;
-            self.cancel_log.new_page_count += 1;
-            let header = PageHeader {
-                max_valid_from: valid_from,
-                previous_valid_from: valid_from,
-                previous_page_number: u64::MAX,
-            };
-            self.put_page(&key, header, &[]);
-        }
-    }
-
-    /// Returns the header of the empty page that follows.
-    fn push_full_page(&mut self, header: PageHeader, records: &[Record]) -> PageHeader {
-        let page_number = self.cancel_log.next_page_number;
-        self.put_page(&build_full_page_key(page_number), header, records);
-        self.cancel_log.next_page_number += 1;
-        self.cancel_log.new_page_count += 1;
-        PageHeader { previous_valid_from: header.max_valid_from, previous_page_number: page_number, ..header }
-    }
-
-    fn put_page(&mut self, key: &[u8], header: PageHeader, records: &[Record]) {
-        let mut bytes = ArrayVec::<u8, MAX_VALUE_BYTES>::new();
-        header.serialize(&mut bytes).expect("a page fits a value");
-        bytes.try_extend_from_slice(records.as_flattened()).expect("a page fits a value");
-        self.overlay.put_value(key, &bytes);
+        let header = PageHeader {
+            max_valid_from: valid_from,
+            previous_valid_from: valid_from,
+            previous_page_number: u64::MAX,
+        };
+        self.tables.head_pages.update_value(self.overlay, &HeadPageKey(account, 0), |page| {
+            page.get_or_insert_with(|| self.cancel_log.create_head_page(header));
+        });
     }
 
     /// No transaction of a revoked grant executes. Deleting its page leaves at most one for each account and key.
     pub(crate) fn delete_head_page(&mut self, account: Address, grant_id: GrantId) {
-        let key = build_head_page_key(account, grant_id);
-        if self.overlay.get_value(&key).is_some() {
-            self.overlay.delete_value(&key);
+        if self
+            .tables
+            .head_pages
+            .update_value(self.overlay, &HeadPageKey(account, grant_id), Option::take)
+            .is_some()
+        {
             self.cancel_log.head_count -= 1;
         }
     }

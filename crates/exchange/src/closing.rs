@@ -15,8 +15,7 @@ impl Ledger<'_, '_> {
     /// Returns up to `count` orders of `market`: bids, then asks, each in matching order.
     pub(crate) fn list_market_orders(&mut self, market: MarketId, count: usize) -> Vec<QueueEntry> {
         let prefix = build_numbered_key(QUEUE_TAG, market);
-        let values = self.overlay.iter_prefix(&prefix, &prefix).take(count);
-        values.map(|(_, value)| QueueEntry::decode_stored(value).0).collect()
+        self.list_queue_entries(&prefix, &prefix, count)
     }
 
     pub(crate) fn begin_closing(&mut self, market: MarketId) {

@@ -8,10 +8,8 @@ use jonquil_types::Address;
 use crate::book::NewOrder;
 use crate::execution::require_condition;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{
-    Balance, BalanceDeposit, Deposit, ENTRY_DEPOSIT_TAG, LevelId, Order, QueueEntry, build_balance_key,
-    concatenate_parts, encode_trimmed,
-};
+use crate::schema::{Balance, BalanceDeposit, Deposit, ENTRY_DEPOSIT_TAG, LevelId, Order, concatenate_parts};
+use crate::tables::{BalanceKey, BalanceSuffix, BalanceValue};
 use crate::{Allowance, AssetId, FailureReason, MAX_ORDER_ALIASES, Operation, QUOTE_ASSET, Side};
 
 /// The default deposit of a new network is its fee times this.
@@ -109,8 +107,11 @@ impl Ledger<'_, '_> {
         let payer = Some(self.get_payer()).filter(|payer| *payer != address);
         let is_sponsored = self.sponsor.is_some() && address == self.account;
         let record = BalanceDeposit { amount: self.deposit, bid_count: 0, payer, is_sponsored };
-        let suffix = if asset == QUOTE_ASSET { Default::default() } else { encode_trimmed(&record) };
-        self.overlay.put_value(&build_balance_key(address, asset), &Balance::default().encode_value(&suffix));
+        let mut empty = BalanceValue::new_empty(asset);
+        if let BalanceSuffix::Deposit(deposit) = &mut empty.suffix {
+            *deposit = Some(record);
+        }
+        self.update_balance(address, asset, |value| *value = Some(empty));
     }
 
     /// Creates an empty balance, whose deposit the caller has checked that the current payer can pay.
@@ -168,8 +169,7 @@ impl Ledger<'_, '_> {
     }
 
     pub(crate) fn read_order_deposit(&self, order: Order) -> Deposit {
-        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        QueueEntry::decode_extension(value.expect(SCHEMA_INVARIANT)).deposit
+        self.read_queue_value(order, |value| value.deposit)
     }
 
     /// Returns what the end of `order` refunds to `payer`, which is `None` for its owner.
@@ -230,17 +230,20 @@ impl Ledger<'_, '_> {
             && let Some((balance, mut record)) = self.find_balance_deposit(owner, asset)
         {
             record.bid_count = record.bid_count.checked_add_signed(change).expect(SCHEMA_INVARIANT);
-            self.overlay
-                .put_value(&build_balance_key(owner, asset), &balance.encode_value(&encode_trimmed(&record)));
+            let suffix = BalanceSuffix::Deposit(Some(record));
+            self.update_balance(owner, asset, |value| *value = Some(BalanceValue { balance, suffix }));
             self.emptied_balances.extend((record.bid_count == 0).then_some((owner, asset)));
         }
     }
 
     /// `asset` is not 0.
     fn find_balance_deposit(&self, address: Address, asset: AssetId) -> Option<(Balance, BalanceDeposit)> {
-        let (balance, suffix) =
-            Balance::decode_stored(self.overlay.get_value(&build_balance_key(address, asset)));
-        Some((balance, BalanceDeposit::decode_stored(suffix)?))
+        self.tables.balances.read_value(self.overlay, &BalanceKey(address, asset), |value| {
+            match value.suffix {
+                BalanceSuffix::Deposit(deposit) => Some((value.balance, deposit?)),
+                BalanceSuffix::Account { .. } => None,
+            }
+        })?
     }
 
     /// It runs only at the end of a transaction, so that a replacement or a batch keeps the balance of its bids.
@@ -251,7 +254,7 @@ impl Ledger<'_, '_> {
                 BalanceDeposit { amount, bid_count: 0, payer, is_sponsored },
             )) = self.find_balance_deposit(address, asset)
             {
-                self.overlay.delete_value(&build_balance_key(address, asset));
+                self.update_balance(address, asset, |value| *value = None);
                 self.refund_deposit(address, Deposit { amount, payer }, is_sponsored);
             }
         }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::{HashSet, HashSetExt};
+use foldhash::HashSet;
 use jonquil_types::{Address, BlockEvents, EventProof, EventTopic, Hash, Height, encode_value};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{LEVEL_TAG, Level, LevelId, build_balance_key, convert_price_rank, decode_value};
+use crate::schema::{Level, LevelId, convert_price_rank};
+use crate::tables::BalanceKey;
 use crate::{
-    AccountList, DecodeError, Link, MarketId, OrderEnd, Position, QUOTE_ASSET, Side, Trade,
-    get_order_ends_topic,
+    DecodeError, Link, MarketId, OrderEnd, Position, QUOTE_ASSET, Side, Trade, get_order_ends_topic,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -85,15 +85,9 @@ pub fn iter_market_topics(events: &BlockEvents) -> impl Iterator<Item = (MarketI
     events.iter_topics().map_while(|(topic, bytes)| Some((topic.try_into().ok()?, bytes)))
 }
 
-fn decode_level_totals(bytes: Option<&[u8]>) -> (u128, u32) {
-    let level: Level = bytes.map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default();
-    (level.quantity, level.order_count)
-}
-
 impl Ledger<'_, '_> {
-    /// The level changes come from the net writes of the block, so that matching does not record them.
     pub fn build_events(
-        mut self,
+        &mut self,
         height: Height,
         write_charges: impl FnOnce(&mut BlockEvents),
     ) -> BlockEvents {
@@ -107,10 +101,9 @@ impl Ledger<'_, '_> {
         }
         ends.keys().for_each(|&market| _ = markets.entry(market).or_default());
         self.link_traders(height, &mut markets, &ends);
-        for write in self.overlay.iter_writes(LEVEL_TAG) {
-            let (quantity, order_count) = decode_level_totals(write.new_value);
-            if (quantity, order_count) != decode_level_totals(write.old_value) {
-                let LevelId { market, side, price } = LevelId::decode_key(write.key).expect(SCHEMA_INVARIANT);
+        for &(level_id @ LevelId { market, side, price }, initial) in &self.initial_levels {
+            let Level { quantity, order_count, .. } = self.get_level(level_id).unwrap_or_default();
+            if (quantity, order_count) != (initial.quantity, initial.order_count) {
                 let change = LevelChange { side, price, quantity, order_count };
                 markets.entry(market).or_default().level_changes.push(change);
             }
@@ -145,18 +138,18 @@ impl Ledger<'_, '_> {
             // The owner of a filled order has a trade.
             let unfilled = ends.get(&market).into_iter().flatten().filter(|end| end.remaining_quantity > 0);
             addresses.extend(unfilled.map(|end| end.owner));
-            let mut linked = HashSet::with_capacity(addresses.len());
-            addresses.retain(|address| linked.insert(*address));
+            addresses.dedup();
             for batch in addresses.chunks(PREFETCH_BATCH_LENGTH) {
-                self.overlay
-                    .prefetch_keys(batch.iter().map(|address| build_balance_key(*address, QUOTE_ASSET)));
+                let keys = Vec::from_iter(batch.iter().map(|address| BalanceKey(*address, QUOTE_ASSET)));
+                self.tables.balances.prefetch_keys(self.overlay, &keys);
                 for &address in batch {
-                    let link = self
-                        .append_entry(AccountList::Fills, address, position, true)
+                    let previous = self
+                        .update_heads(address, true, |heads, _| std::mem::replace(&mut heads.fills, position))
                         .expect("may_create is set");
-                    superseded
-                        .extend((link.previous.height == height).then_some((link.previous.index, address)));
-                    traders.push((address, link));
+                    if previous != position {
+                        superseded.extend((previous.height == height).then_some((previous.index, address)));
+                        traders.push((address, Link { previous, is_last: true }));
+                    }
                 }
             }
         }

@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::payload::needs_later_rules;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY, build_order_key,
+    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY,
 };
 use crate::{
     AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderEndReason, OrderId, Parameters,
@@ -79,7 +79,7 @@ impl Exchange {
         overlay: &mut OverlayBuilder<'_>,
         mut select_transaction: impl FnMut(&Transaction, &mut dyn FnMut() -> FeeVerdict),
     ) -> Receipts {
-        let mut ledger = Ledger::new(overlay);
+        let mut ledger = Ledger::with_capacity(overlay, block.get_transactions().len());
         if block.get_rules_version() >= RulesVersion::V2 {
             begin_version_2_block(&mut ledger, block);
         }
@@ -102,7 +102,7 @@ impl Exchange {
             for (request, transaction) in requests.iter().zip(batch) {
                 select_transaction(transaction, &mut || {
                     if request.is_skip {
-                        receipts.push_skip(request);
+                        receipts.push_skip();
                         charges.push_charges(Charges::default());
                         return FeeVerdict::Paid;
                     }
@@ -127,12 +127,13 @@ impl Exchange {
                 ledger.change_parameters(change);
             }
         }
-        let mut receipts = receipts.encode_receipts();
+        let mut receipts = receipts.into_receipts();
         receipts.events = ledger.build_events(block.get_height(), |events| {
             if let Some(incomes) = incomes {
                 charges.write_events(&incomes, events);
             }
         });
+        ledger.tables.write_values(ledger.overlay);
         receipts
     }
 }
@@ -157,6 +158,7 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.block_time = block.get_header().time;
     ledger.open_cancel_log(ledger.block_time);
     ledger.open_cancel_floor();
+    ledger.detect_aliases();
     ledger.initialize_order_counts();
     ledger.initialize_supplies();
     ledger.cancel_expired_orders();
@@ -410,7 +412,7 @@ impl TransactionContext<'_, '_, '_> {
             FailureReason::Overflow,
         )?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)
-            || self.ledger.overlay.get_value(&build_order_key(owner, order_id)).is_none();
+            || self.ledger.get_order(owner, order_id).is_none();
         require_condition(is_id_available, FailureReason::DuplicateOrderId)?;
         let (asset, hold) = rules.compute_hold(level, quantity);
         let released = replaced.map_or(0, |(_, old)| rules.compute_hold(old.level, old.quantity).1);

@@ -4,8 +4,8 @@ use jonquil_types::Address;
 
 use crate::execution::Request;
 use crate::ledger::Ledger;
-use crate::order_index::list_orders;
 use crate::schema::{InlineBytes, ORDER_TAG, Order, build_allowance_key, build_grant_key, build_order_key};
+use crate::tables::OrderKey;
 use crate::{
     Allowance, BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET,
     Receipt,
@@ -127,7 +127,9 @@ impl Ledger<'_, '_> {
 
     /// Whether `key` is that of an order whose deposit returns to a sponsor, and whose hold cannot pay the fee either.
     fn is_unfunded_sponsored_order(&mut self, key: &[u8]) -> bool {
-        let Some(order) = (key[0] == ORDER_TAG).then(|| self.get_entry::<Order>(key)).flatten() else {
+        let order_key = (key[0] == ORDER_TAG).then(|| OrderKey::decode_key(key));
+        let Some(order) = order_key.and_then(|OrderKey(owner, order_id)| self.get_order(owner, order_id))
+        else {
             return false;
         };
         self.read_order_deposit(order).payer.is_some() && {
@@ -170,13 +172,12 @@ impl Ledger<'_, '_> {
         search: &mut RemovalSearch,
     ) -> Option<OrderId> {
         match market {
-            None => list_orders(self.overlay, self.account, start_id, 1).pop().map(|(order_id, _)| order_id),
+            None => self.list_orders(self.account, start_id, 1).pop().map(|(order_id, _)| order_id),
             Some(market) if self.read_order_count(self.account).has_index => {
                 self.list_indexed_ids(self.account, market, start_id, 1).pop()
             }
             Some(market) => {
-                let read_orders =
-                    || list_orders(self.overlay, self.account, 0, MAX_UNINDEXED_ORDERS as usize);
+                let read_orders = || self.list_orders(self.account, 0, MAX_UNINDEXED_ORDERS as usize);
                 let mut orders = search.unindexed_orders.get_or_insert_with(read_orders).iter();
                 orders.find(|(id, order)| *id >= start_id && order.level.market == market).map(|(id, _)| *id)
             }

@@ -6,7 +6,7 @@ use crate::budget::Step;
 use crate::execution::require_condition;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{Order, QueueEntry, build_order_key, build_queue_prefix, convert_price_rank};
+use crate::schema::{QueueEntry, build_queue_prefix, convert_price_rank};
 
 impl Ledger<'_, '_> {
     /// The orders that a failed check has read count as skips, so that it cannot use up the matches of the block.
@@ -26,14 +26,11 @@ impl Ledger<'_, '_> {
         let (limit_rank, mut remaining_quantity) =
             (convert_price_rank(best.side, order.level.price), order.quantity);
         loop {
-            let values = self
-                .overlay
-                .iter_prefix(&prefix, &start)
-                .take((*step_count as usize).clamp(1, PREFETCH_BATCH_LENGTH));
-            let entries = Vec::from_iter(values.map(|(_, value)| QueueEntry::decode_stored(value).0));
+            let count = (*step_count as usize).clamp(1, PREFETCH_BATCH_LENGTH);
+            let entries = self.list_queue_entries(&prefix, &start, count);
             require_condition(!entries.is_empty(), FailureReason::NotFilled)?;
             for QueueEntry { owner, order_id } in entries {
-                let maker: Order = self.get_entry(&build_order_key(owner, order_id)).expect(SCHEMA_INVARIANT);
+                let maker = self.get_order(owner, order_id).expect(SCHEMA_INVARIANT);
                 require_condition(
                     convert_price_rank(best.side, maker.level.price) <= limit_rank,
                     FailureReason::NotFilled,

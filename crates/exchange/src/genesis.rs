@@ -81,7 +81,7 @@ pub fn build_genesis_entries(
         }
     }
     let balances = allocations.into_iter().map(|Allocation { address, asset, amount }| {
-        (build_balance_key(address, asset), Balance { free: amount.into(), held: 0 }.encode_value(&[]))
+        (build_balance_key(address, asset), Balance { free: amount.into(), held: 0 }.encode_value())
     });
     let parameters_entry = (PARAMETERS_KEY.iter().copied().collect(), encode_inline(&parameters));
     Ok(std::iter::once(parameters_entry).chain(balances))

@@ -1,6 +1,5 @@
 //! Which accounts have a transaction in their history, and the links that its receipt carries for them.
 
-use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +7,11 @@ use jonquil_types::{Address, Block, Height, Receipts, RulesVersion, Transaction}
 
 use crate::execution::Request;
 use crate::ledger::Ledger;
-use crate::{AccountList, DecodeError, FailureReason, Link, Operation, Position, Receipt};
+use crate::tables::append_value;
+use crate::{DecodeError, FailureReason, Link, Operation, Position, Receipt};
+
+/// Sizes the buffer of a block's receipts.
+const EXPECTED_RECEIPT_BYTES: usize = 64;
 
 /// Its Borsh encoding is what the receipts root certifies.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,13 +37,11 @@ fn read_trailing_link(reader: &mut impl Read) -> io::Result<Option<Link>> {
     is_present.then(|| Link::deserialize_reader(&mut first_byte.chain(reader))).transpose()
 }
 
-/// The receipts of a block so far. A later transaction can change a link, so they are encoded at the end.
+/// The encoded [`LinkedReceipt`]s of a block so far. A later transaction can clear the `is_last` of a link.
 pub(crate) struct ReceiptList {
     height: Height,
-    /// Each with its sender.
-    receipts: Vec<(LinkedReceipt, Address)>,
-    /// By index of the transaction.
-    sponsors: BTreeMap<usize, Address>,
+    bytes: Vec<u8>,
+    end_offsets: Vec<u32>,
 }
 
 impl Request<'_> {
@@ -121,10 +122,11 @@ impl LinkedReceipt {
 
 impl ReceiptList {
     pub fn new(block: &Block) -> Self {
+        let transaction_count = block.get_transactions().len();
         Self {
             height: block.get_height(),
-            receipts: Vec::with_capacity(block.get_transactions().len()),
-            sponsors: BTreeMap::new(),
+            bytes: Vec::with_capacity(transaction_count * EXPECTED_RECEIPT_BYTES),
+            end_offsets: Vec::with_capacity(transaction_count),
         }
     }
 
@@ -135,57 +137,57 @@ impl ReceiptList {
         receipt: Receipt,
         has_fee: bool,
     ) {
-        let position = Position { height: self.height, index: self.receipts.len() as u32 };
+        let position = Position { height: self.height, index: self.end_offsets.len() as u32 };
         let failure = receipt.get_failure_reason();
         let (sender, recipient) = request.get_accounts(failure);
         let recipient = recipient.filter(|_| failure.is_none() || ledger.has_version_3());
-        let sponsor = ledger.sponsor;
-        self.sponsors.extend(sponsor.map(|sponsor| (self.receipts.len(), sponsor)));
-        let addresses = [Some(sender), recipient, sponsor];
-        let [sender_link, recipient_link, sponsor_link] = addresses.map(|address| {
-            let address = address?;
-            let link = ledger.append_entry(AccountList::History, address, position, false).or_else(|| {
-                let may_create = if ledger.has_version_5() {
-                    ledger.reserve_history(address, has_fee)
-                } else {
-                    (!has_fee || failure.is_none()) && ledger.can_have_account(address)
-                };
-                ledger.append_entry(AccountList::History, address, position, may_create)
-            })?;
-            if link.previous.height == position.height {
-                self.supersede_link(link.previous.index as usize, address);
+        append_value(&receipt, &mut self.bytes);
+        for (address, has_tag) in [(Some(sender), true), (recipient, true), (ledger.sponsor, false)] {
+            let is_linked = address.is_some_and(|address| {
+                self.append_link(ledger, (address, position), has_tag, false) || {
+                    let may_create = if ledger.has_version_5() {
+                        ledger.reserve_history(address, has_fee)
+                    } else {
+                        (!has_fee || failure.is_none()) && ledger.can_have_account(address)
+                    };
+                    self.append_link(ledger, (address, position), has_tag, may_create)
+                }
+            });
+            if has_tag && !is_linked {
+                append_value(&None::<Link>, &mut self.bytes);
             }
-            Some(link)
+        }
+        self.end_offsets.push(self.bytes.len() as u32);
+    }
+
+    /// Makes `position` the head of the history of `address`, and appends its link. Returns false if that has no history.
+    #[inline]
+    fn append_link(
+        &mut self,
+        ledger: &mut Ledger<'_, '_>,
+        (address, position): (Address, Position),
+        has_tag: bool,
+        may_create: bool,
+    ) -> bool {
+        let result = ledger.update_heads(address, may_create, |heads, link_offset| {
+            let previous = std::mem::replace(&mut heads.history, position);
+            // `is_last` is the last byte of a link.
+            if previous.height == position.height {
+                self.bytes[*link_offset as usize] = 0;
+            }
+            self.bytes.extend(has_tag.then_some(1));
+            append_value(&Link { previous, is_last: true }, &mut self.bytes);
+            *link_offset = self.bytes.len() as u32 - 1;
         });
-        self.receipts.push((LinkedReceipt { receipt, sender_link, recipient_link, sponsor_link }, sender));
+        result.is_some()
     }
 
-    pub fn push_skip(&mut self, request: &Request) {
-        let receipt = LinkedReceipt {
-            receipt: Receipt::EMPTY_SUCCESS,
-            sender_link: None,
-            recipient_link: None,
-            sponsor_link: None,
-        };
-        self.receipts.push((receipt, request.signer));
+    pub fn push_skip(&mut self) {
+        append_value(&(Receipt::EMPTY_SUCCESS, [None::<Link>; 2]), &mut self.bytes);
+        self.end_offsets.push(self.bytes.len() as u32);
     }
 
-    fn supersede_link(&mut self, index: usize, address: Address) {
-        let (LinkedReceipt { sender_link, recipient_link, sponsor_link, .. }, sender) =
-            &mut self.receipts[index];
-        let link = if *sender == address {
-            sender_link.as_mut()
-        } else if self.sponsors.get(&index) == Some(&address) {
-            sponsor_link.as_mut()
-        } else {
-            recipient_link.as_mut()
-        };
-        link.expect("the head of a history is a transaction with a link").is_last = false;
-    }
-
-    pub fn encode_receipts(self) -> Receipts {
-        let mut receipts = Receipts::default();
-        self.receipts.iter().for_each(|(receipt, _)| receipts.push_receipt(receipt));
-        receipts
+    pub fn into_receipts(self) -> Receipts {
+        Receipts::from_encoded(self.bytes, self.end_offsets)
     }
 }

@@ -2,29 +2,38 @@
 //! not decode is a broken invariant and panics.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use jonquil_state::OverlayBuilder;
 use jonquil_types::{Address, PublicKey, RulesVersion, Timestamp};
 
 use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
 use crate::deadlines::DeadlineSummary;
+use crate::prefetch::KeyLists;
 use crate::schema::{
-    Balance, LevelId, MARKET_RULES_TAG, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key,
-    decode_value, encode_inline,
+    Balance, Level, LevelId, MARKET_RULES_TAG, MARKET_TAG, Order, OrderOrigin, QueueValue,
+    build_numbered_key, decode_value, encode_inline,
 };
+use crate::tables::{BalanceKey, BalanceValue, OrderKey, Tables};
 use crate::{
-    AssetId, FailureReason, GrantId, Market, MarketId, OrderEnd, QUOTE_ASSET, Side, StateLimits, Trade,
+    AssetId, FailureReason, GrantId, Market, MarketId, OrderEnd, OrderId, QUOTE_ASSET, Side, StateLimits,
+    Trade,
 };
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
 pub struct Ledger<'a, 'state> {
     pub overlay: &'a mut OverlayBuilder<'state>,
+    pub tables: Tables,
+    /// Empty between prefetches, which reuse its buffers.
+    pub predicted_keys: KeyLists,
+    /// Each level that the block has written, with its value before that.
+    pub initial_levels: Vec<(LevelId, Level)>,
     /// By market and side: no level has a lower price rank. It saves the search for the best level of most
     /// orders, and affects no result.
     min_price_ranks: Vec<[u64; 2]>,
-    /// An account and a grant that have no alias. It saves repeated seeks, and affects no result.
-    pub signer_without_aliases: Option<(Address, GrantId)>,
+    /// Pairs of account and grant that have no alias; `None` if no signer has one. It saves seeks, and affects no result.
+    pub signers_without_aliases: Option<HashSet<(Address, GrantId)>>,
     /// The listed markets that the block has read, indexed by market number.
     markets: Vec<Option<Market>>,
     /// The index in the block of the transaction that is executing.
@@ -65,11 +74,18 @@ pub struct Ledger<'a, 'state> {
 
 impl<'a, 'state> Ledger<'a, 'state> {
     pub fn new(overlay: &'a mut OverlayBuilder<'state>) -> Self {
+        Self::with_capacity(overlay, 0)
+    }
+
+    pub fn with_capacity(overlay: &'a mut OverlayBuilder<'state>, transaction_count: usize) -> Self {
         Self {
             overlay,
+            tables: Tables::new(transaction_count),
+            predicted_keys: KeyLists::default(),
+            initial_levels: Vec::new(),
             min_price_ranks: Vec::new(),
             markets: Vec::new(),
-            signer_without_aliases: None,
+            signers_without_aliases: Some(HashSet::default()),
             transaction_index: 0,
             trades: Vec::new(),
             order_ends: Vec::new(),
@@ -150,6 +166,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
         self.get_market(level.market).rules.compute_hold(level, quantity)
     }
 
+    /// `key` belongs to none of the [`Tables`].
     pub fn get_entry<T: BorshDeserialize>(&self, key: &[u8]) -> Option<T> {
         self.overlay.get_value(key).map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT))
     }
@@ -158,12 +175,41 @@ impl<'a, 'state> Ledger<'a, 'state> {
         self.overlay.put_value(key, &encode_inline(value));
     }
 
+    #[inline]
+    pub fn get_order(&self, owner: Address, order_id: OrderId) -> Option<Order> {
+        self.tables.orders.read_value(self.overlay, &OrderKey(owner, order_id), |order| *order)
+    }
+
+    #[inline]
+    pub fn get_level(&self, level_id: LevelId) -> Option<Level> {
+        self.tables.levels.read_value(self.overlay, &level_id, |level| *level)
+    }
+
+    /// `order` is open.
+    #[inline]
+    pub fn read_queue_value<R>(&self, order: Order, read: impl FnOnce(&QueueValue) -> R) -> R {
+        self.tables.queues.read_value(self.overlay, &order.get_queue_key(), read).expect(SCHEMA_INVARIANT)
+    }
+
+    #[inline]
     pub fn get_balance(&self, address: Address, asset: AssetId) -> Balance {
-        Balance::decode_stored(self.overlay.get_value(&build_balance_key(address, asset))).0
+        let key = &BalanceKey(address, asset);
+        self.tables.balances.read_value(self.overlay, key, |value| value.balance).unwrap_or_default()
     }
 
     pub fn has_balance(&self, address: Address, asset: AssetId) -> bool {
-        self.overlay.get_value(&build_balance_key(address, asset)).is_some()
+        self.tables.balances.read_value(self.overlay, &BalanceKey(address, asset), |_| ()).is_some()
+    }
+
+    /// `None` means absent.
+    #[inline]
+    pub fn update_balance<R>(
+        &mut self,
+        address: Address,
+        asset: AssetId,
+        update: impl FnOnce(&mut Option<BalanceValue>) -> R,
+    ) -> R {
+        self.tables.balances.update_value(self.overlay, &BalanceKey(address, asset), update)
     }
 
     /// Adds `credit` to a balance and subtracts `debit`, which the caller has checked that it covers.
@@ -175,22 +221,23 @@ impl<'a, 'state> Ledger<'a, 'state> {
             let changed = amount.checked_add(credit).and_then(|amount| amount.checked_sub(debit));
             changed.expect("debits are covered and the total of an asset is far below 2^128")
         };
-        self.overlay.update_value(&build_balance_key(address, asset), |bytes| {
-            let (Balance { free, held }, suffix) = Balance::decode_stored(bytes);
-            let free = change_amount(free, credit.free, debit.free);
-            let held = change_amount(held, credit.held, debit.held);
-            if free == 0 && held == 0 && asset != QUOTE_ASSET {
-                self.emptied_balances.push((address, asset));
-            }
-            Some(Balance { free, held }.encode_value(suffix))
+        let is_empty = self.update_balance(address, asset, |value| {
+            let Balance { free, held } =
+                &mut value.get_or_insert_with(|| BalanceValue::new_empty(asset)).balance;
+            *free = change_amount(*free, credit.free, debit.free);
+            *held = change_amount(*held, credit.held, debit.held);
+            *free == 0 && *held == 0
         });
+        if is_empty && asset != QUOTE_ASSET {
+            self.emptied_balances.push((address, asset));
+        }
     }
 
     pub fn credit_free(&mut self, address: Address, asset: AssetId, amount: u128) {
         self.change_balance(address, asset, Balance { free: amount, held: 0 }, Balance::default());
     }
 
-    /// Writes nothing if it fails.
+    /// Changes nothing if it fails. `amount` is not 0.
     pub fn transfer_amount(
         &mut self,
         from: Address,
@@ -198,14 +245,14 @@ impl<'a, 'state> Ledger<'a, 'state> {
         asset: AssetId,
         amount: u64,
     ) -> Result<(), FailureReason> {
-        self.overlay.try_put_value(&build_balance_key(from, asset), |bytes| {
-            let (balance, suffix) = Balance::decode_stored(bytes);
-            let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
-            if free == 0 && asset != QUOTE_ASSET {
-                self.emptied_balances.push((from, asset));
-            }
-            Ok::<_, FailureReason>(Balance { free, ..balance }.encode_value(suffix))
-        })?;
+        let free = self.update_balance(from, asset, |value| {
+            let balance = &mut value.as_mut()?.balance;
+            balance.free = balance.free.checked_sub(amount.into())?;
+            Some(balance.free)
+        });
+        if free.ok_or(FailureReason::InsufficientBalance)? == 0 && asset != QUOTE_ASSET {
+            self.emptied_balances.push((from, asset));
+        }
         self.credit_free(to, asset, amount.into());
         Ok(())
     }

@@ -40,6 +40,7 @@ mod sponsors;
 mod state_limits;
 mod step_fees;
 mod supply;
+mod tables;
 mod trade_keys;
 
 pub use aliases::{MAX_ALIASED_ORDERS, MAX_ORDER_ALIASES};

@@ -12,8 +12,9 @@ use jonquil_types::{Address, Height};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{Balance, InlineBytes, build_balance_key, decode_trimmed, encode_trimmed};
+use crate::ledger::Ledger;
+use crate::schema::{Balance, build_balance_key, decode_trimmed};
+use crate::tables::{BalanceSuffix, BalanceValue};
 use crate::{DecodeError, QUOTE_ASSET, Query, RangeRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,24 +74,21 @@ impl Position {
 impl ListHeads {
     const MAX_ENCODED_BYTES: usize = 24;
 
-    pub fn get_head(mut self, list: AccountList) -> Position {
-        *self.get_head_mut(list)
-    }
-
-    fn get_head_mut(&mut self, list: AccountList) -> &mut Position {
+    pub fn get_head(self, list: AccountList) -> Position {
         match list {
-            AccountList::History => &mut self.history,
-            AccountList::Fills => &mut self.fills,
+            AccountList::History => self.history,
+            AccountList::Fills => self.fills,
         }
     }
 
-    /// Puts each index before its height and drops the trailing zeros, so that most accounts need 7 bytes.
-    fn encode_suffix(self) -> InlineBytes {
+    /// Puts each index before its height, so that most accounts need 7 bytes without the trailing zeros.
+    pub(crate) fn to_suffix(self) -> impl BorshSerialize {
         let Self { history, fills } = self;
-        encode_trimmed(&(history.index, history.height, fills.index, fills.height))
+        (history.index, history.height, fills.index, fills.height)
     }
 
-    fn decode_suffix(bytes: &[u8]) -> Result<Self, DecodeError> {
+    #[inline]
+    pub(crate) fn decode_suffix(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (history, fills) = decode_trimmed::<_, { Self::MAX_ENCODED_BYTES }>(bytes)?;
         let to_position = |(index, height)| Position { height, index };
         Ok(Self { history: to_position(history), fills: to_position(fills) })
@@ -114,26 +112,24 @@ impl Query for ListHeadsQuery {
 }
 
 impl Ledger<'_, '_> {
-    /// Makes `head` the newest entry of `list`, and returns its link. The caller clears `is_last` of the entry that
-    /// this supersedes. Returns `None` if the account has no balance of the quote asset, unless `may_create` is set.
-    pub(crate) fn append_entry(
+    /// Lets `update` change the heads of `address`, and the `link_offset` of [`BalanceSuffix::Account`]. Returns `None`
+    /// if the account has no balance of the quote asset, unless `may_create` is set.
+    #[inline]
+    pub(crate) fn update_heads<R>(
         &mut self,
-        list: AccountList,
         address: Address,
-        head: Position,
         may_create: bool,
-    ) -> Option<Link> {
-        let mut link = None;
-        self.overlay.update_value(&build_balance_key(address, QUOTE_ASSET), |bytes| {
-            (bytes.is_some() || may_create).then(|| {
-                let (balance, suffix) = Balance::decode_stored(bytes);
-                let mut heads = ListHeads::decode_suffix(suffix).expect(SCHEMA_INVARIANT);
-                link =
-                    Some(Link { previous: std::mem::replace(heads.get_head_mut(list), head), is_last: true });
-                balance.encode_value(&heads.encode_suffix())
-            })
-        });
-        link
+        update: impl FnOnce(&mut ListHeads, &mut u32) -> R,
+    ) -> Option<R> {
+        self.update_balance(address, QUOTE_ASSET, |value| {
+            if may_create {
+                value.get_or_insert_with(|| BalanceValue::new_empty(QUOTE_ASSET));
+            }
+            match &mut value.as_mut()?.suffix {
+                BalanceSuffix::Account { heads, link_offset } => Some(update(heads, link_offset)),
+                BalanceSuffix::Deposit(_) => unreachable!("a balance of asset 0 has the heads"),
+            }
+        })
     }
 }
 

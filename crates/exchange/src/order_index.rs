@@ -3,14 +3,15 @@
 //! Only an account with more than `MAX_UNINDEXED_ORDERS` gets an index, which costs an entry per order. It keeps that
 //! until it has no order. The orders of any other account are scanned. See `journal/order-index.md`.
 
-use jonquil_state::{ACCUMULATOR_KEY, OverlayBuilder};
+use jonquil_state::ACCUMULATOR_KEY;
 use jonquil_types::{Address, PublicKey};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    ORDER_COUNT_TAG, Order, OrderCount, build_index_key, build_index_prefix, build_order_count_key,
-    build_order_key, build_order_prefix, decode_value, get_key_suffix,
+    ORDER_COUNT_TAG, Order, OrderCount, build_index_key, build_index_prefix, build_order_key,
+    build_order_prefix, get_key_suffix,
 };
+use crate::tables::{OrderCountKey, OrderKey};
 use crate::{MarketId, OrderId};
 
 /// Open orders that an account can have between transactions without an index.
@@ -20,47 +21,48 @@ fn decode_order_id(key: &[u8]) -> OrderId {
     OrderId::from_be_bytes(get_key_suffix(key).expect(SCHEMA_INVARIANT))
 }
 
-/// Returns up to `count` orders of `owner` in all markets, by ascending ID from `start_id` on.
-pub(crate) fn list_orders(
-    overlay: &mut OverlayBuilder,
-    owner: Address,
-    start_id: OrderId,
-    count: usize,
-) -> Vec<(OrderId, Order)> {
-    let (prefix, start) = (build_order_prefix(owner), build_order_key(owner, start_id));
-    let entries = overlay.iter_prefix(&prefix, &start).take(count);
-    entries.map(|(key, value)| (decode_order_id(key), decode_value(value).expect(SCHEMA_INVARIANT))).collect()
-}
-
 impl Ledger<'_, '_> {
+    /// Returns up to `count` orders of `owner` in all markets, by ascending ID from `start_id` on.
+    pub(crate) fn list_orders(
+        &mut self,
+        owner: Address,
+        start_id: OrderId,
+        count: usize,
+    ) -> Vec<(OrderId, Order)> {
+        let (prefix, start) = (build_order_prefix(owner), build_order_key(owner, start_id));
+        let entries = self.tables.orders.iter_prefix(self.overlay, (&prefix, &start), OrderKey::decode_key);
+        entries.take(count).map(|(OrderKey(_, order_id), order)| (order_id, order)).collect()
+    }
+
+    #[inline]
     pub(crate) fn read_order_count(&self, owner: Address) -> OrderCount {
-        OrderCount::decode_stored(self.overlay.get_value(&build_order_count_key(owner)))
+        self.tables.order_counts.read_value(self.overlay, &OrderCountKey(owner), |it| *it).unwrap_or_default()
     }
 
     /// Builds the index of an account that exceeds `MAX_UNINDEXED_ORDERS`.
     pub(crate) fn write_order_count_change(&mut self, owner: Address, change: i32) {
         let (may_index, mut needs_index) = (self.has_version_5(), false);
-        self.overlay.update_value(&build_order_count_key(owner), |bytes| {
-            let OrderCount { count, has_index } = OrderCount::decode_stored(bytes);
+        self.tables.order_counts.update_value(self.overlay, &OrderCountKey(owner), |value| {
+            let OrderCount { count, has_index } = value.unwrap_or_default();
             let count = count.checked_add_signed(change).expect("every open order is counted");
             needs_index = may_index && !has_index && count > MAX_UNINDEXED_ORDERS;
-            (count > 0).then(|| OrderCount { count, has_index: has_index || needs_index }.encode_value())
+            *value = (count > 0).then_some(OrderCount { count, has_index: has_index || needs_index });
         });
         if needs_index {
-            for (order_id, order) in list_orders(self.overlay, owner, 0, usize::MAX) {
+            for (order_id, order) in self.list_orders(owner, 0, usize::MAX) {
                 self.put_entry(&build_index_key(owner, order.level.market, order_id), &());
             }
         }
     }
 
-    /// Indexes the accounts of earlier rules in the first block of version 5, which starts the accumulator.
+    /// Indexes the accounts of earlier rules in the first block of version 5, which starts the accumulator. It must
+    /// precede the block's other writes of counts, which it reads from the overlay.
     pub(crate) fn initialize_order_indexes(&mut self) {
         if self.overlay.get_value(ACCUMULATOR_KEY).is_some() {
             return;
         }
         let counts = self.overlay.iter_prefix(&[ORDER_COUNT_TAG], &[ORDER_COUNT_TAG]);
-        let large =
-            counts.filter(|(_, value)| OrderCount::decode_stored(Some(value)).count > MAX_UNINDEXED_ORDERS);
+        let large = counts.filter(|(_, value)| OrderCount::decode_stored(value).count > MAX_UNINDEXED_ORDERS);
         for owner in
             Vec::from_iter(large.map(|(key, _)| PublicKey(get_key_suffix(key).expect(SCHEMA_INVARIANT))))
         {
@@ -77,7 +79,9 @@ impl Ledger<'_, '_> {
         is_open: bool,
     ) {
         if self.read_order_count(owner).has_index {
-            self.overlay.update_value(&build_index_key(owner, market, order_id), |_| is_open.then_some([]));
+            let key = &build_index_key(owner, market, order_id);
+            // Unlike `&[]`, this empty value has a mapped address, without which an AVX-512 copy is very slow.
+            if is_open { self.overlay.insert_value(key, &key[..0]) } else { self.overlay.delete_value(key) }
         }
     }
 

@@ -8,7 +8,7 @@
 //! | `1 ‖ address ‖ asset` | [`Balance`], and the [`ListHeads`](crate::ListHeads) for asset 0 or a [`BalanceDeposit`], without trailing zeros |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
-//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and [`OrderExtension`], without trailing zeros |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueValue`], without trailing zeros |
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
@@ -37,15 +37,14 @@
 //! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.
 //! Only version 5 and later write deposits, market rules and the keys from `22` on.
 
-use std::io::{self, Read};
-
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_state::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use jonquil_state::MAX_KEY_BYTES;
 use jonquil_types::{Address, PublicKey, Timestamp};
 
 use crate::ledger::SCHEMA_INVARIANT;
-use crate::{AssetId, DecodeError, GrantId, MAX_ORDER_ALIASES, MarketId, OrderId, Side, TimeInForce};
+use crate::tables::append_value;
+use crate::{AssetId, DecodeError, GrantId, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const DEPOSIT_KEY: &[u8] = &[0, 1];
@@ -69,7 +68,7 @@ pub const ASSET_TAG: u8 = 15;
 pub const SUPPLY_TAG: u8 = 16;
 pub const MARKET_TAG: u8 = 17;
 pub const BLOCK_INTERVAL_KEY: &[u8] = &[18];
-const ALIAS_TAG: u8 = 19;
+pub const ALIAS_TAG: u8 = 19;
 pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
 pub const ENTRY_DEPOSIT_TAG: u8 = 21;
 pub const RESERVE_ACCOUNT_COUNT_KEY: &[u8] = &[22];
@@ -152,12 +151,13 @@ pub struct AliasId {
     pub valid_from: Option<Timestamp>,
 }
 
-/// At most one for each signer.
-pub type OrderAliases = ArrayVec<AliasId, MAX_ORDER_ALIASES>;
+/// At most one for each signer, and `MAX_ORDER_ALIASES` in all. Nearly every order has none.
+pub type OrderAliases = Vec<AliasId>;
 
-/// What a queue entry has after the origin of its order.
-#[derive(Clone, Debug, Default)]
-pub struct OrderExtension {
+#[derive(Clone, Debug)]
+pub struct QueueValue {
+    pub entry: QueueEntry,
+    pub origin: OrderOrigin,
     /// Encoded after their count as a `u8`.
     pub aliases: OrderAliases,
     /// For all entries of the order.
@@ -185,6 +185,8 @@ pub struct GrantCounters {
     pub last_grant_id: GrantId,
 }
 
+/// Inlining gives its copies constant lengths.
+#[inline(always)]
 pub fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
@@ -199,22 +201,21 @@ pub fn encode_inline(value: &impl BorshSerialize) -> InlineBytes {
     bytes
 }
 
+#[inline]
 pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(|_| DecodeError("state value"))
 }
 
-fn compute_trimmed_length(bytes: &[u8]) -> usize {
-    bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1)
+/// Removes the trailing zeros of `bytes` after the first `min_length`.
+#[inline]
+pub fn trim_zeros(bytes: &mut Vec<u8>, min_length: usize) {
+    bytes.truncate(
+        min_length + bytes[min_length..].iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1),
+    );
 }
 
-/// Encodes `value` without its trailing zero bytes.
-pub fn encode_trimmed(value: &impl BorshSerialize) -> InlineBytes {
-    let mut bytes = encode_inline(value);
-    bytes.truncate(compute_trimmed_length(&bytes));
-    bytes
-}
-
-/// Decodes the result of [`encode_trimmed`] for a type whose full encoding has `LENGTH` bytes.
+/// Decodes a value without its trailing zeros, for a type whose full encoding has `LENGTH` bytes.
+#[inline]
 pub fn decode_trimmed<T: BorshDeserialize, const LENGTH: usize>(bytes: &[u8]) -> Result<T, DecodeError> {
     let mut padded = [0; LENGTH];
     padded.get_mut(..bytes.len()).ok_or(DecodeError("state value"))?.copy_from_slice(bytes);
@@ -230,6 +231,7 @@ pub fn build_balance_prefix(address: Address) -> InlineBytes {
     concatenate_parts(&[&[BALANCE_TAG], &address.0])
 }
 
+#[inline]
 pub fn build_balance_key(address: Address, asset: AssetId) -> InlineBytes {
     concatenate_parts(&[&[BALANCE_TAG], &address.0, &asset.to_be_bytes()])
 }
@@ -238,6 +240,7 @@ pub fn build_order_prefix(owner: Address) -> InlineBytes {
     concatenate_parts(&[&[ORDER_TAG], &owner.0])
 }
 
+#[inline]
 pub fn build_order_key(owner: Address, order_id: OrderId) -> InlineBytes {
     concatenate_parts(&[&[ORDER_TAG], &owner.0, &order_id.to_be_bytes()])
 }
@@ -329,6 +332,12 @@ impl LevelId {
         Ok(Self { market: MarketId::from_be_bytes(market), side, price })
     }
 
+    /// Decodes a key of the node's own state.
+    pub fn decode_stored_key(level_key: &[u8]) -> Self {
+        Self::decode_key(level_key).expect(SCHEMA_INVARIANT)
+    }
+
+    #[inline(always)]
     fn build_key(self, tag: u8, suffix: &[u8]) -> InlineBytes {
         let rank = convert_price_rank(self.side, self.price).to_be_bytes();
         concatenate_parts(&[&[tag], &self.market.to_be_bytes(), &[self.side as u8], &rank, suffix])
@@ -347,63 +356,56 @@ impl LevelId {
     }
 }
 
-impl QueueEntry {
-    const FIXED_LENGTH: usize = size_of::<(Self, OrderOrigin)>();
+/// Returns `bytes`, a stored value without its trailing zeros, with zeros up to `LENGTH`.
+#[inline]
+fn pad_with_zeros<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
+    let mut padded = [0; LENGTH];
+    padded[..bytes.len()].copy_from_slice(bytes);
+    padded
+}
 
-    pub fn encode_value(
-        self,
-        origin: OrderOrigin,
-        extension: &OrderExtension,
-    ) -> ArrayVec<u8, MAX_VALUE_BYTES> {
-        let OrderExtension { aliases, deposit } = extension;
-        let mut bytes = ArrayVec::new();
-        let result = (self, origin, aliases.len() as u8).serialize(&mut bytes);
-        let result = result.and_then(|()| aliases.iter().try_for_each(|alias| alias.serialize(&mut bytes)));
-        let result = result.and_then(|()| deposit.serialize(&mut bytes));
-        result.expect("a queue entry with MAX_ORDER_ALIASES fits a value");
-        bytes.truncate(compute_trimmed_length(&bytes).max(size_of::<Self>()));
-        bytes
+impl QueueValue {
+    #[inline]
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        let min_length = bytes.len() + size_of::<QueueEntry>();
+        append_value(&(self.entry, self.origin), bytes);
+        if !self.aliases.is_empty() || self.deposit.amount > 0 {
+            bytes.push(self.aliases.len() as u8);
+            self.aliases.iter().for_each(|alias| append_value(alias, bytes));
+            append_value(&self.deposit, bytes);
+        }
+        trim_zeros(bytes, min_length);
     }
 
     /// Decodes a value of the node's own state.
-    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin) {
-        let bytes = &bytes[..bytes.len().min(Self::FIXED_LENGTH)];
-        decode_trimmed::<_, { Self::FIXED_LENGTH }>(bytes).expect(SCHEMA_INVARIANT)
-    }
-
-    /// Decodes the rest of such a value.
-    pub fn decode_extension(bytes: &[u8]) -> OrderExtension {
-        let Some([count, bytes @ ..]) = bytes.get(Self::FIXED_LENGTH..) else {
-            return OrderExtension::default();
-        };
-        let mut padded = bytes.chain(io::repeat(0));
+    #[inline]
+    pub fn decode_stored(bytes: &[u8]) -> Self {
+        let padded: [u8; 256] = pad_with_zeros(bytes);
+        let bytes = &mut &padded[..];
+        let (entry, origin, alias_count): (_, _, u8) =
+            BorshDeserialize::deserialize(bytes).expect(SCHEMA_INVARIANT);
         let aliases =
-            (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect();
-        OrderExtension { aliases, deposit: Deposit::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT) }
+            (0..alias_count).map(|_| AliasId::deserialize(bytes).expect(SCHEMA_INVARIANT)).collect();
+        Self { entry, origin, aliases, deposit: Deposit::deserialize(bytes).expect(SCHEMA_INVARIANT) }
     }
 }
 
 impl OrderCount {
-    pub fn encode_value(self) -> InlineBytes {
-        if self.has_index { encode_inline(&(self.count, true)) } else { encode_inline(&self.count) }
-    }
-
-    pub fn decode_stored(bytes: Option<&[u8]>) -> Self {
-        let Some(bytes) = bytes else { return Self::default() };
+    pub fn decode_stored(bytes: &[u8]) -> Self {
         let (count, flag) = bytes.split_first_chunk().expect(SCHEMA_INVARIANT);
         Self { count: u32::from_le_bytes(*count), has_index: !flag.is_empty() }
     }
 }
 
 impl BalanceDeposit {
-    /// Decodes the suffix of a balance of the node's own state.
-    pub fn decode_stored(suffix: &[u8]) -> Option<Self> {
-        let decode_padded = || Self::deserialize_reader(&mut suffix.chain(io::repeat(0)));
-        (!suffix.is_empty()).then(|| decode_padded().expect(SCHEMA_INVARIANT))
+    /// Decodes the suffix of a balance of the node's own state, which is not empty.
+    pub fn decode_stored(suffix: &[u8]) -> Self {
+        Self::deserialize(&mut &pad_with_zeros::<{ size_of::<Self>() }>(suffix)[..]).expect(SCHEMA_INVARIANT)
     }
 }
 
 /// Decodes up to 16 little-endian bytes. Two overlapping reads avoid the stall of reading back a padded copy.
+#[inline]
 pub fn decode_amount(bytes: &[u8]) -> Option<u128> {
     let read_word = |word: &[u8; 4]| u64::from(u32::from_le_bytes(*word));
     match bytes.len() {
@@ -416,9 +418,10 @@ pub fn decode_amount(bytes: &[u8]) -> Option<u128> {
 }
 
 impl Balance {
-    /// Returns `length of free ‖ free ‖ length of held ‖ held ‖ suffix`, little-endian without trailing zeros.
+    /// Returns `length of free ‖ free ‖ length of held ‖ held`, little-endian without trailing zeros.
     /// Balances are most of the state, and a typical one takes 7 bytes instead of 32.
-    pub fn encode_value(self, suffix: &[u8]) -> InlineBytes {
+    #[inline]
+    pub fn encode_value(self) -> InlineBytes {
         // Copies of a fixed length need no call of `memcpy`. The next part overwrites an amount's trailing zeros.
         let (mut bytes, mut length) = ([0; MAX_KEY_BYTES], 0);
         for amount in [self.free, self.held] {
@@ -427,13 +430,13 @@ impl Balance {
             bytes[length + 1..][..size_of::<u128>()].copy_from_slice(&amount.to_le_bytes());
             length += 1 + byte_count;
         }
-        bytes[length..][..suffix.len()].copy_from_slice(suffix);
         let mut bytes = InlineBytes::from(bytes);
-        bytes.truncate(length + suffix.len());
+        bytes.truncate(length);
         bytes
     }
 
     /// Returns the balance and the suffix.
+    #[inline]
     pub fn decode_value(mut bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let mut take_amount = || {
             let length = usize::from(*bytes.split_off_first()?);
@@ -441,12 +444,6 @@ impl Balance {
         };
         let (free, held) = take_amount().zip(take_amount()).ok_or(DecodeError("balance"))?;
         Ok((Self { free, held }, bytes))
-    }
-
-    /// As [`Self::decode_value`], for a value of the node's own state. An absent one is zero.
-    pub fn decode_stored(bytes: Option<&[u8]>) -> (Self, &[u8]) {
-        // Unlike `&[]`, the suffix of this zero has a mapped address, without which an AVX-512 copy is very slow.
-        Self::decode_value(bytes.unwrap_or(&[0, 0])).expect(SCHEMA_INVARIANT)
     }
 }
 
@@ -470,7 +467,7 @@ mod tests {
                 suffix,
             ]
             .concat();
-            assert_eq!(balance.encode_value(suffix).as_slice(), expected);
+            assert_eq!([&balance.encode_value(), suffix].concat(), expected);
             assert_eq!(Balance::decode_value(&expected), Ok((balance, suffix)));
         }
         assert!(Balance::decode_value(&[17; 40]).is_err());

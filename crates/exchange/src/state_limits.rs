@@ -9,7 +9,7 @@ use crate::cancel_log::CancelLog;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, RESERVE_ACCOUNT_COUNT_KEY, STATE_LIMITS_KEY,
-    build_balance_key, build_balance_prefix, decode_value,
+    build_balance_prefix, decode_value,
 };
 use crate::{AssetId, DecodeError, FailureReason, QUOTE_ASSET, Query, RangeRequest};
 
@@ -95,9 +95,10 @@ impl Ledger<'_, '_> {
     }
 
     pub(crate) fn has_account(&mut self, address: Address) -> bool {
-        let prefix = build_balance_prefix(address);
-        self.overlay.get_value(&build_balance_key(address, QUOTE_ASSET)).is_some()
-            || self.overlay.iter_prefix(&prefix, &prefix).next().is_some()
+        self.has_balance(address, QUOTE_ASSET) || {
+            let prefix = build_balance_prefix(address);
+            self.overlay.iter_prefix(&prefix, &prefix).next().is_some()
+        }
     }
 
     /// Whether `address` has an account, or the current transaction may create one.
@@ -112,8 +113,7 @@ impl Ledger<'_, '_> {
 
     /// Whether `address` has a balance of `asset`, or the current transaction may create one.
     pub(crate) fn can_have_balance(&mut self, address: Address, asset: AssetId) -> bool {
-        (self.is_within_reserve() && self.can_have_account(address))
-            || self.overlay.get_value(&build_balance_key(address, asset)).is_some()
+        (self.is_within_reserve() && self.can_have_account(address)) || self.has_balance(address, asset)
     }
 
     /// Returns the number of open orders of the current transaction's account.

@@ -10,7 +10,7 @@ use crate::{AssetDefinition, AssetId, FailureReason, Parameters, QUOTE_ASSET, Re
 
 impl Ledger<'_, '_> {
     /// Sums the balances once in a chain's life. The genesis state has no supplies, so its root is the same under
-    /// every rules version.
+    /// every rules version. It must precede the block's writes of balances, which it reads from the overlay.
     pub(crate) fn initialize_supplies(&mut self) {
         if self.overlay.get_value(&build_numbered_key(SUPPLY_TAG, QUOTE_ASSET)).is_none()
             && let Some(Parameters { asset_count, .. }) = self.get_entry(PARAMETERS_KEY)

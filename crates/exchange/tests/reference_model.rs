@@ -15,6 +15,11 @@ use support::{Chain, Statements, get_address};
 const ACCOUNT_COUNT: u64 = 5;
 /// The genesis has the assets up to 2.
 const MAX_ASSET: AssetId = 4;
+/// The model has no roots, so these pin them. The first covers released rules, and may change only with the generators.
+const RESULT_DIGESTS: [&str; 2] = [
+    "c2cb92ee47560e766bdf028c9cf9ee6ff6d23c1d06a23f19da91fdd8dcfe4d77",
+    "c5f655fd36027ee493dd15ee03e724b5e209412193061226aaca96c5057dae42",
+];
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
 const IMMEDIATE: [TimeInForce; 2] = [TimeInForce::Ioc, TimeInForce::Fok];
@@ -1267,6 +1272,8 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
+    // Of the results of all blocks before rules version 5, and of the others.
+    let digests = std::cell::RefCell::new([jonquil_types::Hash::default(); 2]);
     // Each case runs under rules version 2 alone, and with upgrades to each later version.
     let check_case = |case: Case, block_counts: [u64; 3]| {
         let [version_2_block_count, version_3_block_count, version_4_block_count] = block_counts;
@@ -1359,6 +1366,8 @@ fn receipts_and_state_match_the_reference_model() {
                 (model, fee) = next;
             }
             model.assert_equal_parameters(&chain);
+            let digest = &mut digests.borrow_mut()[usize::from(model.is_version_5)];
+            *digest = jonquil_types::hash_parts(&[&digest.0, &chain.state.get_result_hash().0]);
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
@@ -1373,4 +1382,5 @@ fn receipts_and_state_match_the_reference_model() {
     // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction;
     // the reasons for the end of an order; a refund to a sponsor.
     assert_eq!(covered_cases.borrow().len(), 29 + 4 + 2 + 4 + 1 + 2 + 3 + 7 + 1, "{covered_cases:?}");
+    assert_eq!(digests.into_inner().map(|digest| digest.to_string()), RESULT_DIGESTS);
 }

@@ -1,6 +1,6 @@
 //! The view of the state that an application executes against.
 
-use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
+use crate::entry_cache::{EntryCache, EntryIndex, Span};
 use crate::key_order::KeyOrder;
 use crate::record::is_within_limits;
 use crate::state::State;
@@ -8,18 +8,11 @@ use crate::state::State;
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
     pub(crate) state: &'a State,
-    pub(crate) cache: EntryCache<'a>,
+    pub(crate) cache: EntryCache,
     key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
     pub(crate) entry_count: usize,
-}
-
-/// The net effect of a block on one key. `None` means absent; the two values may be equal.
-pub struct Write<'a> {
-    pub key: &'a [u8],
-    pub old_value: Option<&'a [u8]>,
-    pub new_value: Option<&'a [u8]>,
 }
 
 impl<'a> OverlayBuilder<'a> {
@@ -29,7 +22,7 @@ impl<'a> OverlayBuilder<'a> {
 
     /// Allocates for `key_count` distinct keys.
     pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
-        let cache = EntryCache::with_capacity(state, key_count);
+        let cache = EntryCache::with_capacity(key_count);
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
         Self { state, cache, key_order, undo_log: None, entry_count }
     }
@@ -41,7 +34,7 @@ impl<'a> OverlayBuilder<'a> {
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
         match self.cache.find_entry(key) {
-            Some(entry) => self.cache.get_present_value(entry),
+            Some(entry) => self.cache.get_value(self.state, entry),
             None => self.state.get_value(key),
         }
     }
@@ -49,7 +42,10 @@ impl<'a> OverlayBuilder<'a> {
     /// A hint that `keys` are about to be read or written; it has no effect on any result. A lookup
     /// in a large state is a chain of cache misses, and a batch of a few hundred keys overlaps them.
     pub fn prefetch_keys(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-        self.cache.load_entries(&Vec::from_iter(keys));
+        self.cache.load_entries(
+            self.state,
+            &Vec::from_iter(keys.into_iter().filter(|key| is_within_limits(key.as_ref(), &[]))),
+        );
     }
 
     /// # Panics
@@ -64,7 +60,6 @@ impl<'a> OverlayBuilder<'a> {
     /// # Panics
     /// As `put_value` does. If `key` is present, this call or [`execute_block`](crate::execute_block) may panic.
     pub fn insert_value(&mut self, key: &[u8], value: &[u8]) {
-        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
         let index = self.cache.load_absent_entry(key);
         self.write_entry(key, index, value);
     }
@@ -85,25 +80,24 @@ impl<'a> OverlayBuilder<'a> {
         key: &[u8],
         update: impl FnOnce(Option<&[u8]>) -> Option<V>,
     ) {
-        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
-        let index = self.cache.load_entry(key);
-        match &update(self.cache.get_present_value(self.cache.get_entry(index))) {
+        let index = self.cache.load_entry(self.state, key);
+        match &update(self.get_entry_value(index)) {
             Some(value) => self.write_entry(key, index, value.as_ref()),
             None => self.delete_entry(key, index),
         }
     }
 
-    /// Like [`Self::update_value`], but writes nothing if `update` fails.
-    pub fn try_put_value<V: AsRef<[u8]>, E>(
-        &mut self,
-        key: &[u8],
-        update: impl FnOnce(Option<&[u8]>) -> Result<V, E>,
-    ) -> Result<(), E> {
-        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
-        let index = self.cache.load_entry(key);
-        let value = update(self.cache.get_present_value(self.cache.get_entry(index)))?;
-        self.write_entry(key, index, value.as_ref());
-        Ok(())
+    #[inline]
+    pub(crate) fn get_entry_value(&self, index: EntryIndex) -> Option<&[u8]> {
+        self.cache.get_value(self.state, self.cache.get_entry(index))
+    }
+
+    /// Records that the entry of a typed table has become present or absent.
+    #[inline]
+    pub(crate) fn set_presence(&mut self, key: &[u8], index: EntryIndex, is_present: bool) {
+        self.cache.set_presence(index, is_present);
+        self.entry_count = if is_present { self.entry_count + 1 } else { self.entry_count - 1 };
+        self.key_order.log_presence_change(key, index);
     }
 
     /// Starts to record writes, so that they can be undone. It replaces any earlier savepoint.
@@ -134,7 +128,7 @@ impl<'a> OverlayBuilder<'a> {
 
     fn save_value(&mut self, index: EntryIndex) {
         if let Some(undo_log) = &mut self.undo_log {
-            undo_log.push((index, self.cache.detach_value(index)));
+            undo_log.push((index, self.cache.detach_value(self.state, index)));
         }
     }
 
@@ -157,7 +151,7 @@ impl<'a> OverlayBuilder<'a> {
 
     /// Returns the entries with `prefix` whose keys are at least `start`, in ascending order; `start` must have
     /// that prefix. A run of deleted entries is skipped in amortized logarithmic time, so a sweep may seek
-    /// again after each deletion. A prefix of 4 bytes or more is much faster than a shorter one.
+    /// again after each deletion. A prefix below 12 bytes first sorts all new keys with its first byte.
     pub fn iter_prefix<'b>(
         &'b mut self,
         prefix: &'b [u8],
@@ -168,20 +162,5 @@ impl<'a> OverlayBuilder<'a> {
         self.key_order
             .iter_entries(self.state, &self.cache, start)
             .take_while(move |(key, _)| key.starts_with(prefix))
-    }
-
-    /// Returns the writes to the keys that start with `first_byte`, in no specified order.
-    pub fn iter_writes(&self, first_byte: u8) -> impl Iterator<Item = Write<'_>> {
-        let is_written = |entry: &&Entry| match entry.status {
-            Status::Written => true,
-            Status::Absent => entry.slot.is_some(),
-            Status::Unchanged => false,
-        };
-        let entries = self.cache.get_entries().iter().filter(is_written);
-        entries.filter(move |entry| self.cache.get_key(entry)[0] == first_byte).map(|entry| Write {
-            key: self.cache.get_key(entry),
-            old_value: entry.slot.map(|slot| self.state.records.get_record(slot).value),
-            new_value: self.cache.get_present_value(entry),
-        })
     }
 }

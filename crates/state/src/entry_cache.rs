@@ -10,7 +10,7 @@ use hashbrown::DefaultHashBuilder;
 use prefetch_index::prefetch_index;
 
 use crate::index::{KeyHash, hash_key};
-use crate::record::{MAX_KEY_BYTES, Slot};
+use crate::record::{Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::state::State;
 
@@ -20,8 +20,8 @@ pub(crate) type EntryIndex = u32;
 /// A typical key with its value; it sizes the byte buffer.
 const EXPECTED_ENTRY_BYTES: usize = 64;
 
-pub(crate) struct EntryCache<'a> {
-    state: &'a State,
+/// Every call must pass the same state.
+pub(crate) struct EntryCache {
     /// Seeded anew for each block. Nothing iterates over `table`, so the seed affects no result.
     hasher: DefaultHashBuilder,
     /// Holds each `EntryIndex` plus 1, because the table reserves 0.
@@ -43,7 +43,7 @@ pub(crate) struct Entry {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Status {
     Absent,
-    /// Has its committed value.
+    /// Has its committed value, which only the state holds.
     Unchanged,
     Written,
 }
@@ -59,20 +59,26 @@ pub(crate) struct Span {
 impl Span {
     /// Appends `content`, a key or a value within the size limits, to `bytes`.
     fn append_bytes(bytes: &mut Vec<u8>, content: &[u8]) -> Self {
-        let start = u32::try_from(bytes.len()).expect("one block touches less than 4 GiB of entries");
-        bytes.extend_from_slice(content);
-        Self { start, length: content.len() as u8 }
+        Self::append_with(bytes, |bytes| bytes.extend_from_slice(content))
     }
 
+    #[inline]
+    fn append_with(bytes: &mut Vec<u8>, append_content: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let start = u32::try_from(bytes.len()).expect("one block touches less than 4 GiB of entries");
+        append_content(bytes);
+        let length = (bytes.len() - start as usize).try_into().expect("a value has at most MAX_VALUE_BYTES");
+        Self { start, length }
+    }
+
+    #[inline]
     fn to_range(self) -> Range<usize> {
         self.start as usize..self.start as usize + usize::from(self.length)
     }
 }
 
-impl<'a> EntryCache<'a> {
-    pub fn with_capacity(state: &'a State, entry_count: usize) -> Self {
+impl EntryCache {
+    pub fn with_capacity(entry_count: usize) -> Self {
         Self {
-            state,
             hasher: DefaultHashBuilder::default(),
             table: SlotTable::with_capacity(entry_count),
             entries: Vec::with_capacity(entry_count),
@@ -84,10 +90,12 @@ impl<'a> EntryCache<'a> {
         &self.entries
     }
 
+    #[inline]
     pub fn get_entry(&self, index: EntryIndex) -> &Entry {
         &self.entries[index as usize]
     }
 
+    #[inline]
     pub fn get_bytes(&self, span: Span) -> &[u8] {
         &self.bytes[span.to_range()]
     }
@@ -97,17 +105,18 @@ impl<'a> EntryCache<'a> {
         prefetch_index(&self.bytes, span.to_range().end);
     }
 
+    #[inline]
     pub fn get_key(&self, entry: &Entry) -> &[u8] {
         self.get_bytes(entry.key)
     }
 
-    /// The result is meaningless if `entry` is absent.
-    pub fn get_value(&self, entry: &Entry) -> &[u8] {
-        self.get_bytes(entry.value)
-    }
-
-    pub fn get_present_value(&self, entry: &Entry) -> Option<&[u8]> {
-        (entry.status != Status::Absent).then(|| self.get_value(entry))
+    #[inline]
+    pub fn get_value<'a>(&'a self, state: &'a State, entry: &Entry) -> Option<&'a [u8]> {
+        match entry.status {
+            Status::Absent => None,
+            Status::Unchanged => entry.slot.map(|slot| state.records.get_record(slot).value),
+            Status::Written => Some(self.get_bytes(entry.value)),
+        }
     }
 
     fn compute_fingerprint(&self, key: &[u8]) -> u32 {
@@ -124,9 +133,10 @@ impl<'a> EntryCache<'a> {
         Some(self.table.find_slot(fingerprint, |number| self.get_key(self.get_entry(number - 1)) == key)? - 1)
     }
 
-    /// Returns the entry of `key`. A new entry is absent until `read_committed_value` is called for it.
+    /// Returns the entry of `key`. A new entry is absent until `find_committed_slot` is called for it.
     fn find_or_insert_entry(&mut self, key: &[u8], fingerprint: u32) -> EntryIndex {
         self.find_index(key, fingerprint).unwrap_or_else(|| {
+            assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
             let (index, hash) = (self.entries.len() as EntryIndex, hash_key(key));
             let key = Span::append_bytes(&mut self.bytes, key);
             self.entries.push(Entry {
@@ -141,11 +151,10 @@ impl<'a> EntryCache<'a> {
         })
     }
 
-    fn read_committed_value(&mut self, index: usize) {
-        let (State { index: key_index, records, .. }, entry) = (self.state, &mut self.entries[index]);
+    fn find_committed_slot(&mut self, state: &State, index: usize) {
+        let (State { index: key_index, records, .. }, entry) = (state, &mut self.entries[index]);
         entry.slot = key_index.find_slot(records, &self.bytes[entry.key.to_range()], entry.hash);
-        if let Some(slot) = entry.slot {
-            entry.value = Span::append_bytes(&mut self.bytes, records.get_record(slot).value);
+        if entry.slot.is_some() {
             entry.status = Status::Unchanged;
         }
     }
@@ -155,12 +164,12 @@ impl<'a> EntryCache<'a> {
         self.find_or_insert_entry(key, self.compute_fingerprint(key))
     }
 
-    /// Returns the entry of `key`, which has at most `MAX_KEY_BYTES`, and reads it on first use.
-    pub fn load_entry(&mut self, key: &[u8]) -> EntryIndex {
+    /// Returns the entry of `key`, and reads it on first use.
+    pub fn load_entry(&mut self, state: &State, key: &[u8]) -> EntryIndex {
         let entry_count = self.entries.len();
         let index = self.find_or_insert_entry(key, self.compute_fingerprint(key));
         if index as usize == entry_count {
-            self.read_committed_value(entry_count);
+            self.find_committed_slot(state, entry_count);
         }
         index
     }
@@ -182,32 +191,47 @@ impl<'a> EntryCache<'a> {
     }
 
     /// Loads `keys` in one pass per dependent memory access, so that the cache misses of a pass overlap.
-    pub fn load_entries(&mut self, keys: &[impl AsRef<[u8]>]) {
-        let keys = keys.iter().map(AsRef::as_ref).filter(|key| key.len() <= MAX_KEY_BYTES);
-        let mut fingerprints = Vec::with_capacity(keys.size_hint().1.unwrap_or(0));
-        fingerprints.extend(keys.clone().map(|key| self.compute_fingerprint(key)));
+    pub fn load_entries(&mut self, state: &State, keys: &[impl AsRef<[u8]>]) -> Vec<EntryIndex> {
+        let fingerprints = Vec::from_iter(keys.iter().map(|key| self.compute_fingerprint(key.as_ref())));
         self.prefetch_entries(&fingerprints);
         let first_index = self.entries.len();
-        for (key, fingerprint) in keys.zip(fingerprints) {
-            self.find_or_insert_entry(key, fingerprint);
-        }
-        self.entries[first_index..].iter().for_each(|entry| self.state.index.prefetch_bucket(entry.hash));
+        let pairs = fingerprints.into_iter().zip(keys);
+        let indexes =
+            pairs.map(|(fingerprint, key)| self.find_or_insert_entry(key.as_ref(), fingerprint)).collect();
+        self.entries[first_index..].iter().for_each(|entry| state.index.prefetch_bucket(entry.hash));
         for entry in &mut self.entries[first_index..] {
-            entry.slot = self.state.index.find_candidate(entry.hash);
+            entry.slot = state.index.find_candidate(entry.hash);
         }
         let candidates = self.entries[first_index..].iter().filter_map(|entry| entry.slot);
-        self.state.records.prefetch_records(candidates);
+        state.records.prefetch_records(candidates);
         for index in first_index..self.entries.len() {
             if self.entries[index].slot.is_some() {
-                self.read_committed_value(index);
+                self.find_committed_slot(state, index);
             }
         }
+        indexes
     }
 
     /// Returns the present value of an entry, which the `replace_value` that must follow will not overwrite.
-    pub fn detach_value(&mut self, index: EntryIndex) -> Option<Span> {
+    pub fn detach_value(&mut self, state: &State, index: EntryIndex) -> Option<Span> {
         let entry = &mut self.entries[index as usize];
+        if let (Status::Unchanged, Some(slot)) = (entry.status, entry.slot) {
+            return Some(Span::append_bytes(&mut self.bytes, state.records.get_record(slot).value));
+        }
         (entry.status != Status::Absent).then(|| std::mem::take(&mut entry.value))
+    }
+
+    /// A present entry then has no valid value until [`Self::encode_value`].
+    #[inline]
+    pub fn set_presence(&mut self, index: EntryIndex, is_present: bool) {
+        self.entries[index as usize].status = if is_present { Status::Written } else { Status::Absent };
+    }
+
+    /// Sets the value of a present entry to the bytes that `append_value` appends.
+    #[inline]
+    pub fn encode_value(&mut self, index: EntryIndex, append_value: impl FnOnce(&mut Vec<u8>)) {
+        let entry = &mut self.entries[index as usize];
+        (entry.value, entry.status) = (Span::append_with(&mut self.bytes, append_value), Status::Written);
     }
 
     /// Sets the value of an entry, or marks it absent. Returns whether it was present.

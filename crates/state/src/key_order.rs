@@ -13,9 +13,13 @@ use crate::entry_cache::{EntryCache, EntryIndex, Status};
 use crate::record::{OrderedKey, SENTINEL, Slot};
 use crate::state::State;
 
-/// The log has one list for each hash value of this many leading key bytes.
-const GROUP_PREFIX_BYTES: usize = 4;
-const GROUP_COUNT: usize = 1 << 10;
+/// The log has one list for each hash value of this many leading key bytes, and one for each first byte.
+const GROUP_PREFIX_BYTES: usize = 12;
+const MIN_GROUP_COUNT: usize = 256;
+const MAX_GROUP_COUNT: usize = 1 << 14;
+
+/// The index of an element of the log plus 1; 0 ends a list.
+type ElementNumber = u32;
 
 pub(crate) struct KeyOrder {
     /// The entries that iteration does not find in the key list: new keys, and keys with a skip link that
@@ -24,40 +28,56 @@ pub(crate) struct KeyOrder {
     /// Maps a slot whose key was deleted to a later slot. Iteration skips all slots in between.
     /// Atomic only so that the helper threads can share the finished builder.
     skip_links: HashMap<Slot, AtomicU32>,
-    /// An entry that has become present or absent, and the index of the previous element of its group.
-    log: Vec<(EntryIndex, Option<u32>)>,
-    /// The last unsorted element of each group in `log`.
-    last_elements: Vec<Option<u32>>,
-}
-
-fn compute_group(key: &[u8]) -> usize {
-    let prefix = u32::from_le_bytes(key.first_chunk::<GROUP_PREFIX_BYTES>().copied().unwrap_or_default());
-    (prefix.wrapping_mul(0x9e37_79b1) >> (u32::BITS - GROUP_COUNT.ilog2())) as usize
+    /// An entry that has become present or absent, and the previous elements of its group and of its first byte.
+    log: Vec<(EntryIndex, [ElementNumber; 2])>,
+    /// The last unsorted element of each group, and of each first byte.
+    last_elements: [Vec<ElementNumber>; 2],
 }
 
 impl KeyOrder {
     pub fn with_capacity(change_count: usize) -> Self {
+        let group_count = change_count.clamp(MIN_GROUP_COUNT, MAX_GROUP_COUNT);
         Self {
             insertions: BTreeMap::new(),
             skip_links: HashMap::new(),
             log: Vec::with_capacity(change_count),
-            last_elements: vec![None; GROUP_COUNT],
+            last_elements: [vec![0; group_count], vec![0; 1 << u8::BITS]],
         }
     }
 
+    /// Colliding prefixes cost at most the sorting of all changes, so the hash needs no key.
+    #[inline]
+    fn compute_group(&self, key: &[u8]) -> Option<usize> {
+        let words = key.first_chunk::<GROUP_PREFIX_BYTES>()?.as_chunks().0.iter();
+        let hash = words.fold(0u64, |hash, word| {
+            (hash.rotate_left(32) ^ u64::from(u32::from_be_bytes(*word))).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        });
+        Some((((hash >> 32) * self.last_elements[0].len() as u64) >> 32) as usize)
+    }
+
+    #[inline]
     pub fn log_presence_change(&mut self, key: &[u8], index: EntryIndex) {
-        let previous = self.last_elements[compute_group(key)].replace(self.log.len() as u32);
+        let (lists, number) =
+            ([self.compute_group(key).unwrap_or(0), key[0].into()], self.log.len() as u32 + 1);
+        let previous =
+            [0, 1].map(|kind| std::mem::replace(&mut self.last_elements[kind][lists[kind]], number));
         self.log.push((index, previous));
     }
 
     /// Prepares [`Self::iter_entries`] for the keys with `prefix`.
     pub fn sort_in_changes(&mut self, state: &State, cache: &EntryCache, prefix: &[u8]) {
-        let group = compute_group(prefix);
-        for group in if prefix.len() < GROUP_PREFIX_BYTES { 0..GROUP_COUNT } else { group..group + 1 } {
-            let mut element = self.last_elements[group].take();
-            while let Some((index, previous)) = element.map(|element| self.log[element as usize]) {
+        let (kind, lists) = match (self.compute_group(prefix), prefix.first()) {
+            (Some(group), _) => (0, group..=group),
+            (None, Some(&byte)) => (1, byte.into()..=byte.into()),
+            (None, None) => (1, 0..=u8::MAX.into()),
+        };
+        for list in lists {
+            let mut number = std::mem::take(&mut self.last_elements[kind][list]);
+            while let Some((index, previous)) =
+                number.checked_sub(1).map(|element| self.log[element as usize])
+            {
                 self.sort_in_entry(state, cache, index);
-                element = previous;
+                number = previous[kind];
             }
         }
     }
@@ -79,7 +99,7 @@ impl KeyOrder {
     pub fn iter_entries<'a>(
         &'a self,
         state: &'a State,
-        cache: &'a EntryCache<'a>,
+        cache: &'a EntryCache,
         start: &[u8],
     ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
         let mut slot = state.records.get_record(state.find_predecessor(start)).next;
@@ -91,13 +111,16 @@ impl KeyOrder {
             let insertion =
                 insertions.next_if(|entry| committed.is_none_or(|record| cache.get_key(entry) < record.key));
             if let Some(entry) = insertion {
-                return Some((cache.get_key(entry), cache.get_value(entry)));
+                return Some((cache.get_key(entry), cache.get_bytes(entry.value)));
             }
             let record = committed?;
             slot = record.next;
             Some((
                 record.key,
-                cache.find_entry(record.key).map_or(record.value, |entry| cache.get_value(entry)),
+                cache
+                    .find_entry(record.key)
+                    .and_then(|entry| cache.get_value(state, entry))
+                    .unwrap_or(record.value),
             ))
         })
     }

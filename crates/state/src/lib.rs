@@ -30,10 +30,11 @@ mod slot_table;
 mod snapshot;
 mod state;
 mod tree;
+mod typed_table;
 
 pub use accumulator::ACCUMULATOR_KEY;
 pub use block_proof::{BlockProof, MAX_PROVEN_HEIGHTS, ProvenLeaves};
-pub use builder::{OverlayBuilder, Write};
+pub use builder::OverlayBuilder;
 pub use debits::{BlockDebits, DebitRates};
 pub use draft_verdicts::DraftVerdicts;
 pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};
@@ -45,3 +46,4 @@ pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use restorer::SnapshotRestorer;
 pub use snapshot::{MAX_CHUNK_BYTES, Snapshot, SnapshotChunk, SnapshotError};
 pub use state::{ApplyError, EntryError, State};
+pub use typed_table::{TypedKey, TypedTable};

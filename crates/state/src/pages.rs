@@ -83,6 +83,7 @@ pub(crate) struct RecordArray {
 }
 
 impl RecordPage {
+    #[inline]
     fn get_range(&self, first_index: usize, record_count: usize) -> Range<usize> {
         let offsets = &self.offsets[first_index / LEAF_LENGTH][first_index % LEAF_LENGTH..];
         offsets[0].into()..offsets[record_count].into()
@@ -126,12 +127,14 @@ impl RecordArray {
         self.slot_count
     }
 
+    #[inline]
     pub fn get_encoded(&self, slot: Slot) -> &[u8] {
         let page = &self.pages[slot as usize / PAGE_SLOTS];
         &page.bytes[page.get_range(slot as usize % PAGE_SLOTS, 1)]
     }
 
     /// Returns the concatenated records of `slots`, which are inside one leaf. Slots past the end are empty.
+    #[inline]
     pub fn get_encoded_run(&self, slots: Range<Slot>) -> &[u8] {
         let page = self.pages.get(slots.start as usize / PAGE_SLOTS);
         page.map_or(&[], |page| &page.bytes[page.get_range(slots.start as usize % PAGE_SLOTS, slots.len())])
@@ -152,10 +155,12 @@ impl RecordArray {
         }
     }
 
+    #[inline]
     fn prefetch_header(&self, slot: Slot) {
         prefetch_index(&self.pages, slot as usize / PAGE_SLOTS);
     }
 
+    #[inline]
     pub fn get_record(&self, slot: Slot) -> Record<'_> {
         Record::decode_trusted(self.get_encoded(slot))
     }

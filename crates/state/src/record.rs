@@ -66,6 +66,7 @@ impl<'a> Record<'a> {
         Self { key: empty, value: empty, next }
     }
 
+    #[inline]
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.extend_from_slice(&[self.key.len() as u8, self.value.len() as u8]);
         buffer.extend_from_slice(&self.next.to_le_bytes());
@@ -74,6 +75,7 @@ impl<'a> Record<'a> {
     }
 
     /// Decodes the record at the start of untrusted `bytes` and advances `bytes` past it.
+    #[inline]
     pub fn decode_next(bytes: &mut &'a [u8]) -> Option<Self> {
         let (&[key_length, value_length, next @ ..], rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
         let (key, rest) = rest.split_at_checked(key_length.into())?;
@@ -83,6 +85,7 @@ impl<'a> Record<'a> {
     }
 
     /// Decodes a record that this crate has encoded or validated.
+    #[inline]
     pub fn decode_trusted(mut bytes: &'a [u8]) -> Self {
         Self::decode_next(&mut bytes).expect("stored records are well-formed")
     }

@@ -36,14 +36,17 @@ impl SlotTable {
         self.0.get_item_count()
     }
 
+    #[inline]
     pub fn prefetch_bucket(&self, fingerprint: u32) {
         self.0.prefetch_cells(fingerprint);
     }
 
+    #[inline]
     pub fn find_slot(&self, fingerprint: u32, is_match: impl Fn(Slot) -> bool) -> Option<Slot> {
         self.0.find_items(fingerprint).map(|(_, bucket)| bucket.slot).find(|slot| is_match(*slot))
     }
 
+    #[inline]
     pub fn insert_slot(&mut self, fingerprint: u32, slot: Slot) {
         if self.0.is_full() {
             self.0.resize_cells(2 * (self.get_element_count() + 1));

@@ -54,6 +54,11 @@ pub fn hash_receipt(transaction_id: TransactionId, receipt: &[u8]) -> Hash {
 }
 
 impl Receipts {
+    /// Receipt `i` ends at `end_offsets[i]` of `bytes`. There are no events.
+    pub fn from_encoded(bytes: Vec<u8>, end_offsets: Vec<u32>) -> Self {
+        Self { bytes, end_offsets, events: BlockEvents::default() }
+    }
+
     pub fn push_receipt(&mut self, receipt: &impl BorshSerialize) {
         receipt.serialize(&mut self.bytes).expect("writing to a Vec cannot fail");
         self.end_offsets
