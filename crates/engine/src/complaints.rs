@@ -4,11 +4,11 @@
 //! The opinion changes no vote. It goes into the reputation records of own blocks, and a validator is
 //! skipped only while most proposers complain about it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use jonquil_consensus::compute_penalty_rotations;
-use jonquil_mempool::{Availability, Mempool};
+use jonquil_mempool::{Availability, Mempool, PREFETCH_COUNT};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{Block, Height, NonceKey, Now, Timestamp, ValidatorIndex, scale_block_count};
 
@@ -118,14 +118,22 @@ impl Sample {
         let transactions = block.get_transactions();
         let members = self.transactions.iter().map(|it| &transactions[it.index]);
         let keys = members.filter(|it| it.get_after().is_some()).map(|it| it.get_nonce_key());
-        let mut sessions: BTreeMap<NonceKey, Availability> =
+        let mut sessions: HashMap<NonceKey, Availability> =
             keys.map(|key| (key, Default::default())).collect();
+        let (mut positions, mut ids) = (Vec::new(), Vec::new());
+        for (index, transaction) in transactions.iter().enumerate() {
+            transactions.get(index + PREFETCH_COUNT).inspect(|upcoming| upcoming.prefetch_id());
+            if sessions.contains_key(&transaction.get_nonce_key()) {
+                positions.push((index, transaction.get_nonce_key()));
+                ids.push(transaction.get_id());
+            }
+        }
         let missing = Availability { blocked_height: block.get_height(), ..Default::default() };
         let mut sampled = self.transactions.iter_mut().peekable();
-        for (index, transaction) in transactions.iter().enumerate() {
+        for ((index, key), own) in positions.into_iter().zip(mempool.list_availabilities(&ids)) {
+            while sampled.next_if(|it| it.index < index).is_some() {}
             let sampled_transaction = sampled.next_if(|it| it.index == index);
-            let Some(latest) = sessions.get_mut(&transaction.get_nonce_key()) else { continue };
-            let own = mempool.get_availability(&transaction.get_id()).unwrap_or(missing);
+            let (latest, own) = (sessions.entry(key).or_default(), own.unwrap_or(missing));
             latest.arrived_at = latest.arrived_at.max(own.arrived_at);
             latest.blocked_height = latest.blocked_height.max(own.blocked_height);
             if let Some(sampled_transaction) = sampled_transaction {

@@ -200,8 +200,9 @@ impl Validator {
         let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
             mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
         });
-        self.mempool.record_undecided(block.clone());
-        self.ancestors.push_back((block, checked.expect("the block is valid")));
+        let checked = checked.expect("the block is valid");
+        self.mempool.record_undecided(&checked);
+        self.ancestors.push_back((block, checked));
         if self.ancestors.len() > ANCESTOR_COUNT
             && let Some((block, _)) = self.ancestors.pop_front()
         {

@@ -6,6 +6,6 @@ mod pool;
 
 pub use pool::{
     AdmissionError, Availability, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList,
-    Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, ReplaySet, SelectionRequest,
-    SortKey,
+    Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, PREFETCH_COUNT, ProposalDraft, ReplaySet,
+    SelectionRequest, SortKey,
 };

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jonquil_engine::{Event, Message, VerificationWork, Verifier};
+use jonquil_exchange::Exchange;
 use jonquil_network::{FrameHandler, InboundPermit};
+use jonquil_state::Application;
 use jonquil_types::{Channel, ValidatorIndex};
 
 use crate::cpu_quota::CpuQuota;
@@ -29,6 +31,16 @@ pub(crate) struct MessageDecoder {
     /// One for each of `messages`.
     frames: Vec<(Frame, InboundPermit)>,
     undecodable_frames: Vec<(Event, InboundPermit)>,
+}
+
+/// Decodes the payloads while they are in this core's cache.
+fn profile_gossip(message: &mut Message) {
+    if let Message::Gossip(gossip) = message {
+        let batches = gossip.get_batches_mut().iter_mut().filter_map(Arc::get_mut);
+        batches
+            .flat_map(|batch| &mut batch.transactions)
+            .for_each(|it| it.store_profile(Exchange::profile_payload));
+    }
 }
 
 impl MessageDecoder {
@@ -81,7 +93,8 @@ impl FrameHandler for MessageDecoder {
             borsh::from_slice::<Message>(bytes).ok().filter(|message| message.get_channel() == self.channel);
         let frame = self.describe_frame(from, bytes.len(), message.as_ref());
         match message {
-            Some(message) => {
+            Some(mut message) => {
+                profile_gossip(&mut message);
                 self.messages.push((from, message));
                 self.frames.push((frame, permit));
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, BlockId, Decision, ExecutionOutput, ExecutionResult, Funding, Hash, Height, Priority, Receipts,
-    VerifiedTransaction,
+    Block, BlockId, Decision, ExecutionOutput, ExecutionResult, Funding, Hash, Height, PayloadProfile,
+    Priority, Receipts, VerifiedTransaction,
 };
 
 use crate::accumulator::append_parent;
@@ -43,6 +43,13 @@ pub trait Application {
     /// [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST): at least 1, and far below that limit.
     fn compute_cost(_payload: &[u8]) -> u32 {
         1
+    }
+
+    /// Returns the results of the three functions above. Only a transaction with a high priority is a removal.
+    fn profile_payload(payload: &[u8]) -> PayloadProfile {
+        let priority = Self::classify_payload(payload);
+        let is_removal = priority == Priority::High && Self::is_removal(payload);
+        PayloadProfile { cost: Self::compute_cost(payload), priority, is_removal }
     }
 
     /// Executes `block` deterministically and returns one receipt per transaction, in order, and the events.

@@ -54,6 +54,7 @@ impl<T: Cell> Table<T> {
         if index + 1 == self.cells.len() { 0 } else { index + 1 }
     }
 
+    #[inline]
     pub fn prefetch_cells(&self, hash: u32) {
         let index = self.get_home_index(hash);
         prefetch_index(&self.cells, index);
@@ -65,6 +66,7 @@ impl<T: Cell> Table<T> {
     }
 
     /// Returns the items that have `hash`, each with its index.
+    #[inline]
     pub fn find_items(&self, hash: u32) -> impl Iterator<Item = (usize, T)> {
         let mut next_index = self.get_home_index(hash);
         iter::from_fn(move || {
@@ -80,6 +82,7 @@ impl<T: Cell> Table<T> {
     }
 
     /// The table must not be full.
+    #[inline]
     pub fn insert_item(&mut self, item: T) {
         debug_assert!(!self.is_full());
         let mut index = self.get_home_index(item.get_hash());
@@ -88,6 +91,12 @@ impl<T: Cell> Table<T> {
         }
         self.cells[index] = item;
         self.item_count += 1;
+    }
+
+    /// `item` must have the hash of the item at `index`.
+    #[inline]
+    pub fn replace_item(&mut self, index: usize, item: T) {
+        self.cells[index] = item;
     }
 
     /// Moves later items of the probe sequence back, so that no tombstone is needed.

@@ -11,7 +11,6 @@
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -28,7 +27,9 @@ const RESERVED_NONCE_PREFIX: u64 = u64::from_be_bytes(*b"nonce\0\0\0");
 const RESERVED_NONCE_SUFFIX_MASK: u64 = (1 << 24) - 1;
 const SIGNATURE_BYTES: usize = 64;
 const NONCE_KEY_OFFSET: usize = 32;
-const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + size_of::<NonceKey>();
+/// `cost (2) ‖ has high priority (1) ‖ is_removal (1)`. A cost of 0 stands for no profile.
+const PROFILE_OFFSET: usize = NONCE_KEY_OFFSET + size_of::<NonceKey>();
+const ENCODING_OFFSET: usize = PROFILE_OFFSET + 4;
 const SIGNER_OFFSET: usize = ENCODING_OFFSET + 1;
 const NONCE_OFFSET: usize = SIGNER_OFFSET + 32;
 const VALID_FROM_OFFSET: usize = NONCE_OFFSET + 8;
@@ -43,7 +44,7 @@ pub const SESSION_ENVELOPE_BYTES: usize = SESSION_PAYLOAD_OFFSET - ENCODING_OFFS
 
 /// A well-formed transaction whose signature is not yet verified.
 ///
-/// One shared allocation holds `ID ‖ nonce key ‖ encoding`, so a clone copies a pointer and nothing
+/// One shared allocation holds `ID ‖ nonce key ‖ profile ‖ encoding`, so a clone copies a pointer and nothing
 /// is hashed twice.
 #[derive(Clone)]
 pub struct Transaction(Arc<[u8]>);
@@ -89,6 +90,14 @@ pub enum Priority {
     Normal,
 }
 
+/// What admission, selection and the check of a block need to know about a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PayloadProfile {
+    pub cost: u32,
+    pub priority: Priority,
+    pub is_removal: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransactionError {
     #[error(
@@ -129,7 +138,28 @@ impl NonceKey {
     }
 }
 
+impl SessionStatus {
+    /// The session rule: a block may include a version 2 transaction only where `after <= floor < valid_from`.
+    /// A `floor` of `None` precedes every time.
+    #[inline]
+    pub fn from_floor(floor: Option<Timestamp>, valid_from: Timestamp, after_offset: u32) -> Self {
+        if floor >= Some(valid_from) {
+            Self::Superseded
+        } else if floor < compute_after(valid_from, after_offset) {
+            Self::Blocked
+        } else {
+            Self::Ready
+        }
+    }
+}
+
+#[inline]
+fn compute_after(valid_from: Timestamp, after_offset: u32) -> Option<Timestamp> {
+    (after_offset > 0).then(|| Timestamp(valid_from.0.saturating_sub(after_offset.into())))
+}
+
 impl ValidityWindow {
+    #[inline]
     pub fn contains_time(&self, time: Timestamp) -> bool {
         (self.valid_from..self.expires_at).contains(&time)
     }
@@ -231,7 +261,7 @@ impl Transaction {
     ) -> Result<Self, TransactionError> {
         let bytes = get_unique_bytes(&mut buffer);
         bytes[..NONCE_KEY_OFFSET].copy_from_slice(&id.0);
-        bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_key.0);
+        bytes[NONCE_KEY_OFFSET..PROFILE_OFFSET].copy_from_slice(&nonce_key.0);
         let transaction = Self(buffer);
         transaction.check_fields()?;
         Ok(transaction)
@@ -280,6 +310,38 @@ impl Transaction {
         for offset in [0, 64, SESSION_PAYLOAD_OFFSET - 1] {
             prefetch_index::prefetch_index(&*self.0, offset);
         }
+    }
+
+    /// Starts to load the ID, the nonce key, the profile and the reference count, which a clone or a drop writes.
+    #[inline]
+    pub fn prefetch_id(&self) {
+        prefetch_index::prefetch_index(&*self.0, 0);
+        prefetch_index::prefetch_index(&*self.0, ENCODING_OFFSET - 1);
+    }
+
+    /// Stores the profile of the payload beside the ID, so that the engine thread reads no payload. The thread that has
+    /// decoded the transaction calls it: after a clone it has no effect.
+    pub fn store_profile(&mut self, profile_payload: impl FnOnce(&[u8]) -> PayloadProfile) {
+        let PayloadProfile { cost, priority, is_removal } = profile_payload(self.get_payload());
+        if let Some((bytes, cost)) = Arc::get_mut(&mut self.0).zip(u16::try_from(cost).ok()) {
+            let ([low, high], is_high) = (cost.to_le_bytes(), priority == Priority::High);
+            bytes[PROFILE_OFFSET..ENCODING_OFFSET].copy_from_slice(&[
+                low,
+                high,
+                is_high.into(),
+                is_removal.into(),
+            ]);
+        }
+    }
+
+    #[inline]
+    pub fn get_profile(&self) -> Option<PayloadProfile> {
+        let [low, high, is_high, is_removal] = self.read_field(PROFILE_OFFSET);
+        let (cost, priority) = (
+            u16::from_le_bytes([low, high]).into(),
+            if is_high == 1 { Priority::High } else { Priority::Normal },
+        );
+        (cost > 0).then_some(PayloadProfile { cost, priority, is_removal: is_removal == 1 })
     }
 
     #[inline]
@@ -340,22 +402,19 @@ impl Transaction {
     /// Returns the `valid_from` of the predecessor in the client session. Version 1 has none.
     #[inline]
     pub fn get_after(&self) -> Option<Timestamp> {
-        let after_offset = u32::from_le_bytes(self.read_field(COMMON_FIELDS_END));
-        (self.is_in_session() && after_offset > 0)
-            .then(|| self.get_window().valid_from - Duration::from_micros(after_offset.into()))
+        compute_after(self.get_window().valid_from, self.get_after_offset())
     }
 
-    /// The session rule: a block may include this version 2 transaction only where `after <= floor < valid_from`.
-    /// A `floor` of `None` precedes every time.
+    /// Returns the microseconds from [`Self::get_after`] to `valid_from`, or 0 without a predecessor.
+    #[inline]
+    pub fn get_after_offset(&self) -> u32 {
+        if self.is_in_session() { u32::from_le_bytes(self.read_field(COMMON_FIELDS_END)) } else { 0 }
+    }
+
+    /// Applies [`SessionStatus::from_floor`] to this version 2 transaction.
     #[inline]
     pub fn compare_with_floor(&self, floor: Option<Timestamp>) -> SessionStatus {
-        if floor >= Some(self.get_window().valid_from) {
-            SessionStatus::Superseded
-        } else if floor < self.get_after() {
-            SessionStatus::Blocked
-        } else {
-            SessionStatus::Ready
-        }
+        SessionStatus::from_floor(floor, self.get_window().valid_from, self.get_after_offset())
     }
 
     /// Whether this is a skip at the position that `successor` waits for, and `successor` is no skip.
@@ -472,18 +531,21 @@ impl VerifiedTransaction {
 impl Deref for VerifiedTransaction {
     type Target = Transaction;
 
+    #[inline]
     fn deref(&self) -> &Transaction {
         &self.0
     }
 }
 
 impl std::borrow::Borrow<Transaction> for VerifiedTransaction {
+    #[inline]
     fn borrow(&self) -> &Transaction {
         &self.0
     }
 }
 
 impl PartialEq for Transaction {
+    #[inline]
     fn eq(&self, other: &Self) -> bool {
         self.get_id() == other.get_id()
     }
@@ -543,6 +605,18 @@ pub fn deserialize_transactions<R: io::Read>(reader: &mut R) -> io::Result<Vec<T
 mod tests {
     use super::*;
     use crate::testing::{sign_session_transaction, sign_transaction};
+
+    #[test]
+    fn profile_changes_no_other_field_and_no_clone() {
+        let original = sign_transaction(ChainId::default(), 0, 1, Timestamp(0), b"payload");
+        let profile = PayloadProfile { cost: 442, priority: Priority::High, is_removal: true };
+        let (mut decoded, mut clone) =
+            (Transaction::from_bytes(original.as_bytes()).unwrap(), original.clone());
+        [&mut decoded, &mut clone].into_iter().for_each(|it| it.store_profile(|_| profile));
+        assert_eq!([decoded.get_profile(), clone.get_profile()], [Some(profile), None]);
+        let get_fields = |it: &Transaction| (it.get_id(), it.get_nonce_key(), it.as_bytes().to_vec());
+        assert_eq!(get_fields(&decoded), get_fields(&original));
+    }
 
     #[test]
     fn list_decoder_agrees_with_borsh() {

@@ -81,7 +81,7 @@ impl BlockPipeline {
         let checked =
             is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
-        mempool.record_undecided(block.clone());
+        mempool.record_undecided(&checked);
         let candidate = self.track_candidate(key, context.now);
         candidate.work = checked.get_work();
         (candidate.verdict, candidate.checked) =

@@ -31,10 +31,6 @@ impl ExpiryIndex {
         bucket.push((expires_at, slot));
     }
 
-    pub fn prefetch_slot(&self, slot: Slot) {
-        prefetch_index::prefetch_index(&self.positions, slot as usize);
-    }
-
     pub fn remove_slot(&mut self, expires_at: Timestamp, slot: Slot) {
         let (key, position) = (expires_at.0 >> BUCKET_BITS, self.positions[slot as usize]);
         if position == SORTED_POSITION {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use jonquil_types::{
-    Funding, Height, Now, PredecessorId, Priority, Transaction, ValidatorIndex, VerifiedTransaction,
+    Funding, Height, Now, PredecessorId, Transaction, ValidatorIndex, ValidityWindow, VerifiedTransaction,
 };
 
 use super::containers::Slot;
-use super::queues::{Acceptance, Entry, Location};
+use super::entry::{Acceptance, Entry, Location, get_id_head};
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
 
@@ -71,14 +71,21 @@ impl Mempool {
             return Err(AdmissionError::PredecessorMissing);
         }
         self.arrival_count += 1;
+        let ValidityWindow { valid_from, expires_at } = transaction.get_window();
         Ok(Some(Entry {
+            id_head: get_id_head(&transaction.get_id()),
+            signer_hash: self.hash_signer(transaction.get_signer()),
+            nonce_key: transaction.get_nonce_key(),
+            is_in_session: transaction.is_in_session(),
+            valid_from,
+            expires_at,
+            after_offset: transaction.get_after_offset(),
             origin,
             acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
-            priority: Priority::Normal,
+            priority: self.classify_transaction(&transaction),
             cost: self.compute_cost(&transaction),
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
-            valid_from: transaction.get_window().valid_from,
             blocked_height: Height(0),
             republication_count: 0,
             location,
@@ -91,18 +98,16 @@ impl Mempool {
     /// Stores the result of [`Self::build_entry`], and evicts the entry that it outranks.
     pub(super) fn admit_entry(&mut self, entry: Option<Entry>, now: Now) -> Inserted {
         let Some(entry) = entry else { return Inserted::AlreadyPending };
-        let session_key = entry.transaction.is_in_session().then(|| entry.transaction.get_nonce_key());
-        if let Some(slot) = session_key.and_then(|key| self.find_by_position(key, entry.valid_from)) {
+        let is_in_session = entry.is_in_session;
+        if is_in_session && let Some(slot) = self.find_by_position(entry.nonce_key, entry.valid_from) {
             let Entry { transaction, origin, .. } = self.take_entry(slot);
             self.store_conflicting(transaction, origin);
         }
-        let slot = self.store_entry(entry);
-        if let Some(key) = session_key
-            && self.nonce_index.is_first_or_second(key, slot)
-            && let Some(first_slot) = self.find_next_slot(key, None)
+        if let (slot, Some(first_slot)) = self.store_entry(entry)
+            && is_in_session
             && (first_slot == slot || self.get_slot_transaction(first_slot).is_skip())
         {
-            self.update_session(key, now.wall.max(self.replay_set.get_committed_time()));
+            self.update_first_entry(first_slot, now.wall.max(self.replay_set.get_committed_time()));
         }
         Inserted::New
     }
@@ -142,7 +147,7 @@ impl Mempool {
             return Ok(Location::Deferred(0));
         }
         self.enqueue_deferred(usize::MAX);
-        check_usage(&self.quota, self.queues.get_account_weight(signer))?;
+        check_usage(&self.quota, self.queues.get_account_weight(self.hash_signer(signer)))?;
         Ok(Location::Queue)
     }
 
@@ -150,14 +155,15 @@ impl Mempool {
         if location == Location::PostDated { &mut self.post_dated_quota } else { &mut self.quota }
     }
 
-    pub(super) fn store_entry(&mut self, mut entry: Entry) -> Slot {
+    /// Returns the slot of `entry`, and that of the first entry of its nonce key if `entry` is the first or second.
+    pub(super) fn store_entry(&mut self, mut entry: Entry) -> (Slot, Option<Slot>) {
         if let Location::Deferred(position) = &mut entry.location {
             self.enqueue_overdue(entry.arrived_at);
             *position = self.deferred.get_next_position();
         }
-        let Entry { ref transaction, location, origin, .. } = entry;
-        let prefix = self.get_prefix(&transaction.get_id());
-        let (expires_at, quota) = (transaction.get_window().expires_at, self.get_quota_mut(location));
+        let Entry { ref transaction, location, origin, id_head, nonce_key, valid_from, expires_at, .. } =
+            entry;
+        let (prefix, quota) = (self.mask_prefix(id_head as u32), self.get_quota_mut(location));
         let weight = quota.get_weight(transaction.get_size());
         quota.add_weight(origin, weight);
         if location == Location::PostDated {
@@ -168,49 +174,48 @@ impl Mempool {
         }
         let slot = self.queues.entries.insert_value(entry);
         self.prefix_index.insert_slot(prefix, slot);
-        self.nonce_index.insert_slot(slot, &self.queues.entries);
+        let first_slot = self.nonce_index.insert_slot(nonce_key, valid_from, slot);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
         match location {
             Location::Deferred(_) => {
                 self.deferred.push_slot(slot, expires_at);
-                return slot;
+                return (slot, first_slot);
             }
             Location::Queue => self.enqueue_slot(slot),
-            Location::PostDated => {
-                self.classify_entry(slot);
-                self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight);
-            }
+            Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight),
             Location::Suspended | Location::Included => {}
         }
         self.index_expiry(slot);
-        slot
+        (slot, first_slot)
     }
 
     pub(super) fn index_expiry(&mut self, slot: Slot) {
-        self.expiry_index.insert_slot(self.get_slot_transaction(slot).get_window().expires_at, slot);
-    }
-
-    fn classify_entry(&mut self, slot: Slot) {
-        let entry = &mut self.queues.entries[slot];
-        entry.priority = (self.classify)(entry.transaction.get_payload());
+        self.expiry_index.insert_slot(self.queues.entries[slot].expires_at, slot);
     }
 
     pub(super) fn enqueue_slot(&mut self, slot: Slot) {
-        self.classify_entry(slot);
         self.queues.enqueue_entry(slot, self.quota.get_weight(self.get_slot_transaction(slot).get_size()));
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {
-        let transaction = self.take_entry(slot).transaction;
-        if transaction.is_in_session() {
-            self.update_session(transaction.get_nonce_key(), self.replay_set.get_committed_time());
+        let Entry { is_in_session, nonce_key, .. } = self.take_entry(slot);
+        if is_in_session {
+            self.update_session(nonce_key, self.replay_set.get_committed_time());
         }
     }
 
     /// The caller must call [`Self::update_session`] afterwards.
     pub(super) fn take_entry(&mut self, slot: Slot) -> Entry {
+        let entry = self.take_unindexed_entry(slot);
+        self.nonce_index.remove_slot(entry.nonce_key, entry.valid_from);
+        entry
+    }
+
+    /// [`Self::take_entry`] for an entry that has left the nonce index.
+    #[inline]
+    pub(super) fn take_unindexed_entry(&mut self, slot: Slot) -> Entry {
         let Entry { ref transaction, location, origin, .. } = self.queues.entries[slot];
         let (size, quota) = (transaction.get_size(), self.get_quota_mut(location));
         let weight = quota.get_weight(size);
@@ -228,10 +233,9 @@ impl Mempool {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
         }
         let entry = self.queues.entries.remove_value(slot);
-        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
-        self.nonce_index.remove_slot(slot, &entry);
+        self.prefix_index.remove_slot(self.mask_prefix(entry.id_head as u32), slot);
         if !matches!(location, Location::Deferred(_) | Location::Included) {
-            self.expiry_index.remove_slot(entry.transaction.get_window().expires_at, slot);
+            self.expiry_index.remove_slot(entry.expires_at, slot);
         }
         entry
     }

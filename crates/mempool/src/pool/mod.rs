@@ -4,10 +4,13 @@
 //! Invariant: the pool holds at most one transaction per version 1 nonce, and one per client session and `valid_from`.
 //! Once `remove_committed` has finished, it holds none that a committed transaction excludes. Selection relies on both.
 
+mod block_records;
 mod blocks;
+mod commit;
 mod conflicts;
 mod containers;
 mod deferred;
+mod entry;
 mod expiry;
 mod fees;
 mod insertion;
@@ -24,20 +27,25 @@ mod undecided;
 mod unverified;
 
 use std::borrow::Borrow;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
-    Block, Height, MonotonicTime, Now, Priority, Transaction, TransactionId, ValidatorIndex,
+    Address, Height, MonotonicTime, Now, Priority, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
+use self::block_records::BlockRecords;
 pub use self::blocks::{BlockValidityError, CheckedBlock};
 use self::conflicts::ConflictStore;
 use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
+pub use self::entry::SortKey;
+use self::entry::{SignerHash, get_id_head};
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
@@ -45,7 +53,6 @@ use self::insertion::Requirements;
 use self::nonce_index::NonceIndex;
 use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
-pub use self::queues::SortKey;
 use self::quota::Quota;
 pub use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
@@ -57,7 +64,7 @@ use self::unverified::UNVERIFIED_SLOT_OFFSET;
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
 pub const MAX_PREFIX_CANDIDATES: usize = 8;
 /// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
-const PREFETCH_COUNT: usize = 32;
+pub const PREFETCH_COUNT: usize = 32;
 /// The work of a signature check, the pool, the index and a short transaction's bytes.
 const BASE_WORK: u64 = 4;
 const BYTES_PER_WORK: usize = 256;
@@ -166,8 +173,8 @@ pub struct Mempool {
     unverified: Arena<Transaction>,
     /// The list has at most one block per height above `committed_height`.
     undecided: Vec<UndecidedBlock>,
-    /// The last committed block, and how many of its transactions `remove_committed` has handled.
-    removal: Option<(Arc<Block>, usize)>,
+    /// The last committed block, and how many of its records `remove_committed` has handled.
+    removal: Option<(Arc<BlockRecords>, usize)>,
     replay_set: ReplaySet,
     gap_timers: GapTimers,
     committed_height: Height,
@@ -193,6 +200,8 @@ fn compute_block_space(size: usize, cost: u32) -> u64 {
 
 impl Mempool {
     /// `classify` takes the payload. `seed` keys the hashers, so a node keeps it secret.
+    ///
+    /// The functions of the payload are not called for a transaction that has a profile, so they must agree with it.
     pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
         Self {
             classify,
@@ -203,7 +212,7 @@ impl Mempool {
             gossip_tick: Duration::ZERO,
             arrival_count: 0,
             queues: AccountQueues::new(seed),
-            deferred: DeferredList::default(),
+            deferred: DeferredList::new(),
             post_dated: PostDatedSet::new(seed),
             prefix_index: SlotIndex::new(seed),
             nonce_index: NonceIndex::new(seed),
@@ -236,12 +245,16 @@ impl Mempool {
 
     /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
     pub fn is_removal(&self, transaction: &Transaction) -> bool {
-        (self.removal_function)(transaction.get_payload())
+        transaction
+            .get_profile()
+            .map_or_else(|| (self.removal_function)(transaction.get_payload()), |it| it.is_removal)
     }
 
     /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).
     pub fn compute_cost(&self, transaction: &Transaction) -> u32 {
-        (self.cost_function)(transaction.get_payload())
+        transaction
+            .get_profile()
+            .map_or_else(|| (self.cost_function)(transaction.get_payload()), |it| it.cost)
     }
 
     /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
@@ -256,7 +269,7 @@ impl Mempool {
     }
 
     pub fn classify_transaction(&self, transaction: &Transaction) -> Priority {
-        (self.classify)(transaction.get_payload())
+        transaction.get_profile().map_or_else(|| (self.classify)(transaction.get_payload()), |it| it.priority)
     }
 
     /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip,
@@ -308,6 +321,11 @@ impl Mempool {
         self.mask_prefix(u32::from_le_bytes([id.0[0], id.0[1], id.0[2], id.0[3]]))
     }
 
+    fn hash_signer(&self, signer: Address) -> SignerHash {
+        FixedState::with_seed(self.seed).hash_one(signer)
+    }
+
+    #[inline]
     fn get_slot_transaction(&self, slot: Slot) -> &VerifiedTransaction {
         &self.queues.entries[slot].transaction
     }
@@ -318,8 +336,10 @@ impl Mempool {
     }
 
     fn find_by_id(&self, id: &TransactionId) -> Option<Slot> {
-        self.find_entry_slots(self.get_prefix(id))
-            .find(|slot| self.get_slot_transaction(*slot).get_id() == *id)
+        self.find_entry_slots(self.get_prefix(id)).find(|slot| {
+            let entry = &self.queues.entries[*slot];
+            entry.id_head == get_id_head(id) && entry.transaction.get_id() == *id
+        })
     }
 
     /// Returns the entry with the nonce of `transaction`, or with its client session and `valid_from`.
@@ -370,6 +390,13 @@ impl Mempool {
     fn prefetch_nonces(&self, transactions: &[impl Borrow<Transaction>]) {
         transactions.iter().for_each(|item| item.borrow().prefetch_envelope());
         transactions.iter().for_each(|item| self.replay_set.prefetch_nonce(item.borrow().get_nonce_key()));
+    }
+
+    /// Overlaps the cache misses of [`Self::find_known_result`] for the first [`PREFETCH_COUNT`] of `transactions`.
+    pub fn prefetch_lookups(&self, transactions: &[Transaction]) {
+        let transactions = &transactions[..transactions.len().min(PREFETCH_COUNT)];
+        self.prefetch_nonces(transactions);
+        transactions.iter().for_each(|item| self.prefetch_id(item));
     }
 
     fn prefetch_indexes(&self, transaction: &Transaction) {
@@ -423,6 +450,7 @@ impl Mempool {
                 successors.for_each(|item| self.replay_set.prefetch_nonce(item.get_nonce_key()));
             }
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
+            chunk.iter().for_each(|item| self.nonce_index.prefetch_session(item.get_nonce_key()));
             remaining.by_ref().take(PREFETCH_COUNT).for_each(|item| visit(self, item));
         }
     }
@@ -433,8 +461,7 @@ impl Mempool {
         let mut kept_count = 0;
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
             let end = transactions.len().min(start + PREFETCH_COUNT);
-            self.prefetch_nonces(&transactions[start..end]);
-            transactions[start..end].iter().for_each(|item| self.prefetch_id(item));
+            self.prefetch_lookups(&transactions[start..end]);
             for index in start..end {
                 if self.needs_verification(&transactions[index]) {
                     transactions.swap(kept_count, index);
@@ -484,7 +511,7 @@ impl Mempool {
     pub fn remove_expired(&mut self, max_count: usize) {
         let time = self.replay_set.get_committed_time();
         if self.deferred.may_have_expired(time) {
-            self.enqueue_deferred(usize::MAX);
+            self.enqueue_expiring(time);
         }
         self.expiry_index.sort_slots(time, max_count);
         for _ in 0..max_count {

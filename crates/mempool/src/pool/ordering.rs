@@ -2,7 +2,11 @@
 
 use jonquil_types::{Priority, Transaction};
 
-use super::queues::Entry;
+use super::PREFETCH_COUNT;
+use super::entry::Entry;
+
+/// No arrival index reaches the two highest bits.
+const SECTION_SHIFT: u32 = 62;
 
 /// The progress through the selected entries of one account.
 #[derive(Clone, Copy, Default)]
@@ -17,7 +21,10 @@ struct AccountProgress {
 ///
 /// Each account's transactions ascend by `valid_from`: one that arrived before a predecessor counts as arriving
 /// right after it. `selected` pairs each entry with an account number below `account_count`.
-pub fn order_transactions(mut selected: Vec<(usize, &Entry)>, account_count: usize) -> Vec<Transaction> {
+pub fn order_transactions<'a>(
+    mut selected: Vec<(usize, &'a Entry)>,
+    account_count: usize,
+) -> Vec<Transaction> {
     let mut accounts = vec![AccountProgress::default(); account_count];
     let mut last_keys = vec![None; account_count];
     let get_key = |entry: &Entry| Some(entry.get_sort_key());
@@ -30,15 +37,20 @@ pub fn order_transactions(mut selected: Vec<(usize, &Entry)>, account_count: usi
     if !is_ascending {
         selected.sort_by_cached_key(|(_, entry)| get_key(entry));
     }
-    let build_sort_item = |(index, (account, entry)): (u32, (usize, &Entry))| {
+    let build_sort_item = |(index, (account, entry)): (u32, (usize, &'a Entry))| {
         let account = &mut accounts[account];
         account.has_normal |= entry.priority == Priority::Normal;
         account.max_arrival_index = account.max_arrival_index.max(entry.arrival_index);
         let section = u8::from(account.has_normal) + u8::from(account.remaining_high_count == 0);
         account.remaining_high_count -= u32::from(entry.priority == Priority::High);
-        ((section, account.max_arrival_index, index), Transaction::clone(&entry.transaction))
+        ((u64::from(section) << SECTION_SHIFT | account.max_arrival_index, index), &*entry.transaction)
     };
     let mut items: Vec<_> = (0..).zip(selected).map(build_sort_item).collect();
     items.sort_unstable_by_key(|item| item.0);
-    items.into_iter().map(|item| item.1).collect()
+    let mut transactions = Vec::with_capacity(items.len());
+    for chunk in items.chunks(PREFETCH_COUNT) {
+        chunk.iter().for_each(|(_, transaction)| transaction.prefetch_id());
+        transactions.extend(chunk.iter().map(|(_, transaction)| Transaction::clone(transaction)));
+    }
+    transactions
 }

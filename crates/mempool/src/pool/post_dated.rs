@@ -11,7 +11,7 @@ use hashbrown::{HashMap, HashSet};
 use jonquil_types::{Address, Timestamp, ValidatorIndex};
 
 use super::containers::{Slot, SumKey, SumTable};
-use super::queues::{Entry, SortKey};
+use super::entry::{Entry, SortKey};
 
 /// A hash of a signer. Signers that share one only share their order.
 type SignerKey = SumKey;
@@ -46,11 +46,7 @@ impl PostDatedSet {
 
     pub fn insert_slot(&mut self, slot: Slot, entry: &Entry, weight: usize) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
-        let item = Item {
-            slot,
-            work: entry.get_work() as u32,
-            expires_at: entry.transaction.get_window().expires_at,
-        };
+        let item = Item { slot, work: entry.get_work() as u32, expires_at: entry.expires_at };
         self.origins.entry(entry.origin).or_default().insert(entry.get_sort_key(), (key, item.expires_at));
         self.items.insert((key, entry.get_sort_key()), item);
         self.signer_weights.add_amount(key, weight as u64);

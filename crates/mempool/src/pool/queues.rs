@@ -1,15 +1,12 @@
-//! One queue of transactions per account, in ascending order of `valid_from`, and the order in which the
+//! The backlog: one queue of transactions per account, in ascending order of `valid_from`, and the order in which the
 //! accounts are served. Every account with a queued transaction is in exactly one lane.
 
 use std::iter;
 
-use jonquil_types::{
-    Address, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction,
-};
+use jonquil_types::Priority;
 
 use super::containers::{Arena, Slot, SlotIndex};
-use super::fees::Reservation;
-use super::sessions::Availability;
+use super::entry::{Entry, Location, SignerHash, SortKey};
 
 /// Queue entries that each arrival allows its account to search for the positions of late arrivals. Without a
 /// limit, an account that shuffles `valid_from` would cost quadratic time.
@@ -17,58 +14,7 @@ const SEARCH_STEPS_PER_ARRIVAL: u32 = 16;
 const NEXT: usize = 0;
 const PREVIOUS: usize = 1;
 
-/// Orders the transactions of one signer: by `valid_from`, and then by arrival.
-pub type SortKey = (Timestamp, u64);
-
-/// The structure through which selection reaches an entry.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Location {
-    /// This position of the `DeferredList`, from which the entry moves to its queue.
-    Deferred(u16),
-    /// The queue of its signer.
-    Queue,
-    /// The `PostDatedSet`, which the entry leaves only with the pool.
-    PostDated,
-    /// No structure, because the fee of the entry is in doubt, or it is being moved. It still serves reconstruction.
-    Suspended,
-    /// No structure, not even the expiry index, because an undecided block has the entry's nonce or position.
-    Included,
-}
-
-/// Whether this validator's own gossip has the entry before its signer's later transactions.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Acceptance {
-    /// Only another origin has admitted it.
-    Gossip,
-    /// A client has resent it to this validator, which publishes a copy before the signer's next transaction.
-    Resend,
-    Local,
-}
-
-pub struct Entry {
-    pub transaction: VerifiedTransaction,
-    pub origin: ValidatorIndex,
-    pub acceptance: Acceptance,
-    /// Computed when the entry enters its queue or the `PostDatedSet`.
-    pub priority: Priority,
-    /// A copy, so that selection reads no payload.
-    pub cost: u32,
-    pub arrived_at: MonotonicTime,
-    /// Position in the order of arrival.
-    pub arrival_index: u64,
-    /// A copy, so that ordering entries does not read their transactions.
-    pub valid_from: Timestamp,
-    /// As in [`Availability`].
-    pub blocked_height: Height,
-    /// How often a client's resend has made this validator gossip the entry again.
-    pub republication_count: u8,
-    pub location: Location,
-    /// Set once the funding of the transaction has been read and found sufficient.
-    pub reservation: Option<Reservation>,
-    pub links: QueueLinks,
-}
-
-/// The position of an entry in `Location::Queue`.
+/// The position of an entry in `Location::Queue`. A selection also sets `next` of the deferred ones.
 #[derive(Clone, Copy, Default)]
 pub struct QueueLinks {
     pub next: Option<Slot>,
@@ -85,7 +31,7 @@ pub enum Lane {
 }
 
 struct Account {
-    address: Address,
+    signer_hash: SignerHash,
     first: Slot,
     last: Slot,
     /// The last entry that was inserted before another one. A delayed run of transactions continues after it.
@@ -110,20 +56,6 @@ pub struct AccountQueues {
     lane_ends: [[Option<Slot>; 2]; 2],
 }
 
-impl Entry {
-    pub fn get_work(&self) -> u64 {
-        super::compute_base_work(&self.transaction) + u64::from(self.cost)
-    }
-
-    pub fn get_availability(&self) -> Availability {
-        Availability { arrived_at: self.arrived_at, blocked_height: self.blocked_height }
-    }
-
-    pub fn get_sort_key(&self) -> SortKey {
-        (self.valid_from, self.arrival_index)
-    }
-}
-
 impl AccountQueues {
     pub fn new(seed: u64) -> Self {
         Self {
@@ -135,20 +67,22 @@ impl AccountQueues {
         }
     }
 
-    fn find_account(&self, address: Address) -> Option<Slot> {
-        self.account_index.find_slots(address).find(|slot| self.accounts[*slot].address == address)
+    fn find_account(&self, signer_hash: SignerHash) -> Option<Slot> {
+        self.account_index
+            .find_slots(signer_hash)
+            .find(|slot| self.accounts[*slot].signer_hash == signer_hash)
     }
 
-    pub fn get_account_weight(&self, address: Address) -> usize {
-        self.find_account(address).map_or(0, |slot| self.accounts[slot].weight)
+    pub fn get_account_weight(&self, signer_hash: SignerHash) -> usize {
+        self.find_account(signer_hash).map_or(0, |slot| self.accounts[slot].weight)
     }
 
-    pub fn prefetch_account_index(&self, address: Address) {
-        self.account_index.prefetch_key(address);
+    pub fn get_account_count(&self) -> usize {
+        self.accounts.get_count()
     }
 
-    pub fn prefetch_account(&self, address: Address) {
-        self.account_index.find_slots(address).take(1).for_each(|slot| self.accounts.prefetch_value(slot));
+    pub fn has_account(&self, signer_hash: SignerHash) -> bool {
+        self.queued_count > 0 && self.find_account(signer_hash).is_some()
     }
 
     /// Returns the first entry of each account in `lane`.
@@ -160,11 +94,10 @@ impl AccountQueues {
 
     /// Adds the entry at `slot` to the queue of its signer.
     pub fn enqueue_entry(&mut self, slot: Slot, weight: usize) {
-        let Entry { ref transaction, priority, .. } = self.entries[slot];
-        let address = transaction.get_signer();
-        let links = match self.find_account(address) {
+        let Entry { signer_hash, priority, .. } = self.entries[slot];
+        let links = match self.find_account(signer_hash) {
             Some(account) => self.find_position(account, self.entries[slot].get_sort_key()),
-            None => QueueLinks { next: None, previous: None, account: self.create_account(address) },
+            None => QueueLinks { next: None, previous: None, account: self.create_account(signer_hash) },
         };
         (self.entries[slot].links, self.entries[slot].location) = (links, Location::Queue);
         let account = &mut self.accounts[links.account];
@@ -208,9 +141,9 @@ impl AccountQueues {
         QueueLinks { next: entries[slot].links.next, previous: Some(slot), account: account_slot }
     }
 
-    fn create_account(&mut self, address: Address) -> Slot {
+    fn create_account(&mut self, signer_hash: SignerHash) -> Slot {
         let account = Account {
-            address,
+            signer_hash,
             first: 0,
             last: 0,
             last_late_arrival: None,
@@ -221,7 +154,7 @@ impl AccountQueues {
             neighbors: [None; 2],
         };
         let slot = self.accounts.insert_value(account);
-        self.account_index.insert_slot(address, slot);
+        self.account_index.insert_slot(signer_hash, slot);
         slot
     }
 
@@ -238,7 +171,7 @@ impl AccountQueues {
             (None, None) => {
                 self.leave_lane(links.account);
                 let account = self.accounts.remove_value(links.account);
-                return self.account_index.remove_slot(account.address, links.account);
+                return self.account_index.remove_slot(account.signer_hash, links.account);
             }
             (None, Some(next)) => account.first = next,
             (Some(previous), None) => account.last = previous,

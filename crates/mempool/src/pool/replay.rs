@@ -11,6 +11,7 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::probing::{Cell, Table};
 use jonquil_types::{NonceKey, SessionStatus, Timestamp, Transaction};
 
+use super::PREFETCH_COUNT;
 use super::containers::{SHARD_COUNT, get_shard_index};
 
 /// Room for the next insertion, whatever the number of records.
@@ -47,10 +48,12 @@ pub struct ReplaySet {
 impl Cell for Record {
     const EMPTY: Self = Self { key: ShortKey { head: [0; 8], hash: 0 }, expiry_offset: 0 };
 
+    #[inline]
     fn is_empty(&self) -> bool {
         self.expiry_offset == 0
     }
 
+    #[inline]
     fn get_hash(&self) -> u32 {
         self.key.hash
     }
@@ -61,6 +64,7 @@ impl Shard {
         time.0.saturating_sub(self.base_time.0)
     }
 
+    #[inline]
     fn find_record(&self, key: ShortKey) -> Option<(usize, Record)> {
         self.records.find_items(key.hash).find(|(_, record)| record.key == key)
     }
@@ -98,12 +102,14 @@ impl ReplaySet {
         self.committed_time
     }
 
+    #[inline]
     fn locate_key(&self, key: NonceKey) -> (usize, ShortKey) {
         let (head, tail) = (key.0.as_chunks().0[0], u32::from_le_bytes(key.0.as_chunks().0[2]));
         let hash = self.hasher.hash_one(u64::from_le_bytes(head));
         (get_shard_index(hash), ShortKey { head, hash: hash as u32 ^ tail })
     }
 
+    #[inline]
     pub fn prefetch_nonce(&self, key: NonceKey) {
         let (shard_index, key) = self.locate_key(key);
         self.shards[shard_index].records.prefetch_cells(key.hash);
@@ -144,6 +150,14 @@ impl ReplaySet {
         self.insert_nonce(transaction.get_nonce_key(), transaction.get_replay_expiry());
     }
 
+    /// Calls [`Self::insert_nonce`] for each of `items`, and overlaps the cache misses.
+    pub fn insert_nonces<T>(&mut self, items: &[T], get_nonce: impl Fn(&T) -> (NonceKey, Timestamp)) {
+        for chunk in items.chunks(PREFETCH_COUNT) {
+            chunk.iter().for_each(|item| self.prefetch_nonce(get_nonce(item).0));
+            chunk.iter().map(&get_nonce).for_each(|(key, expiry)| self.insert_nonce(key, expiry));
+        }
+    }
+
     /// Records a nonce of the block that was last passed to `advance_time`.
     pub fn insert_nonce(&mut self, key: NonceKey, expires_at: Timestamp) {
         // Only an invalid block has such a transaction. No lookup would find its record.
@@ -156,12 +170,12 @@ impl ReplaySet {
             shard.collect_expired(self.committed_time, shard_index, SPARE_CELL_COUNT);
         }
         // In a valid block `expires_at` is at most 120 s ahead, and the offset has a range of 71 minutes.
-        let mut expiry_offset = u32::try_from(shard.get_offset(expires_at)).unwrap_or(u32::MAX);
-        if let Some((index, earlier)) = shard.find_record(key) {
-            expiry_offset = expiry_offset.max(earlier.expiry_offset);
-            shard.records.remove_item(index);
+        let expiry_offset = u32::try_from(shard.get_offset(expires_at)).unwrap_or(u32::MAX);
+        match shard.find_record(key) {
+            Some((_, earlier)) if earlier.expiry_offset >= expiry_offset => {}
+            Some((index, _)) => shard.records.replace_item(index, Record { key, expiry_offset }),
+            None => shard.records.insert_item(Record { key, expiry_offset }),
         }
-        shard.records.insert_item(Record { key, expiry_offset });
     }
 }
 

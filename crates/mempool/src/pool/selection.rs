@@ -14,8 +14,9 @@ use jonquil_types::{MonotonicTime, NonceKey, Now, SessionStatus, Timestamp, Tran
 
 use super::blocks::find_branch_expiry;
 use super::containers::Slot;
+use super::entry::Entry;
 use super::ordering::order_transactions;
-use super::queues::{Entry, Lane, Location};
+use super::queues::Lane;
 use super::replay::convert_expiry_to_floor;
 use super::{CheckedBlock, Mempool, compute_block_space};
 
@@ -99,17 +100,20 @@ impl Mempool {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);
         request.max_bytes = request.max_bytes.min(MAX_BLOCK_BYTES);
         self.remove_committed(usize::MAX);
-        self.forget_undecided(|block| request.ancestors.iter().all(|ancestor| ancestor.id != block.get_id()));
-        self.enqueue_deferred(usize::MAX);
+        self.forget_undecided(|block| request.ancestors.iter().all(|ancestor| ancestor.id != block.id));
+        self.prepare_selection(usize::MAX);
+        self.enqueue_overdue(now.monotonic);
+        let deferred_lanes = self.link_deferred();
+        let deferred_account_count: usize = deferred_lanes.iter().map(Vec::len).sum();
         let mut selection = Selection {
             mempool: self,
             request,
             now: now.monotonic,
-            selected: Vec::new(),
+            selected: Vec::with_capacity(self.get_selectable_count().min(request.max_count)),
             extra_entries: Vec::new(),
             skips: HashMap::with_hasher(FixedState::with_seed(self.seed)),
             floors: HashMap::with_capacity_and_hasher(
-                self.queues.queued_count.min(request.max_count),
+                (self.queues.queued_count + deferred_account_count).min(request.max_count),
                 FixedState::with_seed(self.seed),
             ),
             blocked_sessions: Vec::new(),
@@ -124,26 +128,30 @@ impl Mempool {
             self.prefetch_entries(self.post_dated.create_cursor(request.block_time).into_slots());
         let reserve_count = MATURED_RESERVE_COUNT.min(request.max_count / MATURED_RESERVE_COUNT);
         let waiting_slots = selection.add_matured(&mut matured_slots, reserve_count);
-        let account_count = selection.allocate_space();
+        let account_count = selection.allocate_space(self.iter_scheduled_entries(&deferred_lanes));
         // A queue that has used up its search steps may have an entry before its predecessor.
         selection.blocked_sessions.dedup();
         for key in std::mem::take(&mut selection.blocked_sessions) {
             selection.add_queued_successors(key, request.max_count);
         }
         selection.add_matured(waiting_slots.into_iter().chain(matured_slots), request.max_count);
-        selection.into_transactions(account_count)
+        let transactions = selection.into_transactions(account_count);
+        if account_count < self.queues.get_account_count() + deferred_account_count {
+            self.deferred.backlog_arrival_index = self.arrival_count;
+        }
+        transactions
     }
 
-    /// Yields `slots`, each after its entry and its transaction have been prefetched.
+    /// Yields `slots`, each after its entry has been prefetched.
     fn prefetch_entries(&self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = Slot> {
-        let entries = &self.queues.entries;
-        let slots = read_ahead(slots.inspect(|slot| entries.prefetch_value(*slot)));
-        read_ahead(slots.inspect(|slot| entries[*slot].transaction.prefetch_envelope()))
+        read_ahead(slots.inspect(|slot| self.queues.entries.prefetch_value(*slot)))
     }
 
     /// Returns the first entry of each account, in the order in which the accounts are served.
-    fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
-        let mut lanes = [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane).fuse());
+    fn iter_scheduled_entries(&self, deferred_lanes: &[Vec<Slot>; 2]) -> impl Iterator<Item = Slot> {
+        let mut lanes = [Lane::High, Lane::Normal].map(|lane| {
+            self.queues.iter_first_entries(lane).chain(deferred_lanes[lane as usize].iter().copied())
+        });
         let mut turn = 0;
         iter::from_fn(move || {
             turn += 1;
@@ -185,8 +193,8 @@ impl<'a> Selection<'a> {
             match self.offer_entry(entry) {
                 Offer::Selected => {
                     self.extra_entries.push(entry);
-                    if entry.transaction.is_in_session() {
-                        self.add_queued_successors(entry.transaction.get_nonce_key(), max_count);
+                    if entry.is_in_session {
+                        self.add_queued_successors(entry.nonce_key, max_count);
                     }
                 }
                 Offer::Skipped => skip_count += usize::from(entry.transaction.is_skip()),
@@ -209,7 +217,7 @@ impl<'a> Selection<'a> {
                 Some(skip) if skip.transaction.is_skip() => find_next(Some(skip.valid_from)),
                 next => next,
             };
-            let Some(entry) = next.filter(|entry| entry.location == Location::Queue) else { return };
+            let Some(entry) = next.filter(|entry| entry.location.is_selectable()) else { return };
             let Offer::Selected = self.offer_entry(entry) else { return };
             self.extra_entries.push(entry);
         }
@@ -242,9 +250,9 @@ impl<'a> Selection<'a> {
 
     /// Fills `selected`, and returns the number of accounts visited. Accounts are free to create, so each origin
     /// first gets an equal share of the block. The share doubles while space is left.
-    fn allocate_space(&mut self) -> usize {
+    fn allocate_space(&mut self, first_entries: impl Iterator<Item = Slot>) -> usize {
         let entries = &self.mempool.queues.entries;
-        let mut first_entries = self.mempool.prefetch_entries(self.mempool.iter_scheduled_entries());
+        let mut first_entries = self.mempool.prefetch_entries(first_entries);
         let (mut cursors, mut paused_cursors) = (VecDeque::new(), VecDeque::new());
         let mut account_count = 0;
         let mut share = 1.0 / self.mempool.origin_works.iter().filter(|work| **work > 0).count() as f64;
@@ -263,9 +271,9 @@ impl<'a> Selection<'a> {
                 continue;
             }
             if let Some(upcoming) = cursors.get(READ_AHEAD_COUNT) {
-                entries[upcoming.slot].transaction.prefetch_envelope();
+                entries.prefetch_value(upcoming.slot);
             }
-            cursors.extend(self.take_turn(cursor).inspect(|cursor| entries.prefetch_value(cursor.slot)));
+            cursors.extend(self.take_turn(cursor));
         }
         account_count
     }
@@ -289,7 +297,7 @@ impl<'a> Selection<'a> {
                 cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
             }
             Offer::Skipped => {}
-            Offer::Blocked => self.blocked_sessions.push(entry.transaction.get_nonce_key()),
+            Offer::Blocked => self.blocked_sessions.push(entry.nonce_key),
             Offer::Postponed => return None,
         }
         Some(Cursor { slot: entry.links.next?, ..cursor })
@@ -301,7 +309,7 @@ impl<'a> Selection<'a> {
     }
 
     fn find_ancestor_expiry(&self, key: NonceKey) -> Option<Timestamp> {
-        find_branch_expiry(self.request.ancestors, self.mempool.hash_nonce(key), key)
+        find_branch_expiry(self.request.ancestors, key)
     }
 
     /// Returns the floor of the client session `key`, if the ancestors or the selected entries have advanced it.
@@ -310,15 +318,16 @@ impl<'a> Selection<'a> {
     }
 
     /// The committed blocks supersede no entry, so only a blocked one needs the replay set.
-    fn compute_status(&self, transaction: &Transaction) -> SessionStatus {
-        let key = transaction.get_nonce_key();
-        if !transaction.is_in_session() {
+    fn compute_status(&self, entry: &Entry) -> SessionStatus {
+        if !entry.is_in_session {
             return self
-                .find_ancestor_expiry(key)
+                .find_ancestor_expiry(entry.nonce_key)
                 .map_or(SessionStatus::Ready, |_| SessionStatus::Superseded);
         }
-        match transaction.compare_with_floor(self.find_branch_floor(key)) {
-            SessionStatus::Blocked if self.mempool.is_released(transaction, self.request.block_time) => {
+        match entry.compare_with_floor(self.find_branch_floor(entry.nonce_key)) {
+            SessionStatus::Blocked
+                if self.mempool.is_released(&entry.transaction, self.request.block_time) =>
+            {
                 SessionStatus::Ready
             }
             status => status,
@@ -327,8 +336,8 @@ impl<'a> Selection<'a> {
 
     /// Returns the skip with which the block could include the blocked `transaction` next.
     fn find_ready_skip(&self, transaction: &Transaction) -> Option<&'a Entry> {
-        self.mempool.find_predecessor(transaction).filter(|Entry { transaction: skip, .. }| {
-            skip.is_skip()
+        self.mempool.find_predecessor(transaction).filter(|skip| {
+            skip.transaction.is_skip()
                 && skip.get_window().contains_time(self.request.block_time)
                 && self.compute_status(skip) == SessionStatus::Ready
         })
@@ -336,12 +345,12 @@ impl<'a> Selection<'a> {
 
     /// If the result is `Selected`, it charges `entry` to the block, with its skip if it needs one.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
-        let (transaction, window) = (&entry.transaction, entry.transaction.get_window());
+        let (transaction, window) = (&entry.transaction, entry.get_window());
         if transaction.is_skip() || !window.contains_time(self.request.block_time) {
             self.skipped_count += usize::from(self.request.block_time < window.valid_from);
             return Offer::Skipped;
         }
-        let skip = match self.compute_status(transaction) {
+        let skip = match self.compute_status(entry) {
             SessionStatus::Ready => None,
             SessionStatus::Superseded => return Offer::Skipped,
             SessionStatus::Blocked => match self.find_ready_skip(transaction) {
@@ -352,8 +361,8 @@ impl<'a> Selection<'a> {
         if !self.charge_entries(skip.into_iter().chain([entry])) {
             return Offer::Postponed;
         }
-        if transaction.is_in_session() {
-            self.floors.insert(transaction.get_nonce_key(), entry.valid_from);
+        if entry.is_in_session {
+            self.floors.insert(entry.nonce_key, entry.valid_from);
         }
         if let Some(skip) = skip {
             self.skips.insert(transaction.get_id(), skip);

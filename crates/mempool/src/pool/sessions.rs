@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use jonquil_types::{Height, MonotonicTime, NonceKey, SessionStatus, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId};
 
-use super::Mempool;
 use super::containers::Slot;
-use super::queues::{Entry, Location};
-use super::replay::convert_expiry_to_floor;
+use super::entry::{Entry, Location, get_id_head};
+use super::{Mempool, PREFETCH_COUNT};
 
 /// An entry leaves the pool once it has been valid, and its session blocked, for this much block time.
 pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +27,7 @@ pub struct Availability {
 }
 
 #[derive(Clone, Copy)]
-struct GapTimer {
+pub(super) struct GapTimer {
     blocked_since: Timestamp,
     deadline: Timestamp,
 }
@@ -52,7 +51,7 @@ impl GapTimers {
         self.deadlines.insert((deadline, key));
     }
 
-    fn take_timer(&mut self, key: NonceKey) -> Option<GapTimer> {
+    pub fn take_timer(&mut self, key: NonceKey) -> Option<GapTimer> {
         if self.timers.is_empty() {
             return None;
         }
@@ -67,11 +66,11 @@ impl GapTimers {
 impl Mempool {
     /// Returns the first entry of `key` above `floor`. `None` also finds the holder of a version 1 nonce.
     pub(super) fn find_next_slot(&self, key: NonceKey, floor: Option<Timestamp>) -> Option<Slot> {
-        self.nonce_index.find_next(key, floor, &self.queues.entries)
+        self.nonce_index.find_next(key, floor)
     }
 
     pub(super) fn find_by_position(&self, key: NonceKey, valid_from: Timestamp) -> Option<Slot> {
-        self.nonce_index.find_exact(key, valid_from, &self.queues.entries)
+        self.nonce_index.find_exact(key, valid_from)
     }
 
     /// Returns the entry at the position that `transaction` names as its predecessor.
@@ -100,11 +99,15 @@ impl Mempool {
 
     /// Call it after each change of the floor of the session `key`, of its first entry, or of the second behind a skip.
     pub(super) fn update_session(&mut self, key: NonceKey, time: Timestamp) {
-        let Some(slot) = self.find_next_slot(key, None) else {
-            self.gap_timers.take_timer(key);
-            return;
-        };
-        let Entry { ref transaction, valid_from, location, .. } = self.queues.entries[slot];
+        match self.find_next_slot(key, None) {
+            Some(slot) => self.update_first_entry(slot, time),
+            None => _ = self.gap_timers.take_timer(key),
+        }
+    }
+
+    /// [`Self::update_session`] for the session whose first entry is at `slot`.
+    pub(super) fn update_first_entry(&mut self, slot: Slot, time: Timestamp) {
+        let Entry { ref transaction, nonce_key: key, valid_from, location, .. } = self.queues.entries[slot];
         if self.is_first_blocked(transaction) {
             return self.gap_timers.set_timer(key, valid_from, time);
         }
@@ -112,6 +115,7 @@ impl Mempool {
         let is_post_dated = transaction.is_skip()
             && self.find_skip_successor(transaction).is_some_and(|it| it.location == Location::PostDated);
         self.gap_timers.take_timer(key);
+        self.queues.entries[slot].after_offset = 0;
         if is_post_dated && location != Location::PostDated {
             let entry = self.take_entry(slot);
             self.store_entry(Entry { location: Location::PostDated, ..entry });
@@ -129,34 +133,25 @@ impl Mempool {
         true
     }
 
-    /// Removes the entries that the record of a committed transaction excludes. A restore does not know its `id`.
-    pub(super) fn remove_excluded(&mut self, key: NonceKey, expiry: Timestamp, id: Option<TransactionId>) {
-        let (mut committed, floor) = (None::<Availability>, convert_expiry_to_floor(expiry));
-        while let Some(slot) = self.find_next_slot(key, None) {
-            let entry = &mut self.queues.entries[slot];
-            if !entry.transaction.is_in_session() {
-                return self.remove_slot(slot);
-            }
-            let status = entry.transaction.compare_with_floor(floor);
-            if status == SessionStatus::Superseded {
-                committed = (Some(entry.transaction.get_id()) == id).then(|| entry.get_availability());
-                self.take_entry(slot);
-                continue;
-            }
-            let timely_predecessor = committed.filter(|it| it.arrived_at <= entry.arrived_at);
-            let height = timely_predecessor.map_or(self.committed_height, |it| it.blocked_height);
-            entry.blocked_height = entry.blocked_height.max(height);
-            if status == SessionStatus::Blocked || entry.transaction.is_skip() {
-                return self.update_session(key, self.replay_set.get_committed_time());
-            }
-            break;
-        }
-        self.gap_timers.take_timer(key);
-    }
-
     /// Covers the committed predecessors of the pending transaction `id`, and not the pending ones.
     pub fn get_availability(&self, id: &TransactionId) -> Option<Availability> {
         self.find_by_id(id).map(|slot| self.queues.entries[slot].get_availability())
+    }
+
+    /// Returns [`Self::get_availability`] for each of `ids`, and overlaps the cache misses. It compares 64 bits of each ID,
+    /// so it reads no transaction, and no rule of validity may depend on it.
+    pub fn list_availabilities(&self, ids: &[TransactionId]) -> Vec<Option<Availability>> {
+        let (mut availabilities, entries) = (Vec::with_capacity(ids.len()), &self.queues.entries);
+        let find_slots = |id| self.find_entry_slots(self.get_prefix(id));
+        for chunk in ids.chunks(PREFETCH_COUNT) {
+            chunk.iter().for_each(|id| self.prefix_index.prefetch_key(self.get_prefix(id)));
+            chunk.iter().filter_map(|id| find_slots(id).next()).for_each(|slot| entries.prefetch_value(slot));
+            availabilities.extend(chunk.iter().map(|id| {
+                let mut candidates = find_slots(id).map(|slot| &entries[slot]);
+                candidates.find(|entry| entry.id_head == get_id_head(id)).map(Entry::get_availability)
+            }));
+        }
+        availabilities
     }
 
     /// Returns the part of [`Self::get_selectable_count`] that is in blocked sessions. It visits those entries.
@@ -167,7 +162,7 @@ impl Mempool {
             iter::successors(self.find_next_slot(*key, None), find_next)
                 .map(|slot| entries[slot].location)
                 .take_while(|location| *location != Location::PostDated)
-                .filter(|location| matches!(location, Location::Deferred(_) | Location::Queue))
+                .filter(|location| location.is_selectable())
                 .count()
         };
         self.gap_timers.timers.keys().map(count_session).sum()

@@ -5,8 +5,8 @@ use jonquil_types::{
     VerifiedTransaction,
 };
 
+use super::entry::{Acceptance, Location, SortKey};
 use super::insertion::Requirements;
-use super::queues::{Acceptance, Location, SortKey};
 use super::sessions::GAP_TIMEOUT;
 use super::{AdmissionError, FundingList, Inserted, Mempool};
 
@@ -27,6 +27,11 @@ impl Mempool {
         let (mut results, mut skip) = (Vec::with_capacity(transactions.len()), None::<VerifiedTransaction>);
         self.visit_prefetched(transactions, true, |mempool, transaction| {
             let index = results.len();
+            if let Some((fees, upcoming)) =
+                mempool.fees.as_ref().zip(funding.and_then(|it| it.items.get(index + 2)))
+            {
+                fees.prefetch_payer(upcoming);
+            }
             if transaction.is_skip() {
                 skip = Some(transaction);
                 return results.push(Err(AdmissionError::SkipWithoutSuccessor));

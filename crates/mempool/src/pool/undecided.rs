@@ -1,17 +1,19 @@
-//! Takes the transactions of undecided blocks out of an upcoming proposer's queues, so that its selection does not
-//! pass over them. Selection still skips whatever is left, so its validity does not depend on this.
+//! Withdraws the transactions of undecided blocks from an upcoming proposer's selectable ones, so that its selection does
+//! not pass over them. Selection still skips whatever is left, so its validity does not depend on this.
 
 use std::sync::Arc;
 
 use jonquil_types::Block;
 
-use super::Mempool;
+use super::block_records::BlockRecords;
+use super::commit::take_records;
 use super::containers::Slot;
-use super::queues::Location;
+use super::entry::{Entry, Location};
+use super::{CheckedBlock, Mempool, PREFETCH_COUNT};
 
 pub(super) struct UndecidedBlock {
-    block: Arc<Block>,
-    /// How many transactions of `block` have been looked up.
+    block: CheckedBlock,
+    /// How many records of `block` have been looked up.
     visited_count: usize,
     /// The entries that moved to `Location::Included`. Some may have left the pool since.
     slots: Vec<Slot>,
@@ -19,42 +21,52 @@ pub(super) struct UndecidedBlock {
 
 impl Mempool {
     /// Notes a valid block that is likely to commit. It replaces an earlier one of its height.
-    pub fn record_undecided(&mut self, block: Arc<Block>) {
-        self.forget_undecided(|other| other.get_height() == block.get_height());
-        self.undecided.push(UndecidedBlock { block, visited_count: 0, slots: Vec::new() });
+    pub fn record_undecided(&mut self, block: &CheckedBlock) {
+        self.forget_undecided(|other| other.height == block.height);
+        self.undecided.push(UndecidedBlock { block: block.clone(), visited_count: 0, slots: Vec::new() });
     }
 
-    /// Shortens the next [`Self::select_transactions`] by work on at most `max_count` transactions.
+    /// Shortens the next [`Self::select_transactions`] by work on `max_count` transactions, and on the others of their
+    /// client sessions.
     pub fn prepare_selection(&mut self, mut max_count: usize) {
+        let mut slots = Vec::new();
         for index in 0..self.undecided.len() {
-            let UndecidedBlock { ref block, visited_count: start, .. } = self.undecided[index];
-            let count = max_count.min(block.get_transactions().len() - start);
-            if count > 0 {
-                let block = block.clone();
-                let transactions = &block.get_transactions()[start..start + count];
-                self.visit_with_prefetched_holders(transactions, |mempool, transaction| {
-                    if let Some(slot) =
-                        mempool.find_by_id(&transaction.get_id()).or_else(|| mempool.find_holder(transaction))
-                        && mempool.withdraw_slot(slot)
-                    {
-                        mempool.undecided[index].slots.push(slot);
-                    }
-                });
-                self.undecided[index].visited_count += count;
-                max_count -= count;
+            let UndecidedBlock { ref block, visited_count, .. } = self.undecided[index];
+            if visited_count == block.records.as_slice().len() {
+                continue;
             }
+            let (all_records, time) = (block.records.clone(), block.time);
+            let records = take_records(&all_records.as_slice()[visited_count..], &mut max_count);
+            self.undecided[index].visited_count += records.len();
+            for chunk in records.chunks(PREFETCH_COUNT) {
+                chunk.iter().for_each(|record| self.nonce_index.prefetch_key(record.key));
+                chunk.iter().for_each(|record| self.nonce_index.prefetch_session(record.key));
+                for record in chunk {
+                    let count = record.transaction_count as usize;
+                    self.nonce_index.list_superseded(record.key, record.floor, count, &mut slots);
+                }
+            }
+            for chunk in slots.chunks(PREFETCH_COUNT) {
+                chunk.iter().for_each(|slot| self.queues.entries.prefetch_value(*slot));
+                for &slot in chunk {
+                    // An entry that the block only supersedes can expire before its commit.
+                    if time < self.queues.entries[slot].expires_at && self.withdraw_slot(slot) {
+                        self.undecided[index].slots.push(slot);
+                    }
+                }
+            }
+            slots.clear();
         }
-        self.enqueue_deferred(max_count);
+        self.enqueue_backlog(max_count);
     }
 
     /// Moves a selectable entry to `Location::Included`, and returns whether it did.
     fn withdraw_slot(&mut self, slot: Slot) -> bool {
-        let transaction = self.get_slot_transaction(slot);
-        match self.queues.entries[slot].location {
+        let Entry { ref transaction, location, expires_at, .. } = self.queues.entries[slot];
+        match location {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => {
-                let (size, expires_at) = (transaction.get_size(), transaction.get_window().expires_at);
-                self.queues.dequeue_entry(slot, self.quota.get_weight(size));
+                self.queues.dequeue_entry(slot, self.quota.get_weight(transaction.get_size()));
                 self.expiry_index.remove_slot(expires_at, slot);
             }
             Location::PostDated | Location::Suspended | Location::Included => return false,
@@ -63,14 +75,16 @@ impl Mempool {
         true
     }
 
-    /// Forgets the blocks up to the height of `committed`. The removal of its nonces handles its own entries.
-    pub(super) fn forget_decided(&mut self, committed: &Block) {
-        self.undecided.retain(|item| item.block.get_id() != committed.get_id());
-        self.forget_undecided(|block| block.get_height() <= committed.get_height());
+    /// Forgets the blocks up to the height of `committed`, and returns its records if it was one of them. The removal of
+    /// its nonces handles its own entries.
+    pub(super) fn forget_decided(&mut self, committed: &Block) -> Option<Arc<BlockRecords>> {
+        let decided = self.undecided.extract_if(.., |item| item.block.id == committed.get_id()).last();
+        self.forget_undecided(|block| block.height <= committed.get_height());
+        decided.map(|item| item.block.records)
     }
 
     /// Makes the transactions of the blocks for which `is_lost` holds selectable again.
-    pub(super) fn forget_undecided(&mut self, is_lost: impl Fn(&Block) -> bool) {
+    pub(super) fn forget_undecided(&mut self, is_lost: impl Fn(&CheckedBlock) -> bool) {
         let lost = self.undecided.extract_if(.., |item| is_lost(&item.block));
         let (mut slots, entries) = (Vec::from_iter(lost.flat_map(|item| item.slots)), &self.queues.entries);
         slots.retain(|slot| {

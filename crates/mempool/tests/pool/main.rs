@@ -258,7 +258,7 @@ fn unfinished_commit_is_invisible_except_in_the_counts() {
     assert_eq!(fixture.mempool.get_selectable_count(), 100);
 
     let committed: Vec<_> = transactions[..70].iter().map(|item| Transaction::clone(item)).collect();
-    fixture.mempool.begin_commit(build_block(200, committed.clone()).into());
+    fixture.mempool.begin_commit(build_block(200, committed.clone()));
     fixture.mempool.remove_committed(40);
     assert_eq!(fixture.mempool.get_selectable_count(), 60);
     assert_eq!(fixture.try_insert(&transactions[69], 1), Err(AdmissionError::NonceUsed));

@@ -133,7 +133,7 @@ impl Simulation {
             verdict.as_ref().err()
         );
         if let Ok(checked) = verdict {
-            self.fixture.mempool.record_undecided(block.clone());
+            self.fixture.mempool.record_undecided(&checked);
             self.fixture.mempool.prepare_selection(self.random.random_range(0..8));
             self.undecided.push((block, checked));
         }

@@ -57,7 +57,7 @@ fn undecided_block_advances_the_floor_of_its_branch_and_evicts_nothing() {
     transactions.iter().for_each(|item| fixture.insert_new(item));
     let undecided = build_block(10, strip_verification([&sign_at_position(None, 1, SKIP)]));
     let checked = fixture.mempool.check_descendant(&undecided, &[]).unwrap();
-    fixture.mempool.record_undecided(undecided.into());
+    fixture.mempool.record_undecided(&checked);
     fixture.mempool.prepare_selection(9);
     let request = SelectionRequest { ancestors: &[&checked], ..build_request(20, 9) };
     assert_eq!(

@@ -39,7 +39,7 @@ fn selection_has_exactly_the_pending_transactions_that_its_branch_lacks() {
             let block = Arc::new(Block::new(position, Default::default(), expected));
             branch.push_back((block.clone(), mempool.check_descendant(&block, &ancestors).unwrap()));
             if rng.random_ratio(3, 4) {
-                mempool.record_undecided(block);
+                mempool.record_undecided(&branch.back().unwrap().1);
             }
             while let Some((block, _)) = branch.pop_front_if(|_| rng.random_ratio(1, 3)) {
                 mempool.commit_block(&block);

@@ -365,11 +365,8 @@ fn saturation_lasts_while_undecided_blocks_fill_the_window() {
     fixture.run_jobs();
     (0..2).for_each(|_| fixture.commit_block(&[]));
     let position = BlockPosition { height: Height(3), ..Default::default() };
-    fixture.ingress.mempool.record_undecided(Arc::new(Block::new(
-        position,
-        BlockMetadata::default(),
-        gossip,
-    )));
+    let block = Block::new(position, BlockMetadata::default(), gossip);
+    fixture.ingress.mempool.record_undecided(&fixture.ingress.mempool.check_descendant(&block, &[]).unwrap());
     fixture.advance_time(Duration::from_secs(1));
     let transactions = sign_payloads(0, 0..100, b"");
     fixture.submit_transactions(&transactions);
@@ -386,11 +383,8 @@ fn transactions_of_an_undecided_block_still_fill_the_window() {
     fixture.deliver_transactions(1, &gossip);
     fixture.run_jobs();
     let position = BlockPosition { height: Height(1), ..Default::default() };
-    fixture.ingress.mempool.record_undecided(Arc::new(Block::new(
-        position,
-        BlockMetadata::default(),
-        gossip,
-    )));
+    let block = Block::new(position, BlockMetadata::default(), gossip);
+    fixture.ingress.mempool.record_undecided(&fixture.ingress.mempool.check_descendant(&block, &[]).unwrap());
     fixture.run_jobs();
     assert_eq!(fixture.ingress.mempool.get_selectable_count(), 0);
     let transactions = sign_payloads(0, 0..100, b"");

@@ -12,7 +12,7 @@ use foldhash::quality::FixedState;
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
 use crate::pool::containers::{Arena, Slot};
-use crate::pool::queues::Entry;
+use crate::pool::entry::Entry;
 
 /// Each transaction that stays pending for this long is audited. A node has by then seen a certificate for the
 /// height at which the origin admitted it.

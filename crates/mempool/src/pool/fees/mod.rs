@@ -19,7 +19,7 @@ pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
 use super::Mempool;
 use super::containers::Slot;
-use super::queues::{Entry, Location};
+use super::entry::{Entry, Location};
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
@@ -73,6 +73,10 @@ pub(super) struct FeeState {
 impl FeeState {
     pub fn reserve_fee(&mut self, funding: &Funding, location: Location) -> Option<Reservation> {
         self.reservations.reserve_fee(funding, location == Location::PostDated)
+    }
+
+    pub fn prefetch_payer(&self, funding: &Funding) {
+        self.reservations.prefetch_payer(funding);
     }
 
     pub fn release_reservation(&mut self, reservation: Reservation) {

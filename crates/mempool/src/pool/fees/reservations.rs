@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 
 use jonquil_types::{Address, Funding, Height};
 
+use crate::pool::PREFETCH_COUNT;
 use crate::pool::containers::{SumKey, SumTable};
 
 /// An amount of one payer's balance, or the claim on one removal.
@@ -41,6 +42,10 @@ impl Reservations {
 
     pub fn set_fee(&mut self, fee: u64) {
         self.fee = fee;
+    }
+
+    pub fn prefetch_payer(&self, funding: &Funding) {
+        self.sums.prefetch_key(self.sums.hash_key((funding.payer, false)));
     }
 
     /// Returns `None` if the payer cannot pay the fee, and the transaction has no unclaimed removal.
@@ -100,6 +105,7 @@ impl Reservations {
     /// Call it before [`Self::reserve_fee`] with balances that were read at `state_height`.
     pub fn release_settled(&mut self, state_height: Height) {
         while let Some((_, reservation)) = self.settled.pop_front_if(|item| item.0 <= state_height) {
+            self.settled.get(PREFETCH_COUNT).inspect(|(_, upcoming)| self.sums.prefetch_key(upcoming.key));
             self.release_reservation(reservation);
         }
     }

@@ -1,0 +1,105 @@
+//! One pending transaction. It has a copy of each field that selection and removal read, because another thread has
+//! allocated the transaction, and entries are adjacent in order of arrival.
+
+use jonquil_types::{
+    Height, MonotonicTime, NonceKey, Priority, SessionStatus, Timestamp, TransactionId, ValidatorIndex,
+    ValidityWindow, VerifiedTransaction,
+};
+
+use super::fees::Reservation;
+use super::queues::QueueLinks;
+use super::sessions::Availability;
+
+/// Orders the transactions of one signer: by `valid_from`, and then by arrival.
+pub type SortKey = (Timestamp, u64);
+
+/// A keyed hash of a signer. Signers that share one only share their turns and their order.
+pub type SignerHash = u64;
+
+/// The structure through which selection reaches an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Location {
+    /// This position of the `DeferredList`.
+    Deferred(u32),
+    /// The queue of its signer.
+    Queue,
+    /// The `PostDatedSet`, which the entry leaves only with the pool.
+    PostDated,
+    /// No structure, because the fee of the entry is in doubt, or it is being moved. It still serves reconstruction.
+    Suspended,
+    /// No structure, not even the expiry index, because an undecided block has the entry's nonce or position.
+    Included,
+}
+
+/// Whether this validator's own gossip has the entry before its signer's later transactions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Acceptance {
+    /// Only another origin has admitted it.
+    Gossip,
+    /// A client has resent it to this validator, which publishes a copy before the signer's next transaction.
+    Resend,
+    Local,
+}
+
+pub struct Entry {
+    pub transaction: VerifiedTransaction,
+    /// As in [`get_id_head`].
+    pub id_head: u64,
+    pub signer_hash: SignerHash,
+    pub nonce_key: NonceKey,
+    pub is_in_session: bool,
+    pub valid_from: Timestamp,
+    pub expires_at: Timestamp,
+    /// Microseconds from `after` to `valid_from`. It is 0 once the committed floor is known to have reached `after`.
+    pub after_offset: u32,
+    pub priority: Priority,
+    pub cost: u32,
+    pub origin: ValidatorIndex,
+    pub acceptance: Acceptance,
+    pub arrived_at: MonotonicTime,
+    /// Position in the order of arrival.
+    pub arrival_index: u64,
+    /// As in [`Availability`].
+    pub blocked_height: Height,
+    /// How often a client's resend has made this validator gossip the entry again.
+    pub republication_count: u8,
+    pub location: Location,
+    /// Set once the funding of the transaction has been read and found sufficient.
+    pub reservation: Option<Reservation>,
+    pub links: QueueLinks,
+}
+
+/// Returns the first 64 bits of `id`. The low 32 are its prefix.
+pub fn get_id_head(id: &TransactionId) -> u64 {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
+}
+
+impl Location {
+    /// Whether the round robin of a selection reaches the entry.
+    pub fn is_selectable(self) -> bool {
+        matches!(self, Self::Deferred(_) | Self::Queue)
+    }
+}
+
+impl Entry {
+    pub fn get_work(&self) -> u64 {
+        super::compute_base_work(&self.transaction) + u64::from(self.cost)
+    }
+
+    pub fn get_availability(&self) -> Availability {
+        Availability { arrived_at: self.arrived_at, blocked_height: self.blocked_height }
+    }
+
+    pub fn get_sort_key(&self) -> SortKey {
+        (self.valid_from, self.arrival_index)
+    }
+
+    pub fn get_window(&self) -> ValidityWindow {
+        ValidityWindow { valid_from: self.valid_from, expires_at: self.expires_at }
+    }
+
+    /// Applies the session rule. `floor` is `None`, or at least the committed floor.
+    pub fn compare_with_floor(&self, floor: Option<Timestamp>) -> SessionStatus {
+        SessionStatus::from_floor(floor, self.valid_from, self.after_offset)
+    }
+}
