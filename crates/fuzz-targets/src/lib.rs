@@ -4,6 +4,7 @@
 mod changes;
 mod client;
 mod cluster;
+mod datagram;
 mod disk;
 mod edit;
 mod engine;
@@ -35,6 +36,7 @@ macro_rules! define_targets {
 
 define_targets! {
     framing: wire::{run_framing, build_framing_seeds},
+    datagram: datagram::{run_link, build_link_seeds},
     transaction: wire::{run_transaction, build_transaction_seeds},
     signature: signature::{run_signatures, build_signature_seeds},
     message: wire::{run_message, build_message_seeds},

@@ -84,15 +84,17 @@ impl Reachability {
 
     /// Returns whether the link has just fallen back.
     pub(super) fn advance_state(&mut self, timeout: Duration, now: Instant) -> bool {
-        if self.get_deadline(timeout).is_none_or(|deadline| now < deadline) {
-            return false;
+        let is_due =
+            |reachability: &Self| reachability.get_deadline(timeout).is_some_and(|deadline| deadline <= now);
+        if let State::Reachable { unanswered_since: Some(unanswered_since) } = self.state
+            && is_due(self)
+        {
+            self.state = State::Suspect { unanswered_since };
         }
-        self.state = match self.state {
-            State::Reachable { unanswered_since: Some(unanswered_since) } => {
-                State::Suspect { unanswered_since }
-            }
-            _ => Self::new(now).state,
-        };
-        self.is_unreachable()
+        let falls_back = is_due(self);
+        if falls_back {
+            self.state = Self::new(now).state;
+        }
+        falls_back
     }
 }
