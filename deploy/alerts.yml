@@ -59,6 +59,12 @@ groups:
         annotations:
           summary: The node lacks old blocks or receipts, and no peer supplies them.
           runbook: docs/operations.md#missing-blocks
+      - alert: DatagramFallback
+        expr: jonquil_link_transport{transport="fallback"} == 1
+        for: 10m
+        annotations:
+          summary: UDP is blocked between this validator and a peer of another region.
+          runbook: docs/operations.md#datagram-fallback
       - alert: SlowVoteLog
         expr: histogram_quantile(0.99, rate(jonquil_fsync_seconds_bucket{file="votes"}[5m])) > 0.05
         for: 5m

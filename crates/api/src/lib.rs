@@ -45,6 +45,7 @@ pub mod methods {
     pub const GET_BLOCK_PROOF: &str = "getBlockProof";
     pub const GET_STATUS: &str = "getStatus";
     pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
+    pub const GET_LINKS: &str = "getLinks";
     pub const GET_EVIDENCE: &str = "getEvidence";
     pub const GET_VALIDATOR_CHANGES: &str = "getValidatorChanges";
     pub const SEND_VALIDATOR_CHANGE: &str = "sendValidatorChange";

@@ -1,5 +1,6 @@
 //! The `status` command. It fails unless at least one endpoint answers for this chain.
 
+mod links;
 mod watch;
 
 use std::time::Duration;
@@ -18,6 +19,9 @@ const MIN_WATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Args)]
 pub struct StatusArguments {
+    /// List each validator's links to the others: transport, round trip, loss and recovered messages
+    #[arg(long, conflicts_with = "watch")]
+    links: bool,
     /// Follow the chain: height, round, proposer, commit gap, tx/s and stalls, one line per interval
     #[arg(long)]
     watch: bool,
@@ -60,6 +64,9 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
     let session = Session::new(options)?;
     if arguments.watch {
         return watch::watch_chain(&session, &arguments).await;
+    }
+    if arguments.links {
+        return links::print_links(&session, options).await;
     }
     let requests =
         (0..options.endpoints.len()).map(|index| fetch_status(session.client.with_endpoint_order(&[index])));

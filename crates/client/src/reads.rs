@@ -11,7 +11,7 @@ use jonquil_exchange::{
     CancelDeadlineQuery, MAX_QUERY_LIMIT, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery,
     OrderId, Query, TradeKeys, TradeKeysQuery,
 };
-use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
+use jonquil_types::{Address, BlockTimeline, Evidence, Height, LinkStatus, Timestamp, TransactionId};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
@@ -269,6 +269,11 @@ impl Client {
     /// Not verified: what the first node that answers says about itself.
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         self.try_endpoints(methods::GET_STATUS, [(); 0], |status| Ok(Some(status))).await
+    }
+
+    /// Not verified: the links of the first node that answers to the other validators.
+    pub async fn get_links(&self) -> Result<Vec<LinkStatus>, ClientError> {
+        self.try_endpoints(methods::GET_LINKS, [(); 0], |links| Ok(Some(links))).await
     }
 
     /// Not verified: the timelines that the first node that answers still has, from `from_height` on.

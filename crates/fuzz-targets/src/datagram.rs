@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_network::datagram::{KEY_MATERIAL_BYTES, Link, PacketKey};
+use jonquil_network::datagram::{DecodingPool, KEY_MATERIAL_BYTES, Link, PacketKey};
 use jonquil_types::encode_value;
 
 use crate::edit::{encode_records, iter_records};
@@ -34,7 +34,7 @@ enum Step {
 pub fn run_link(input: &[u8]) -> bool {
     let build_key = |byte| PacketKey::new(&[byte; KEY_MATERIAL_BYTES]);
     let (peer_key, mut now) = (build_key(1), Instant::now());
-    let mut link = Link::new(build_key(0), build_key(1), 4, now);
+    let mut link = Link::new(build_key(0), build_key(1), DecodingPool::new(now).create_budget(4, now), now);
     let (mut received_bytes, mut delivered_bytes) = (0, 0);
     for step in iter_records(input) {
         match step {
@@ -70,7 +70,7 @@ pub fn run_link(input: &[u8]) -> bool {
 
 pub fn build_link_seeds() -> Vec<Vec<u8>> {
     let build_seed = |(frame_bytes, data_bytes, indexes): (u32, u16, [u16; 3])| {
-        let acknowledgement = encode_value(&(2u8, 0u64, 0u32, 2u64, 0u64, vec![(0u64, 1u64)]));
+        let acknowledgement = encode_value(&(2u8, 0u64, 0u32, 2u64, 0u64, 0u8, vec![(0u64, 1u64)]));
         let steps = [
             Step::StartBarrier,
             Step::AdvanceTime { milliseconds: 50 },

@@ -72,6 +72,10 @@ impl Connection {
         })
     }
 
+    pub(crate) fn is_dialer(&self) -> bool {
+        matches!(self.tls, rustls::Connection::Client(_))
+    }
+
     pub(crate) fn has_unread_input(&self) -> bool {
         self.is_readable || self.datagrams.as_ref().is_some_and(DatagramPath::is_readable)
     }

@@ -31,7 +31,7 @@ const SAMPLE_PASS_COUNT: usize = 10;
 /// nothing else. It is constant, because the receiver's `peer_timeout` may differ from the sender's.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1333);
 /// Keeps an idle bulk connection in the tables of firewalls and NATs. Unlike a TCP keepalive, it is retransmitted
-/// for the whole of `TCP_USER_TIMEOUT`.
+/// for the whole of `TCP_USER_TIMEOUT`. Only the dialer sends it, since its acknowledgement covers the other direction.
 const BULK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// With more peers, those intervals and `peer_timeout` grow in proportion, which bounds the rate of heartbeats.
 const MAX_UNSCALED_PEER_COUNT: f64 = 100.0;
@@ -413,7 +413,9 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         if is_consensus && is_silent && !connection.is_readable {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
-        } else if now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale) {
+        } else if (is_consensus || connection.is_dialer())
+            && now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale)
+        {
             self.queue_frame(index, Bytes::new(), now, |_| None);
         }
     }

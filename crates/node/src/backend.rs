@@ -7,13 +7,14 @@ use jonquil_engine::{Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_follower::ReadBarrier;
+use jonquil_network::NetworkCounters;
 use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
 use jonquil_state::{BlockProof, State};
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EncodedCommit, EngineStatus, Evidence, ExecutionOutput,
-    Height, NodePhase, PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
+    Height, LinkStatus, NodePhase, PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use jonquil_workers::{BlockProver, SharedState, Workers};
 use parking_lot::RwLock;
@@ -46,8 +47,8 @@ pub(crate) struct NodeBackend {
     evidence: EvidenceStore,
     verifier: Arc<Verifier>,
     pub(crate) read_barrier: Arc<ReadBarrier>,
-    /// The key and the engine's input queue; `None` on a follower.
-    validator_port: Option<(PublicKey, Arc<Inbox>)>,
+    /// The key, the engine's input queue and the counters of the mesh; `None` on a follower.
+    validator_port: Option<(PublicKey, Arc<Inbox>, Arc<NetworkCounters>)>,
 }
 
 impl NodeBackend {
@@ -58,7 +59,7 @@ impl NodeBackend {
         read_barrier: Arc<ReadBarrier>,
         admission: Arc<dyn SubmissionSink>,
         add_counters: CounterSource,
-        validator_port: Option<(PublicKey, Arc<Inbox>)>,
+        validator_port: Option<(PublicKey, Arc<Inbox>, Arc<NetworkCounters>)>,
     ) -> Arc<Self> {
         Arc::new(Self {
             admission,
@@ -126,6 +127,10 @@ impl Backend for NodeBackend {
         self.read_barrier.request_height()
     }
 
+    fn list_links(&self) -> Vec<LinkStatus> {
+        self.validator_port.as_ref().map(|(.., counters)| counters.list_links()).unwrap_or_default()
+    }
+
     fn get_status(&self) -> EngineStatus {
         let mut status = self.status.read().get_status(self.committed_state.get_height());
         if let Some(metrics) = read_state_metrics(&self.committed_state.read_committed().state) {
@@ -190,7 +195,7 @@ impl Backend for NodeBackend {
     }
 
     fn submit_validator_change(&self, signed: Arc<SignedChange>) {
-        if let Some((_, inbox)) = &self.validator_port {
+        if let Some((_, inbox, _)) = &self.validator_port {
             inbox.push_event(Event::SubmitChange(signed));
         }
     }

@@ -105,7 +105,8 @@ impl NodeBase {
             add_counters(counters);
             feed_server.add_counters(counters);
         });
-        let validator_port = validator.as_ref().map(|role| (role.public_key, role.inbox.clone()));
+        let validator_port =
+            validator.as_ref().map(|role| (role.public_key, role.inbox.clone(), role.network.get_counters()));
         let backend = NodeBackend::new(
             workers,
             self.verifier.clone(),
@@ -120,6 +121,9 @@ impl NodeBase {
         let (runtime, rpc_server) = start_rpc_server(home, validator_index, region, backend)?;
         runtime.spawn(read_barrier.run_rounds(self.verifier.clone(), validator.is_some(), send_read_probe));
         let (feed, monitor) = (rpc_server.get_feed(), self.monitoring.monitor.clone());
+        if let Some(role) = &validator {
+            self.monitoring.monitor.attach_mesh(role.network.get_counters());
+        }
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };
         let mut node = Node {
             close_queues,

@@ -10,7 +10,8 @@ use jonquil_state::{BlockProof, State};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EncodedCommit, EngineStatus, Evidence, ExecutionOutput, Height,
-    NodePhase, PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
+    LinkStatus, NodePhase, PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory,
+    ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -55,6 +56,11 @@ pub trait Backend: Send + Sync + 'static {
     fn start_read_barrier(&self) -> oneshot::Receiver<Height>;
 
     fn get_status(&self) -> EngineStatus;
+
+    /// Returns the links to the other validators. A follower has none.
+    fn list_links(&self) -> Vec<LinkStatus> {
+        Vec::new()
+    }
 
     /// Returns the lowest height from which the block log has every block up to its last.
     fn get_earliest_height(&self) -> Height;

@@ -196,6 +196,9 @@ fn build_table() -> RouteTable {
     table.add_method(GET_BLOCK_PROOF, |service, parameters, _| {
         block_proofs::get_block_proof(service, parameters)
     });
+    table.add_method(GET_LINKS, async |service, NoParameters {}, _| {
+        Ok::<_, RpcError>(service.telemetry.list_links())
+    });
     table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
         Ok::<_, RpcError>(service.telemetry.get_block_timelines(&parameters))
     });

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use jonquil_api::{Encoded, EvidenceResult, GetBlockTimelinesParameters, NodeStatus, RpcError};
-use jonquil_types::{BlockTimeline, ChainId, Counters, Evidence, SignedVote, Timestamp, Vote};
+use jonquil_types::{BlockTimeline, ChainId, Counters, Evidence, LinkStatus, SignedVote, Timestamp, Vote};
 use parking_lot::Mutex;
 
 use crate::blocks::{BlockStore, report_disk_error};
@@ -49,6 +49,10 @@ impl Telemetry {
             cpu_seconds,
             peak_rss_bytes,
         }
+    }
+
+    pub fn list_links(&self) -> Vec<LinkStatus> {
+        self.backend.list_links()
     }
 
     pub fn record_timeline(&self, timeline: BlockTimeline) {

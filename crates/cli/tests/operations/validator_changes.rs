@@ -67,6 +67,18 @@ fn set_changes_under_load_without_a_halt() {
     wait_for_vote(&added, &set);
     let status = workspace.run_json(&format!("status {added_endpoint}"));
     assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
+    let validators = &set["validators"].as_array().unwrap()[..4];
+    wait_until("the added validator uses datagrams between regions, and TCP inside its own", || {
+        let output = workspace.run_command(&format!("status --links {added_endpoint}"));
+        let table = String::from_utf8(output.stdout).unwrap();
+        let rows =
+            table.lines().skip(1).map(|row| row.split_whitespace().skip(1).take(3).collect::<Vec<_>>());
+        rows.filter(|row| !row.is_empty()).eq(validators.iter().map(|peer| {
+            let transport =
+                if peer["region"] == set["validators"][4]["region"] { "tcp" } else { "datagrams" };
+            vec![peer["name"].as_str().unwrap(), peer["region"].as_str().unwrap(), transport]
+        }))
+    });
 
     // Validator 2 is down for this change, and the chain then needs it for the next.
     localnet.kill_node(2).unwrap();

@@ -4,10 +4,9 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use jonquil_types::TokenBucket;
-
+use super::DecodingBudget;
 use super::packet::{MAX_PACKET_BYTES, SHARD_OVERHEAD_BYTES, ShardPosition};
 
 /// Twice the largest gossip batch. Larger frames use TCP.
@@ -18,11 +17,6 @@ pub(super) const MAX_BURST_LENGTH: usize = 8;
 /// Limits of one link's incomplete frames. The frame with the lowest number is dropped, and later arrives over TCP.
 pub(super) const MAX_INCOMPLETE_BYTES: usize = 1 << 20;
 const MAX_INCOMPLETE_FRAMES: usize = 64;
-/// An estimate of the CPU time of one decoding, which hardly depends on the size of the frame.
-const DECODING_COST: Duration = Duration::from_micros(500);
-/// The peers share this fraction of a thread equally for decoding. A frame beyond that arrives over TCP.
-const DECODING_CORE_FRACTION: f64 = 0.25;
-pub(super) const DECODING_BURST_COUNT: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Layout {
@@ -35,8 +29,7 @@ pub(super) struct Layout {
 pub(super) struct Reassembler {
     frames: BTreeMap<u64, IncompleteFrame>,
     incomplete_bytes: usize,
-    decoding_interval: Duration,
-    decoding_tokens: TokenBucket<Instant>,
+    decoding_budget: DecodingBudget,
 }
 
 struct IncompleteFrame {
@@ -85,13 +78,8 @@ impl Layout {
 }
 
 impl Reassembler {
-    pub(super) fn new(peer_count: usize, now: Instant) -> Self {
-        Self {
-            frames: BTreeMap::new(),
-            incomplete_bytes: 0,
-            decoding_interval: DECODING_COST.mul_f64(peer_count as f64 / DECODING_CORE_FRACTION),
-            decoding_tokens: TokenBucket::new(now),
-        }
+    pub(super) fn new(decoding_budget: DecodingBudget) -> Self {
+        Self { frames: BTreeMap::new(), incomplete_bytes: 0, decoding_budget }
     }
 
     pub(super) fn get_incomplete_bytes(&self) -> usize {
@@ -125,7 +113,7 @@ impl Reassembler {
         if frame.shards.len() >= layout.data_count {
             let received_parity_count = frame.shards.range(layout.data_count..).count();
             let needs_decoding = frame.shards.len() - received_parity_count < layout.data_count;
-            if !needs_decoding || self.take_decoding_token(now) {
+            if !needs_decoding || self.decoding_budget.take_token(now) {
                 return self.remove_frame(position.frame_number)?.assemble_frame(needs_decoding);
             }
         }
@@ -133,14 +121,6 @@ impl Reassembler {
             self.discard_frame(*self.frames.first_key_value()?.0);
         }
         None
-    }
-
-    fn take_decoding_token(&mut self, now: Instant) -> bool {
-        let has_token = self.decoding_tokens.get_debt(now) < self.decoding_interval * DECODING_BURST_COUNT;
-        if has_token {
-            self.decoding_tokens.add_cost(self.decoding_interval, now);
-        }
-        has_token
     }
 
     pub(super) fn discard_frame(&mut self, frame_number: u64) {

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use jonquil_types::TokenBucket;
 
-use super::coding::MAX_BURST_LENGTH;
 use super::packet::MAX_PACKET_BYTES;
 
 /// A receiver acknowledges this long after the first unacknowledged packet.
@@ -81,7 +80,7 @@ impl CongestionController {
         smoothed + ACKNOWLEDGEMENT_DELAY + (4 * deviation).max(MIN_TIMEOUT_MARGIN)
     }
 
-    /// Returns the most packets that one recent acknowledgement has reported as lost.
+    /// Returns the most consecutive packets that were lost recently.
     pub(super) fn get_burst_length(&self) -> usize {
         self.periods[0].max_burst_length.max(self.periods[1].max_burst_length)
     }
@@ -117,6 +116,10 @@ impl CongestionController {
         self.periods[0].min_round_trip = self.periods[0].min_round_trip.min(sample);
     }
 
+    pub(super) fn record_burst(&mut self, burst_length: usize) {
+        self.periods[0].max_burst_length = self.periods[0].max_burst_length.max(burst_length);
+    }
+
     /// Takes the fate of `packet_count` further packets, of which the last was sent at `sent_at`.
     pub(super) fn record_delivery(
         &mut self,
@@ -125,8 +128,6 @@ impl CongestionController {
         sent_at: Instant,
         now: Instant,
     ) {
-        let burst_length = (lost_count as usize).min(MAX_BURST_LENGTH);
-        self.periods[0].max_burst_length = self.periods[0].max_burst_length.max(burst_length);
         // These packets do not show the effect of the last reduction yet.
         if sent_at <= self.window_reduced_at {
             return;

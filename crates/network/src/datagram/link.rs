@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::DecodingBudget;
 use super::coding::{Layout, Reassembler};
 use super::congestion::{ACKNOWLEDGEMENT_DELAY, CongestionController};
 use super::number_set::NumberSet;
@@ -79,6 +80,8 @@ pub struct Link {
 
     received_packets: NumberSet<MAX_PACKET_RANGES>,
     received_packet_count: u64,
+    /// The most consecutive packet numbers that were skipped since the last acknowledgement.
+    longest_gap: u64,
     delivered_frames: NumberSet<MAX_FRAME_RANGES>,
     reassembler: Reassembler,
     /// The highest timestamp of the peer, and its arrival time.
@@ -87,8 +90,12 @@ pub struct Link {
 }
 
 impl Link {
-    /// `peer_count` links share the CPU time for decoding.
-    pub fn new(send_key: PacketKey, receive_key: PacketKey, peer_count: usize, now: Instant) -> Self {
+    pub fn new(
+        send_key: PacketKey,
+        receive_key: PacketKey,
+        decoding_budget: DecodingBudget,
+        now: Instant,
+    ) -> Self {
         Self {
             send_key,
             receive_key,
@@ -108,8 +115,9 @@ impl Link {
             last_acknowledged_send_time: None,
             received_packets: NumberSet::default(),
             received_packet_count: 0,
+            longest_gap: 0,
             delivered_frames: NumberSet::default(),
-            reassembler: Reassembler::new(peer_count, now),
+            reassembler: Reassembler::new(decoding_budget),
             newest_timestamp: (0, now),
             acknowledgement_due_at: None,
         }
@@ -222,11 +230,12 @@ impl Link {
     /// Returns `None` for a forged, malformed or repeated packet.
     pub fn handle_packet(&mut self, packet: &mut [u8], received_at: Instant) -> Option<Reception> {
         let (packet_number, header, data) = self.receive_key.open_packet(packet)?;
-        let is_newest = packet_number >= self.received_packets.get_end();
+        let gap = packet_number.checked_sub(self.received_packets.get_end());
         if !self.received_packets.insert_number(packet_number) {
             return None;
         }
         self.received_packet_count += 1;
+        self.longest_gap = self.longest_gap.max(gap.unwrap_or(0));
         let mut frame = None;
         match header {
             Header::Shard { timestamp, position } => {
@@ -238,7 +247,7 @@ impl Link {
                 self.handle_acknowledgement(&acknowledgement, received_at)?
             }
         }
-        Some(Reception { is_newest, frame })
+        Some(Reception { is_newest: gap.is_some(), frame })
     }
 
     fn schedule_acknowledgement(&mut self, timestamp: u64, received_at: Instant) {
@@ -260,8 +269,14 @@ impl Link {
 
     /// Returns `None` if `acknowledgement` covers something that was never sent.
     fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement, now: Instant) -> Option<()> {
-        let &Acknowledgement { echoed_timestamp, delay_micros, packet_count, lost_count, ref frame_ranges } =
-            acknowledgement;
+        let &Acknowledgement {
+            echoed_timestamp,
+            delay_micros,
+            packet_count,
+            lost_count,
+            burst_length,
+            ref frame_ranges,
+        } = acknowledgement;
         let sent_at = self.created_at.checked_add(Duration::from_micros(echoed_timestamp))?;
         if sent_at > self.reachability.get_last_send_time()
             || !(lost_count..=self.next_packet_number).contains(&packet_count)
@@ -288,6 +303,7 @@ impl Link {
         if !self.is_unreachable() {
             self.counters.sent_packets += new_packet_count;
             self.counters.lost_packets += new_lost_count;
+            self.congestion.record_burst(burst_length.into());
             self.congestion.record_delivery(new_packet_count, new_lost_count, sent_at, now);
         }
         self.reachability.record_acknowledgement(sent_at, now);
@@ -325,6 +341,7 @@ impl Link {
                 delay_micros: delay.as_micros().try_into().unwrap_or(u32::MAX),
                 packet_count,
                 lost_count: packet_count - self.received_packet_count,
+                burst_length: std::mem::take(&mut self.longest_gap).try_into().unwrap_or(u8::MAX),
                 frame_ranges: self.delivered_frames.list_highest_ranges(MAX_ACKNOWLEDGED_RANGES),
             };
             self.send_control_packet(&Header::Acknowledgement(acknowledgement), &[], now);

@@ -9,6 +9,7 @@
 
 mod coding;
 mod congestion;
+mod decoding_budget;
 mod link;
 mod number_set;
 mod packet;
@@ -18,6 +19,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 
+pub use decoding_budget::{DecodingBudget, DecodingPool};
 pub use link::{Link, LinkCounters, Reception, Transmit};
 pub use packet::{KEY_MATERIAL_BYTES, PacketKey};
 pub(crate) use path::DatagramPath;

@@ -45,6 +45,8 @@ pub(super) struct Acknowledgement {
     /// The successor of the highest received packet number, and how many lower ones are missing.
     pub(super) packet_count: u64,
     pub(super) lost_count: u64,
+    /// The most consecutive packets that went missing since the previous acknowledgement.
+    pub(super) burst_length: u8,
     /// The highest numbers of the frames that were delivered, as datagrams or over TCP.
     pub(super) frame_ranges: Vec<Range<u64>>,
 }

@@ -63,7 +63,7 @@ impl DatagramPath {
         let (receive_id, now) = (receive_key.link_id, Instant::now());
         socket.buffers.write().insert(receive_id, buffer.clone());
         Ok(Self {
-            link: Link::new(send_key, receive_key, peer_count, now),
+            link: Link::new(send_key, receive_key, socket.decoding_pool.create_budget(peer_count, now), now),
             source_ip: socket.local_address.ip().is_unspecified().then_some(local_ip),
             socket,
             receive_id,

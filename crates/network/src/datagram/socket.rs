@@ -17,8 +17,8 @@ use parking_lot::{Mutex, RwLock};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::Type;
 
-use super::Transmit;
 use super::packet::{LinkId, MAX_PACKET_BYTES};
+use super::{DecodingPool, Transmit};
 use crate::mailbox::{Command, Mailbox};
 use crate::{NetworkCounters, ThreadHeartbeat};
 
@@ -37,6 +37,7 @@ pub(crate) struct DatagramSocket {
     state: UdpSocketState,
     pub(super) local_address: SocketAddr,
     pub(super) buffers: RwLock<HashMap<LinkId, Arc<PacketBuffer>>>,
+    pub(super) decoding_pool: DecodingPool,
     pub(super) counters: Arc<NetworkCounters>,
 }
 
@@ -120,7 +121,14 @@ impl PacketRouter {
         poll.registry().register(&mut socket, SOCKET_TOKEN, Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), STOP_TOKEN)?;
         let (state, local_address) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?);
-        let socket = DatagramSocket { socket, state, local_address, buffers: RwLock::default(), counters };
+        let socket = DatagramSocket {
+            socket,
+            state,
+            local_address,
+            buffers: RwLock::default(),
+            decoding_pool: DecodingPool::new(Instant::now()),
+            counters,
+        };
         Ok((Self { socket: Arc::new(socket), poll }, waker))
     }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-use super::coding::{DECODING_BURST_COUNT, MAX_CODED_FRAME_BYTES, MAX_INCOMPLETE_BYTES, MAX_SHARD_BYTES};
+use super::coding::{MAX_CODED_FRAME_BYTES, MAX_INCOMPLETE_BYTES, MAX_SHARD_BYTES};
+use super::decoding_budget::DECODING_BURST_COUNT;
 use super::packet::{Acknowledgement, Header, MAX_PACKET_BYTES, ShardPosition};
 use super::*;
 
@@ -36,7 +37,7 @@ fn build_key(side: usize) -> PacketKey {
 }
 
 fn build_link(side: usize, now: Instant) -> Link {
-    Link::new(build_key(side), build_key(1 - side), 4, now)
+    Link::new(build_key(side), build_key(1 - side), DecodingPool::new(now).create_budget(4, now), now)
 }
 
 impl LinkPair {
@@ -159,6 +160,19 @@ fn parity_grows_to_the_observed_bursts_and_shrinks_again() {
         pair.assert_delivered_once(vec![frame]);
         assert_eq!(pair.links[SENDER].take_counters().resent_frames, expected_resent_count);
     }
+}
+
+#[test]
+fn scattered_loss_adds_no_parity() {
+    let (mut pair, mut packet_indexes) = (LinkPair::new(), 0..);
+    pair.path = Box::new(move |side, _, _| {
+        (side == RECEIVER || packet_indexes.next()? % 20 > 0).then_some(ONE_WAY_MS)
+    });
+    pair.send_frame(200_000).unwrap();
+    pair.advance_time(500);
+    pair.send_frame(100).unwrap();
+    let transmit = pair.links[SENDER].get_transmits().pop_back().unwrap();
+    assert_eq!(transmit.packets.len() / transmit.packet_bytes, 3);
 }
 
 #[test]
@@ -316,7 +330,7 @@ fn false_parity_spoils_only_its_frame_and_costs_bounded_work() {
     let (mut forger, expected) = (PacketForger::new(), vec![7; 10 * MAX_SHARD_BYTES]);
     let frames: Vec<_> =
         (0..100).filter_map(|number| (2..12).find_map(|index| forger.send_shard(number, index))).collect();
-    assert!(frames.len() == DECODING_BURST_COUNT as usize && !frames.contains(&expected));
+    assert!(frames.len() == 2 * DECODING_BURST_COUNT as usize && !frames.contains(&expected));
     assert_eq!((0..10).find_map(|index| forger.send_shard(100, index)), Some(expected));
 }
 
@@ -350,6 +364,7 @@ fn acknowledgement_of_unsent_packets_is_rejected() {
             delay_micros: 0,
             packet_count,
             lost_count,
+            burst_length: 0,
             frame_ranges: vec![],
         };
         let mut packet = forger.seal_packet(Header::Acknowledgement(acknowledgement), &[]);

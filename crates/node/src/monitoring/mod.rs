@@ -23,7 +23,7 @@ use axum::routing::{MethodRouter, get};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use jonquil_engine::compute_max_active_lag;
-use jonquil_network::ThreadHeartbeat;
+use jonquil_network::{NetworkCounters, ThreadHeartbeat};
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
 use jonquil_types::{NodePhase, Timestamp};
@@ -61,6 +61,8 @@ pub(crate) struct Monitor {
     pub(crate) started_at: Instant,
     /// Absent until the chain is recovered from the disk.
     feed: OnceLock<Feed>,
+    /// Absent on a follower.
+    mesh: OnceLock<Arc<NetworkCounters>>,
     pub(crate) watchdog: Arc<Watchdog>,
     engine_heartbeat: ThreadHeartbeat,
     clock_check: Mutex<ClockOffsetCheck>,
@@ -78,6 +80,10 @@ pub(crate) struct MonitoringServer {
 }
 
 impl Monitor {
+    pub(crate) fn attach_mesh(&self, counters: Arc<NetworkCounters>) {
+        self.mesh.get_or_init(|| counters);
+    }
+
     pub(crate) fn attach_feed(&self, feed: Feed) {
         self.feed.get_or_init(|| feed);
     }
@@ -126,6 +132,7 @@ impl MonitoringServer {
             metrics: Metrics::new(&home.config),
             started_at: Instant::now(),
             feed: OnceLock::new(),
+            mesh: OnceLock::new(),
             engine_heartbeat: watchdog.watch_thread("engine"),
             watchdog,
             clock_check: Mutex::default(),

@@ -4,9 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use jonquil_api::NodeStatus;
+use jonquil_types::LinkStatus;
 use jonquil_types::metrics::{MetricKind, describe_metric};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
@@ -44,8 +46,48 @@ impl Collector for StatusCollector {
         encode_metric(&mut encoder, "ready", "1 if /readyz succeeds.", ConstGauge::new(is_ready))?;
         let dropped_lines = ConstCounter::new(count_dropped_lines());
         encode_metric(&mut encoder, "dropped_log_lines", "Log lines that were not written.", dropped_lines)?;
+        if let Some(mesh) = self.0.mesh.get() {
+            encode_links(&mut encoder, &mesh.list_links())?;
+        }
         health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
     }
+}
+
+fn encode_links(encoder: &mut DescriptorEncoder, links: &[LinkStatus]) -> fmt::Result {
+    type GetCount = fn(&LinkStatus) -> u64;
+    let build_label = |link: &LinkStatus| ("peer", link.public_key.to_string());
+    let gauge_type = ConstGauge::<i64>::TYPE;
+    let mut family =
+        encoder.encode_descriptor("jonquil_link_transport", "The transport in use.", None, gauge_type)?;
+    for link in links {
+        let labels = [build_label(link), ("transport", link.transport.get_name().into())];
+        ConstGauge::new(1).encode(family.encode_family(&labels)?)?;
+    }
+    let mut family = encoder.encode_descriptor(
+        "jonquil_link_round_trip_seconds",
+        "Smoothed round trip.",
+        None,
+        gauge_type,
+    )?;
+    for link in links {
+        ConstGauge::new(link.round_trip_micros as f64 / 1e6)
+            .encode(family.encode_family(&[build_label(link)])?)?;
+    }
+    let counters: [(_, _, GetCount); 4] = [
+        ("jonquil_link_sent_packets", "TCP and UDP packets to the peer.", |link| link.sent_packets),
+        ("jonquil_link_lost_packets", "Sent packets that were lost.", |link| link.lost_packets),
+        ("jonquil_link_recovered_frames", "Received frames that parity completed.", |link| {
+            link.recovered_frames
+        }),
+        ("jonquil_link_resent_frames", "Frames that were sent again over TCP.", |link| link.resent_frames),
+    ];
+    for (name, help, get_count) in counters {
+        let mut family = encoder.encode_descriptor(name, help, None, ConstCounter::<u64>::TYPE)?;
+        for link in links {
+            ConstCounter::new(get_count(link)).encode(family.encode_family(&[build_label(link)])?)?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::Result {
