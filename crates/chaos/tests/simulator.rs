@@ -65,6 +65,16 @@ fn chain_resumes_when_every_copy_of_a_valid_block_is_lost() {
 }
 
 #[test]
+fn reordered_datagrams_convict_nobody_across_validator_changes() {
+    let faults = "reordering,validator-change,transaction-burst";
+    let report = run_passing_simulation(&format!("--seeds 0..16 --validators 7..16 --faults {faults}"));
+    assert_ne!(report["faults"]["reordering"], 0);
+    for name in ["quarantines", "invalid_messages", "rejected_copies"] {
+        assert_eq!(report["effects"][name], 0, "{name}");
+    }
+}
+
+#[test]
 fn larger_validator_set_commits() {
     let report = run_passing_simulation("--seeds 0 --validators 31 --faults crash,partition,proposal-loss");
     assert!(report["blockCount"].as_u64().unwrap() >= 5);

@@ -1,11 +1,12 @@
-//! The transport's contract on virtual time: within one session and channel, frames arrive in order
-//! and at most once. The two channels overtake each other, and the end of a session loses frames.
+//! The transport's contract on virtual time: within one session, frames arrive at most once, and its end loses frames.
+//! A channel keeps the order, except for datagrams between regions. No frame overtakes change proofs on their channel.
 
 use std::hash::Hasher;
 use std::rc::Rc;
 use std::time::Duration;
 
-use jonquil_engine::{Event, Message};
+use jonquil_engine::{Event, Message, SyncResponse};
+use jonquil_propagation::PropagationMessage;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 use jonquil_types::{Channel, Genesis, MonotonicTime, ValidatorIndex, VoteKind, encode_value};
@@ -22,14 +23,19 @@ use super::violation::{Checked, require};
 /// Silence after which a simulated session ends. The default `peer_timeout` of the transport is 4 s.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_SESSION: u64 = 0;
+/// The sender of a datagram resends it after a round trip and this time.
+const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 
 /// One node's side of its connection to another.
 #[derive(Clone, Default)]
 struct Link {
     delay: Duration,
     session: u64,
-    /// The arrival time of the last frame that this side sent, indexed by `Channel`.
+    /// The arrival time of the last ordered frame that this side sent, indexed by `Channel`.
     last_arrivals: [MonotonicTime; 2],
+    /// Likewise, of the last change proofs.
+    barrier_arrivals: [MonotonicTime; 2],
+    carries_datagrams: bool,
     is_dialing: bool,
 }
 
@@ -60,11 +66,22 @@ pub(super) struct Network {
     node_count: usize,
     links: Vec<Link>,
     session_count: u64,
+    /// The probability that parity does not recover a datagram frame.
+    resend_probability: f64,
     pub rules: Vec<LinkRule>,
     /// The sides are indexed by node. A node of a Twins validator connects only to nodes of its own side.
     pub sides: Vec<bool>,
     /// The second node of each Twins validator, indexed by validator.
     twins: Vec<Option<NodeIndex>>,
+}
+
+fn is_datagram(message: &Message) -> bool {
+    use Message::{CatchUpRequest, Certificate, Gossip, Propagation, ReadClaim, ReadProbe};
+    match message {
+        Propagation(message) => !matches!(message, PropagationMessage::Fragments { .. }),
+        Certificate(_) | CatchUpRequest(_) | ReadProbe { .. } | ReadClaim { .. } | Gossip(_) => true,
+        _ => !message.get_votes().is_empty(),
+    }
 }
 
 impl LinkRule {
@@ -100,13 +117,15 @@ impl Network {
                 .map_or(REGION_NAMES[index % REGION_NAMES.len()], |validator| &validator.region)
         };
         let max_random_delay = choose_item(rng, &[2_000, 40_000, 150_000]);
-        let mut links = Vec::new();
+        let (mut links, has_reordering) = (Vec::new(), plan.has_fault(Fault::Reordering));
         for (from, to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
             let delay = get_reference_delay(get_region(from), get_region(to))
                 .filter(|_| !plan.has_fault(Fault::RandomLatency))
                 .unwrap_or_else(|| Duration::from_micros(rng.random_range(100..max_random_delay)));
-            links.push(Link { delay, ..Link::default() });
+            let carries_datagrams = has_reordering && get_region(from) != get_region(to);
+            links.push(Link { delay, carries_datagrams, ..Link::default() });
         }
+        let resend_probability = if has_reordering { choose_item(rng, &[0.01, 0.05, 0.2]) } else { 0.0 };
         let validator_count = plan.roles.len();
         let mut twins = vec![None; validator_count];
         (validator_count..nodes.len())
@@ -116,7 +135,15 @@ impl Network {
             _ => rng.random(),
         };
         let sides = nodes.iter().enumerate().map(draw_side).collect();
-        Self { node_count: nodes.len(), links, session_count: 0, rules: Vec::new(), sides, twins }
+        Self {
+            node_count: nodes.len(),
+            links,
+            session_count: 0,
+            resend_probability,
+            rules: Vec::new(),
+            sides,
+            twins,
+        }
     }
 
     fn get_link_mut(&mut self, node: NodeIndex, peer: NodeIndex) -> &mut Link {
@@ -195,14 +222,26 @@ impl Simulation<'_> {
                 _ => {}
             }
         }
-        let link = self.network.get_link_mut(node, peer);
+        let (resend_probability, link) =
+            (self.network.resend_probability, self.network.get_link_mut(node, peer));
         if let Some(measurement) = &mut self.measurement {
             let (key, rng) = ((node, peer, channel), &mut self.scheduler.rng);
             let byte_count = measurement.restart_model.record_frame(node, peer, message, byte_count);
             delay += measurement.link_model.compute_extra_delay(key, byte_count, link.delay, now, rng);
         }
-        let arrival = link.last_arrivals[channel as usize].max(now + link.delay + delay);
-        link.last_arrivals[channel as usize] = arrival;
+        let mut arrival = link.barrier_arrivals[channel as usize].max(now + link.delay + delay);
+        if !link.carries_datagrams || !is_datagram(message) {
+            arrival = arrival.max(link.last_arrivals[channel as usize]);
+            link.last_arrivals[channel as usize] = arrival;
+        } else if self.scheduler.rng.random_bool(resend_probability) {
+            self.fault_counts[Fault::Reordering as usize] += 1;
+            let round_trip = 2 * link.delay;
+            arrival =
+                arrival + ACKNOWLEDGEMENT_MARGIN + round_trip + self.scheduler.draw_delay(2 * round_trip);
+        }
+        if matches!(message, Message::SyncResponse(SyncResponse::ChangeProofs(_))) {
+            link.barrier_arrivals[channel as usize] = arrival;
+        }
         let input = Input::Frame { peer: node, session: link.session, event: event.clone() };
         self.schedule_input(peer, arrival, input);
     }
@@ -305,7 +344,8 @@ impl Simulation<'_> {
                 self.network.get_link_mut(node, replaced).session = NO_SESSION;
             }
             let link = self.network.get_link_mut(node, peer);
-            (link.session, link.last_arrivals) = (session, Default::default());
+            link.session = session;
+            (link.last_arrivals, link.barrier_arrivals) = Default::default();
         }
         self.deliver_event(first, Event::PeerConnected(self.nodes[second].validator))?;
         self.deliver_event(second, Event::PeerConnected(self.nodes[first].validator))

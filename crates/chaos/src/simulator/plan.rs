@@ -83,6 +83,8 @@ pub enum Fault {
     LockedRestart,
     // This one replaces half of the injections of `ValidatorChange`, which it implies.
     ParameterChange,
+    // This one holds for a whole run.
+    Reordering,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,7 +156,11 @@ impl Plan {
         if has_parameter_changes && !faults.contains(&Fault::ValidatorChange) {
             faults.push(Fault::ValidatorChange);
         }
-        faults.retain(|_| rng.random_bool(inclusion_probability));
+        faults.retain(|fault| match fault {
+            // Ordinary links reorder, so half of the sampled seeds have it.
+            Fault::Reordering => options.faults.len() <= MAX_UNSAMPLED_FAULTS || options.seed / 16 % 2 == 1,
+            _ => rng.random_bool(inclusion_probability),
+        });
         let has_retention = faults.contains(&Fault::Retention);
         if has_retention {
             // These make peers delete blocks that a node needs, so that it must restore a snapshot.
