@@ -1,9 +1,10 @@
-//! Spreads admitted transactions: from the origin to one relay in each group, and from there to its group.
+//! Spreads admitted transactions: from the origin to two relays in each group, and from there to its group.
 //! The number of frames depends on the tick, and on the load only once the frames are large.
 //!
 //! Delivery is best effort, and block repair covers what gossip loses. One origin's pending transactions are released
 //! only in their order. The crate is deterministic and free of I/O.
 
+mod backup;
 mod message;
 mod publisher;
 mod relay;
@@ -21,10 +22,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use self::backup::BackupRelay;
 pub use self::message::{Batch, Delivery, Digest, GossipAction, GossipMessage, Pull};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
-use self::relay::Relay;
+use self::relay::{Relay, RelayRole};
 use self::stream::Stream;
 
 const MIN_TICK: Duration = Duration::from_millis(1);
@@ -59,6 +61,7 @@ impl GossipConfig {
 jonquil_types::define_counters! {
     struct Statistics {
         gossip_published_batches,
+        gossip_backup_batches,
         gossip_duplicate_batches,
         gossip_invalid_batches,
         gossip_pulls,
@@ -121,6 +124,7 @@ pub struct Gossip {
     statistics: Statistics,
     publisher: Publisher,
     relay: Relay,
+    backup: BackupRelay,
     /// One stream per origin.
     streams: Vec<Stream>,
     stream_deadlines: BTreeSet<(MonotonicTime, ValidatorIndex)>,
@@ -135,6 +139,7 @@ impl Gossip {
         Self {
             publisher: Publisher::new(tick, key, validator_count),
             relay: Relay::new(&membership, tick),
+            backup: BackupRelay::new(validator_count, tick),
             streams: (0..validator_count).map(|_| Stream::default()).collect(),
             stream_deadlines: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -204,7 +209,7 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { membership, statistics, publisher, relay, streams, stream_deadlines, rng } = self;
+        let Self { membership, statistics, publisher, relay, backup, streams, stream_deadlines, rng } = self;
         if from == membership.own_index || from.to_usize() >= streams.len() {
             return;
         }
@@ -229,9 +234,9 @@ impl Gossip {
             let is_published = matches!(message, GossipMessage::Publish(_)) && batch.origin == from;
             if is_published && !stream.relayed.contains_digest(digest) {
                 stream.relayed.add_digest(digest);
-                relay.enqueue_batch(batch.clone(), context);
+                relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);
             }
-            if stream.contains_batch(digest) || !message_digests.insert((batch.origin, digest)) {
+            if !message_digests.insert((batch.origin, digest)) || stream.contains_batch(digest) {
                 context.statistics.gossip_duplicate_batches += 1;
                 continue;
             }
@@ -241,6 +246,11 @@ impl Gossip {
             {
                 return context.report_forgery(from);
             }
+            if let GossipMessage::Backup { primary, .. } = message
+                && batch.origin == from
+            {
+                backup.hold_batch(batch, digest, primary, context.now);
+            }
             publisher.record_received_batch(batch, membership);
             context.actions.push(GossipAction::Deliver(Delivery {
                 sender: from,
@@ -248,12 +258,16 @@ impl Gossip {
                 batch: batch.clone(),
             }));
         }
+        if matches!(message, GossipMessage::Forward(_)) {
+            backup.record_copies(from, message_digests, context.now);
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Now, reachable: &[bool], actions: &mut Vec<GossipAction>) {
-        let Self { membership, statistics, publisher, relay, streams, stream_deadlines, .. } = self;
+        let Self { membership, statistics, publisher, relay, backup, streams, stream_deadlines, .. } = self;
         let context = &mut Context { membership, now: now.monotonic, reachable, actions, statistics };
         publisher.handle_timeout(now, relay, context);
+        backup.handle_timeout(relay, context);
         relay.handle_timeout(context);
         while context.is_due(stream_deadlines.first().map(|entry| entry.0))
             && let Some((_, origin)) = stream_deadlines.pop_first()
@@ -267,7 +281,8 @@ impl Gossip {
     /// Returns when `handle_timeout` is next due, or `None` when idle.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let stream_deadline = self.stream_deadlines.first().map(|entry| entry.0);
-        [self.publisher.deadline, self.relay.deadline, stream_deadline].into_iter().flatten().min()
+        let deadlines = [self.publisher.deadline, self.relay.deadline, self.backup.deadline, stream_deadline];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {

@@ -42,6 +42,8 @@ pub enum GossipMessage {
     Pull(Pull),
     /// Answers a `Pull`, or carries the empty batches of an origin that has stopped publishing.
     Reply(Vec<Arc<Batch>>),
+    /// Sent from the origin to a second relay, which forwards the batch unless `primary` does so in time.
+    Backup { batch: Arc<Batch>, primary: ValidatorIndex },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -156,7 +158,7 @@ impl GossipMessage {
 
     pub fn get_batches(&self) -> &[Arc<Batch>] {
         match self {
-            Self::Publish(batch) => std::slice::from_ref(batch),
+            Self::Publish(batch) | Self::Backup { batch, .. } => std::slice::from_ref(batch),
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &[],
         }
@@ -164,7 +166,7 @@ impl GossipMessage {
 
     pub fn get_batches_mut(&mut self) -> &mut [Arc<Batch>] {
         match self {
-            Self::Publish(batch) => std::slice::from_mut(batch),
+            Self::Publish(batch) | Self::Backup { batch, .. } => std::slice::from_mut(batch),
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &mut [],
         }

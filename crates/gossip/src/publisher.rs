@@ -12,7 +12,7 @@ use jonquil_types::{
 };
 
 use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
-use crate::relay::Relay;
+use crate::relay::{Relay, RelayRole, iter_backup_candidates};
 use crate::stream::PULL_DELAY;
 use crate::{Context, Membership};
 
@@ -57,6 +57,7 @@ struct SentBatch {
     batch: Arc<Batch>,
     digest: Digest,
     sent_at: MonotonicTime,
+    /// The primary relays. A backup is never blamed, because a primary can deliver to it alone.
     relays: Vec<ValidatorIndex>,
     /// The number of replies to each peer that has pulled the batch.
     reply_counts: BTreeMap<ValidatorIndex, u8>,
@@ -229,7 +230,7 @@ impl Publisher {
             byte_count += transaction.get_size();
             transactions.push(transaction);
         }
-        let Membership { committee, own_index, .. } = context.membership;
+        let Membership { committee, topology, own_index } = context.membership;
         let batch = Batch {
             epoch: committee.epoch,
             origin: *own_index,
@@ -241,8 +242,14 @@ impl Publisher {
         let batch = Arc::new(batch.add_signature(&self.key, committee));
         let digest = *self.previous_digest.insert(batch.compute_digest());
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
-        if relays.contains(own_index) {
-            own_relay.enqueue_batch(batch.clone(), context);
+        for &primary in relays {
+            if primary == *own_index {
+                own_relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);
+            } else {
+                let members = iter_backup_candidates(primary, topology).filter(|member| member != own_index);
+                let backup = self.find_usable_relay(members, context);
+                context.send_message(backup, GossipMessage::Backup { batch: batch.clone(), primary });
+            }
         }
         let relays = relays.to_vec();
         context.statistics.gossip_published_batches += 1;
@@ -257,7 +264,7 @@ impl Publisher {
         });
     }
 
-    /// Returns the scheduled member of `group` or the next usable one, and a suspended one as a last resort.
+    /// Returns the scheduled member of `group` or the next usable one.
     /// The role rotates with each tick, because a relay uploads all that it gets once per member.
     fn choose_relay(
         &self,
@@ -270,7 +277,15 @@ impl Publisher {
         let start = (self.tick_index % group.len() as u64) as usize
             + zone * (group.len() / ZONE_COUNT + 1)
             + rank * (group.len() / MAX_RELAYS_PER_GROUP).max(1);
-        let members = group.iter().copied().cycle().skip(start).take(group.len());
+        self.find_usable_relay(group.iter().copied().cycle().skip(start).take(group.len()), context)
+    }
+
+    /// Returns the first reachable one of `members`, and an avoided or suspended one as a last resort.
+    fn find_usable_relay(
+        &self,
+        members: impl Iterator<Item = ValidatorIndex> + Clone,
+        context: &Context,
+    ) -> Option<ValidatorIndex> {
         let candidates = members.filter(|member| context.reachable[member.to_usize()]);
         candidates
             .clone()

@@ -1,5 +1,6 @@
 //! Coverage, order, latency and frame counts of gossip. Run with `--nocapture` to see the figures.
 
+mod backups;
 mod byzantine;
 mod network;
 
@@ -40,13 +41,20 @@ fn assert_exact_delivery(network: &Network) {
     assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 0));
 }
 
-/// Offers 20,000 tx/s evenly, and returns the frames per validator and second after a warm-up.
+/// Offers 20,000 tx/s evenly, and returns the frames per validator and second after a warm-up, without those
+/// to the backup relays.
 fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
     let origins = Vec::from_iter(0..network.nodes.len());
     network.run_load(&origins, 20_000, 300);
-    network.frame_count = 0;
+    (network.frame_count, network.backup_frame_count) = (0, 0);
+    let initial_batch_count = network.sum_counter("gossip_published_batches");
     network.run_load(&origins, 20_000, 500);
     let frame_rate = network.frame_count * 2 / origins.len();
+    let batch_count = (network.sum_counter("gossip_published_batches") - initial_batch_count) as usize;
+    assert!(
+        network.backup_frame_count <= batch_count * (origins.len() / 25).max(4),
+        "expected one per group"
+    );
     network.run_until_idle();
     network.print_summary(&format!("{} validators, {label}, {frame_rate} frames/s", origins.len()));
     assert_exact_delivery(network);
@@ -63,6 +71,7 @@ fn healthy_networks_deliver_once_in_order_with_few_frames() {
             assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
             assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
             assert_eq!(network.sum_counter("gossip_pulls"), 0);
+            assert_eq!(network.sum_counter("gossip_backup_batches"), 0);
         }
     }
 }
@@ -95,8 +104,9 @@ fn no_link_carries_a_hot_origin_alone() {
         network.print_summary("one origin");
         assert_exact_delivery(&network);
         let total_bytes = 20_000 * 250;
-        assert!(network.link_bytes[0][25..].iter().all(|bytes| *bytes <= total_bytes / 20));
-        assert!(network.link_bytes.iter().flatten().sum::<usize>() <= total_bytes * 100);
+        // Each group gets two copies.
+        assert!(network.link_bytes[0][25..].iter().all(|bytes| *bytes <= 2 * total_bytes / 20));
+        assert!(network.link_bytes.iter().flatten().sum::<usize>() <= total_bytes * (100 + 4));
     }
 }
 
@@ -137,6 +147,7 @@ fn dropped_batches_are_pulled_and_their_relays_suspended() {
         for count in [16, 100, 400] {
             let mut network = Network::new(count, tick_ms);
             network.filter = Box::new(drop_relayed);
+            network.drops_backups = true;
             let origins = [0, count / 3 / 3 * 3, count / 2 / 3 * 3 + 2, count - 1];
             network.run_load(&origins, 2000, 1500);
             network.run_until_idle();
@@ -158,6 +169,7 @@ fn the_last_batch_before_silence_is_recovered() {
         network.filter = Box::new(|from, _, message| {
             Vec::from_iter((from == 0 || !is_passed_on(&message)).then_some(message))
         });
+        network.drops_backups = true;
         network.publish_transaction(0);
         network.run_for(Duration::from_millis(500));
         assert!(network.count_missing() >= 3 * 24, "the relays of the three other groups drop the batch");
@@ -299,6 +311,7 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
         ];
         for (forgery_index, forge_batch) in forgeries.into_iter().enumerate() {
             let mut network = Network::new(100, tick_ms);
+            network.drops_backups = true;
             let filler = network.build_transaction(u64::MAX);
             network.filter = Box::new(move |from, _, mut message| {
                 if from % 25 == 1 {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_gossip::{Batch, Digest, Gossip, GossipAction, GossipConfig, GossipMessage, Membership};
-use jonquil_types::testing::{build_genesis, get_reference_delay, sign_transaction};
+use jonquil_types::testing::{REGION_NAMES, build_genesis, get_reference_delay, sign_transaction};
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,10 +33,17 @@ pub struct Network {
     pub reachable: Vec<bool>,
     pub clock_offsets: Vec<Duration>,
     pub filter: Filter,
+    /// The probability that a frame between groups is three round trips late, and is overtaken.
+    pub resend_probability: Option<f64>,
     /// A transaction is pending for this long after its publication.
     pub commit_delay: Duration,
     pub time: MonotonicTime,
+    /// Loses each `GossipMessage::Backup`, so that a faulty primary relay is not masked.
+    pub drops_backups: bool,
+    /// Excludes `backup_frame_count`.
     pub frame_count: usize,
+    /// Counts each `GossipMessage::Backup`.
+    pub backup_frame_count: usize,
     /// Transaction bytes by sender and recipient.
     pub link_bytes: Vec<Vec<usize>>,
     /// From publication to the first release at each validator.
@@ -66,8 +73,21 @@ pub struct Network {
 
 impl Network {
     pub fn new(count: usize, tick_ms: u32) -> Self {
-        let committee =
-            Arc::new(build_genesis(0, count, Duration::from_millis(200), Hash::default()).to_committee());
+        Self::from_genesis(build_genesis(0, count, Duration::from_millis(200), Hash::default()), tick_ms)
+    }
+
+    /// `sizes` has the validator count of each reference region.
+    pub fn with_region_sizes(sizes: [usize; 4], tick_ms: u32) -> Self {
+        let mut genesis = build_genesis(0, sizes.iter().sum(), Duration::from_millis(200), Hash::default());
+        let regions = REGION_NAMES.into_iter().zip(sizes).flat_map(|(name, size)| vec![name; size]);
+        let mut validators = genesis.validators.as_slice().to_vec();
+        validators.iter_mut().zip(regions).for_each(|(validator, name)| validator.region = name.into());
+        genesis.validators = ValidatorSet::try_from(validators).unwrap();
+        Self::from_genesis(genesis, tick_ms)
+    }
+
+    fn from_genesis(genesis: Genesis, tick_ms: u32) -> Self {
+        let (committee, count) = (Arc::new(genesis.to_committee()), genesis.validators.get_count());
         let validators = &committee.validators;
         let regions = || validators.as_slice().iter().map(|validator| validator.region.as_str());
         let mut network = Self {
@@ -76,9 +96,12 @@ impl Network {
             reachable: vec![true; count],
             clock_offsets: vec![Duration::ZERO; count],
             filter: Box::new(|_, _, message| vec![message]),
+            resend_probability: None,
             commit_delay: DEFAULT_COMMIT_DELAY,
             time: MonotonicTime(0),
+            drops_backups: false,
             frame_count: 0,
+            backup_frame_count: 0,
             link_bytes: vec![vec![0; count]; count],
             latencies: Vec::new(),
             duplicate_count: 0,
@@ -190,13 +213,23 @@ impl Network {
     }
 
     pub fn send_message(&mut self, from: usize, to: usize, message: GossipMessage) {
-        self.frame_count += 1;
+        match message {
+            GossipMessage::Backup { .. } if self.drops_backups => return,
+            GossipMessage::Backup { .. } => self.backup_frame_count += 1,
+            _ => self.frame_count += 1,
+        }
         let transaction_count: usize =
             message.get_batches().iter().map(|batch| batch.transactions.len()).sum();
         self.link_bytes[from][to] += transaction_count * self.template.len();
         let jitter = Duration::from_micros(self.rng.random_range(0..MAX_JITTER_MICROS));
-        let arrival = self.last_arrivals[from][to].max(self.time + self.delays[from][to] + jitter);
+        let mut arrival = self.last_arrivals[from][to].max(self.time + self.delays[from][to] + jitter);
         self.last_arrivals[from][to] = arrival;
+        if let Some(probability) = self.resend_probability
+            && !self.topology.is_same_group(ValidatorIndex(from as u16), ValidatorIndex(to as u16))
+            && self.rng.random_bool(probability)
+        {
+            arrival = arrival + 6 * self.delays[from][to];
+        }
         for message in (self.filter)(from, to, message) {
             self.push_event(arrival, to, Event::Message(from, message));
         }
