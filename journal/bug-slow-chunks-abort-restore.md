@@ -11,9 +11,15 @@ and the restore was aborted after 5 s while its next chunk was in transit.
 **Fix:** Once every offer has failed, the timeouts of a restore allow for the longest response time of a chunk, including one that arrived after an abort. Using that time from the
 first attempt would let a Byzantine source lengthen its own timeout while an honest one is available.
 
-**Test:** `restore_ends_if_each_chunk_outlasts_the_restore_timeout_and_a_peer_lacks_the_checkpoint` in `crates/engine/tests/sync`, and `checks/known_issues/slow-chunks-abort-restore`.
+**Test:** `restore_ends_if_each_chunk_outlasts_the_restore_timeout_and_a_peer_lacks_the_checkpoint` in `crates/engine/tests/sync`, and `checks/reproductions/slow-chunks-abort-restore`.
 
 **Cost:** On such a link each offer still fails once, and the follower then compares them: it was `active` after 117 to 133 s in five runs, of which the snapshot needs 40 s. After every offer has failed,
 a Byzantine peer can raise the request timeout of a restore to 30 s, and the time until an abort to 62 s.
 
-**Still open:** On a busy machine the script has missed its 140 s once. At 70 kB/s (`--slower-link`), a model tester's follower was not active after 240 and 300 s, and with equal checkpoint intervals only after 233 s. The machine was overloaded, and the cause is unknown.
+**What remained:** On a busy machine the script has missed its 140 s once. At 70 kB/s (`--slower-link`), a model tester's follower was not active after 240 and 300 s, and with equal checkpoint intervals only after 233 s. The machine was overloaded, and the cause was unknown.
+
+**Second fix:** The follower aborted a restore to learn whether another upstream was faster. It now requests one chunk of each other upstream's checkpoint while the restore continues. The
+timeouts follow the fastest chunk of any upstream, and it leaves a source only for one whose chunk took under 3 s, or half as long. On a busy machine, in one run each, the script took 61 s,
+and 156 s at 70 kB/s. `follower_on_a_slow_link_finishes_its_first_restore_although_the_checkpoints_differ` covers it.
+
+With equal checkpoints at 70 kB/s it still took 227 s, probably because concurrent chunks outlast the timeout's limit of 30 s. That limit no longer applies to a measured chunk time; the script was not run again.

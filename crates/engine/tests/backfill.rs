@@ -154,6 +154,7 @@ impl Harness {
     fn build_context(&self) -> BackfillContext {
         let is_connected = |peer: &ValidatorIndex| self.peers[peer.to_usize()] != Peer::Disconnected;
         BackfillContext {
+            remote_peers: Vec::new(),
             now: self.now,
             is_caught_up: self.is_caught_up,
             epoch: self.epoch,

@@ -14,6 +14,11 @@ fn is_possible_holder(peer: ValidatorIndex, context: &Context) -> bool {
     peer != context.peers.get_own_index() && !(context.role == Role::Validator && is_excluded())
 }
 
+fn is_remote_peer(peer: ValidatorIndex, context: &Context) -> bool {
+    context.role == Role::Validator
+        && !context.get_topology().get_group(context.get_topology_index()).contains(&peer)
+}
+
 impl Backfill {
     pub(crate) fn push_actions(&mut self, is_caught_up: bool, context: &mut Context) {
         let peers = (0..context.peers.get_all_reachable().len() as u16).map(ValidatorIndex);
@@ -21,6 +26,7 @@ impl Backfill {
             now: context.now.monotonic,
             is_caught_up,
             epoch: context.get_committee().epoch,
+            remote_peers: peers.clone().filter(|peer| is_remote_peer(*peer, context)).collect(),
             possible_holders: peers.filter(|peer| is_possible_holder(*peer, context)).collect(),
             own_index: Some(context.peers.get_own_index()),
             connected_peers: context.peers.list_all_connected(),

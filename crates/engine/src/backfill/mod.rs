@@ -59,6 +59,8 @@ pub struct BackfillContext {
     pub possible_holders: Vec<ValidatorIndex>,
     pub own_index: Option<ValidatorIndex>,
     pub connected_peers: Vec<ValidatorIndex>,
+    /// The peers that are known to be in another group, in ascending order.
+    pub remote_peers: Vec<ValidatorIndex>,
 }
 
 pub enum BackfillAction {

@@ -9,6 +9,8 @@ use super::{BackfillContext, MAX_UNPROVEN_PAGE_BYTES, REQUEST_TIMEOUT};
 
 /// Assumed for a peer that has not been asked, so that it is tried only if the known peers are slow.
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+/// Replaces `INITIAL_LATENCY` for a peer of another group, whose first page takes many round trips.
+const INITIAL_REMOTE_LATENCY: Duration = Duration::from_secs(2);
 /// Peers within this factor of the lowest latency take turns, which spreads the load over them.
 const LATENCY_FACTOR: u32 = 2;
 /// The received parts of a page are discarded only for a peer that is also faster by this much.
@@ -47,8 +49,13 @@ enum Claim {
 }
 
 impl Source {
-    fn get_latency(&self) -> Duration {
-        self.latency.unwrap_or(INITIAL_LATENCY)
+    /// That of a remote peer is scaled, so that it takes no turns with a faster near one.
+    fn get_latency(&self, is_remote: bool) -> Duration {
+        if is_remote {
+            self.latency.unwrap_or(INITIAL_REMOTE_LATENCY) * LATENCY_FACTOR
+        } else {
+            self.latency.unwrap_or(INITIAL_LATENCY)
+        }
     }
 
     /// Returns the highest height that the peer offers, if it cannot supply `height`.
@@ -98,9 +105,12 @@ impl Sources {
             .retain(|(_, source)| source.claim != Claim::Failed && source.get_offer_below(height).is_none());
         let min_bytes = candidates.iter().map(|(_, source)| source.announced_bytes).min()?;
         candidates.retain(|(_, source)| source.announced_bytes == min_bytes);
-        let max_latency = candidates.iter().map(|(_, source)| source.get_latency()).min()? * LATENCY_FACTOR;
-        candidates.retain(|(peer, source)| {
-            source.get_latency() <= max_latency + SWITCH_MARGIN * u32::from(Some(*peer) == current)
+        let get_latency = |(peer, source): &(_, Source)| {
+            source.get_latency(context.remote_peers.binary_search(peer).is_ok())
+        };
+        let max_latency = candidates.iter().map(get_latency).min()? * LATENCY_FACTOR;
+        candidates.retain(|candidate| {
+            get_latency(candidate) <= max_latency + SWITCH_MARGIN * u32::from(Some(candidate.0) == current)
         });
         // Validators with adjacent indexes tend to share a region.
         let own_index = context.own_index.unwrap_or_default();
@@ -180,17 +190,35 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn unconfirmed_block_skips_to_the_next_linkable_height_and_is_no_denial() {
-        let (mut sources, peer) = (Sources::default(), ValidatorIndex(1));
-        let context = BackfillContext {
+    fn build_context(peers: &[ValidatorIndex], near_count: usize) -> BackfillContext {
+        BackfillContext {
             now: MonotonicTime(0),
             is_caught_up: true,
             epoch: Epoch(0),
-            possible_holders: vec![peer],
+            possible_holders: peers.to_vec(),
             own_index: None,
-            connected_peers: vec![peer],
-        };
+            connected_peers: peers.to_vec(),
+            remote_peers: peers[near_count..].to_vec(),
+        }
+    }
+
+    #[test]
+    fn remote_peer_is_asked_only_once_the_near_ones_lack_the_height() {
+        let (mut sources, peers) = (Sources::default(), [1, 2, 3, 4].map(ValidatorIndex));
+        let (mut context, latency) = (build_context(&peers, 2), Duration::from_millis(150));
+        for expected_peer in peers[..2].repeat(3) {
+            context.now = context.now + latency;
+            assert_eq!(sources.select_peer(Height(99), None, &context), Some(expected_peer));
+            sources.record_latency(expected_peer, latency);
+        }
+        peers[..2].iter().for_each(|peer| sources.record_denial(*peer, Height(99), Height(0)));
+        assert_eq!(sources.select_peer(Height(99), None, &context), Some(peers[2]));
+    }
+
+    #[test]
+    fn unconfirmed_block_skips_to_the_next_linkable_height_and_is_no_denial() {
+        let (mut sources, peer) = (Sources::default(), ValidatorIndex(1));
+        let context = build_context(&[peer], 1);
         sources.record_unconfirmed(peer, Height(50));
         assert_eq!(sources.select_peer(Height(99), None, &context), None);
         assert!(!sources.has_denied(peer, Height(99)));

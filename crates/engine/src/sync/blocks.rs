@@ -13,8 +13,15 @@ use crate::context::{Context, Role};
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
 
-/// Blocks that are requested or buffered at once.
+/// Blocks that are requested or buffered at once, whatever their size.
 const BLOCK_WINDOW: u64 = 16;
+/// Smaller blocks are prefetched within this multiple of the window. Each of many distant peers then has a request, and
+/// the others continue while one is late.
+const PREFETCH_WINDOW_FACTOR: u64 = 12;
+/// The prefetch ends where blocks of the recent mean size would exceed this, or once the buffered ones do.
+const MAX_PREFETCH_BYTES: u64 = 128 << 20;
+/// The weight of one block in that mean is the inverse of this.
+const MEAN_SIZE_DIVISOR: u64 = 16;
 /// How long reconstruction may take for a decided block before the whole block is requested.
 const RECONSTRUCTION_TIMEOUT: Duration = Duration::from_millis(150);
 
@@ -22,6 +29,8 @@ const RECONSTRUCTION_TIMEOUT: Duration = Duration::from_millis(150);
 pub(super) struct BlockSync {
     /// Verified blocks inside the window, each with its sender if that still has an index.
     blocks: BTreeMap<Height, (CertifiedBlock, Option<ValidatorIndex>)>,
+    /// `None` before the first block.
+    mean_body_bytes: Option<u64>,
     /// The height of the block that was taken last, and its sender until `record_mismatch`.
     taken_block: (Height, Option<ValidatorIndex>),
     /// The peers whose certificate of that height had another result than the local one.
@@ -70,17 +79,35 @@ impl BlockSync {
         self.blocks.retain(|height, _| *height <= last_height);
     }
 
+    /// `can_prefetch` is false while the block at `window_start` cannot be checked.
     pub(super) fn insert_block(
         &mut self,
         sender: ValidatorIndex,
         certified: CertifiedBlock,
         window_start: Height,
+        can_prefetch: bool,
         context: &Context,
     ) {
         let height = certified.block.get_height();
-        if (window_start..window_start + get_block_window(context)).contains(&height) {
+        // The margin admits the answers that were in transit when the prefetch ended.
+        let has_space = can_prefetch && self.count_buffered_bytes() < 2 * MAX_PREFETCH_BYTES;
+        let window = get_block_window(context) * if has_space { PREFETCH_WINDOW_FACTOR } else { 1 };
+        if (window_start..window_start + window).contains(&height) {
+            let body_bytes = u64::from(certified.block.get_header().body_bytes);
+            let mean = self.mean_body_bytes.unwrap_or(body_bytes);
+            self.mean_body_bytes = Some((mean * (MEAN_SIZE_DIVISOR - 1) + body_bytes) / MEAN_SIZE_DIVISOR);
             self.blocks.insert(height, (certified, Some(sender)));
         }
+    }
+
+    fn count_buffered_bytes(&self) -> u64 {
+        self.blocks.values().map(|(it, _)| u64::from(it.block.get_header().body_bytes)).sum()
+    }
+
+    fn compute_prefetch_window(&self, context: &Context) -> u64 {
+        let mean_bytes = self.mean_body_bytes.filter(|_| self.count_buffered_bytes() < MAX_PREFETCH_BYTES);
+        let block_count = mean_bytes.map_or(0, |mean_bytes| MAX_PREFETCH_BYTES / mean_bytes.max(1));
+        block_count.clamp(get_block_window(context), get_block_window(context) * PREFETCH_WINDOW_FACTOR)
     }
 
     pub(super) fn take_block(&mut self, height: Height) -> Option<CertifiedBlock> {
@@ -166,7 +193,7 @@ impl BlockSync {
         pipeline: &BlockPipeline,
         context: &Context,
     ) -> Vec<SyncRequest> {
-        let end = (*heights.start() + get_block_window(context)).min(*heights.end() + 1);
+        let end = (*heights.start() + self.compute_prefetch_window(context)).min(*heights.end() + 1);
         let is_missing =
             |height: &Height| !self.blocks.contains_key(height) && !pipeline.has_decided_block(*height);
         (heights.start().0..end.0).map(Height).filter(is_missing).map(SyncRequest::Block).collect()

@@ -4,6 +4,7 @@
 mod ancestors;
 mod blocks;
 mod catch_up;
+mod chunk_probes;
 mod decision_poll;
 mod download;
 mod handshake;
@@ -25,6 +26,7 @@ use self::blocks::BlockSync;
 pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::{is_far_behind, is_syncing};
+use self::chunk_probes::ChunkProbes;
 use self::decision_poll::DecisionPoll;
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT, scale_limit};
@@ -55,6 +57,7 @@ pub(crate) struct Sync {
     ancestors: TrustedAncestors,
     blocks: BlockSync,
     snapshot: SnapshotSync,
+    probes: ChunkProbes,
     backfill: Backfill,
     /// Set while the backfill worker holds a page. To `backfill`, its job is still running.
     page_poll: Option<DecisionPoll>,
@@ -108,6 +111,7 @@ impl Sync {
             ancestors,
             blocks: BlockSync::default(),
             snapshot: SnapshotSync::default(),
+            probes: ChunkProbes::default(),
             backfill: Backfill::new(&context.config.sync),
             page_poll: None,
         }
@@ -229,7 +233,17 @@ impl Sync {
     }
 
     pub(crate) fn expire_requests(&mut self, context: &Context) {
-        self.downloader.expire_requests(context.peers.get_all_reachable(), context.now.monotonic);
+        let prefetch_height = match self.downloader.get_awaited_request() {
+            Some(SyncRequest::Block(height)) => height + get_block_window(context),
+            _ => Height(u64::MAX),
+        };
+        self.downloader.expire_requests(
+            context.peers.get_all_reachable(),
+            prefetch_height,
+            context.now.monotonic,
+        );
+        self.downloader.retain_peers(|peer| context.peers.is_connected(peer));
+        self.probes.retain_peers(|peer| context.peers.is_connected(peer));
     }
 
     /// Returns the lowest height that the node has yet to fetch.
@@ -260,12 +274,16 @@ impl Sync {
             SyncResponse::Manifest(manifest) => {
                 // Without a trusted checkpoint, one of a retired set is taken: no later one may exist before a validator votes.
                 let manifest = manifest.filter(|it| it.checkpoint.header.height >= context.checkpoint_height);
+                let height = manifest.as_ref().map(|it| it.checkpoint.header.height);
+                self.probes.handle_manifest(from, height, &mut self.downloader, context);
                 self.snapshot.handle_manifest(from, manifest, context)
             }
             SyncResponse::Chunk { height, index, bytes: None } => {
+                self.probes.record_chunk_response(from, height);
                 self.downloader.record_unavailable(SyncRequest::Chunk { height, index }, from, now);
             }
             SyncResponse::Chunk { height, index, bytes: Some(bytes) } => {
+                self.probes.record_chunk_response(from, height);
                 // A chunk is not verified yet, so an unrequested one could displace the honest answer.
                 let request = SyncRequest::Chunk { height, index };
                 if let Some(response_time) = self.downloader.record_answer(request, from, now) {
@@ -310,7 +328,7 @@ impl Sync {
             self.blocks.record_walk_progress(now);
         }
         if self.ancestors.check_block(&certified) == Some(true) {
-            self.blocks.insert_block(from, certified, window_start, context);
+            self.blocks.insert_block(from, certified, window_start, old_height == window_start, context);
         }
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
     }
@@ -433,8 +451,8 @@ impl Sync {
             self.ancestors.record_unprovable(height, context.now.monotonic);
         }
         let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
-        self.snapshot.advance_stage(needs_snapshot, pipeline, context);
-        self.downloader.set_expected_response_time(self.snapshot.get_expected_response_time());
+        self.snapshot.advance_stage(needs_snapshot, &self.downloader, pipeline, context);
+        self.downloader.set_expected_response_time(self.snapshot.get_expected_response_time(), context);
         // A follower chooses within a round trip, and a restore would void the blocks.
         let is_choosing = context.role == Role::Follower && self.snapshot.is_collecting();
         if self.snapshot.is_restoring() {
@@ -443,12 +461,13 @@ impl Sync {
             let heights = pipeline.get_next_height()..=get_target_height(context);
             let (awaited_request, requests) = self.list_block_requests(heights, pipeline, context);
             self.downloader.set_awaited_request(awaited_request);
-            requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
+            self.downloader.send_requests(requests, context);
         }
     }
 
     fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let extra_delay = self.downloader.get_extra_delay(context);
+        self.probes.start_due_probes(self.snapshot.list_probe_targets(context), &self.downloader, context);
         self.snapshot.advance_tip_check(extra_delay, context);
         let proof_request = self.snapshot.advance_result_check(&self.ancestors, extra_delay, context);
         let (chunk_requests, first_chunk_request) =
@@ -468,7 +487,7 @@ impl Sync {
         let mut requests = [block_requests, Vec::from_iter(proof_request), chunk_requests].concat();
         // The others could take every slot, so that it would never be sent and never fail.
         requests.sort_by_key(|request| *request != awaited_request);
-        requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
+        self.downloader.send_requests(requests, context);
         if self.downloader.has_failed_everywhere(awaited_request, context) {
             self.snapshot.abort_stalled_restore(extra_delay, context);
         }

@@ -1,8 +1,8 @@
 //! Lets a follower leave a snapshot whose sources are slow. No other upstream may have its chunks, and each chunk that
 //! arrives in time prevents the abort of a stalled restore.
 //!
-//! Only another source can show whether the own link is the cause. Each switch more than doubles the estimate of the
-//! upstream that caused it, so neither a slow link nor a faulty upstream causes many.
+//! A probe of one chunk does not show the throughput of a fast link, so a switch may gain nothing. Each switch more than
+//! doubles the estimate of the upstream that caused it, so neither a slow link nor a faulty upstream causes many.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ pub(super) struct RestoreEstimates(BTreeMap<ValidatorIndex, Duration>);
 
 /// The rate of the chunks of one restore.
 pub(super) struct ChunkPace {
-    restore_started_at: MonotonicTime,
+    pub(super) restore_started_at: MonotonicTime,
     last_missing_count: u32,
     /// The start of the current sample, and the chunks that were missing then.
     sample: Option<(MonotonicTime, u32)>,

@@ -14,6 +14,7 @@ use jonquil_types::{HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorI
 use super::ancestors::TrustedAncestors;
 use super::blocks::get_lag;
 use super::decision_poll::DecisionPoll;
+use super::download::Downloader;
 use super::history::SnapshotHistory;
 use super::restore_pace::{ChunkPace, RestoreEstimates};
 use super::tip_check::{TipCheck, TipVerdict};
@@ -33,7 +34,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// honest peers that have a checkpoint may be needed for a quorum.
 const MAX_INCONCLUSIVE_COLLECTIONS: u32 = 4;
 /// Chunks that are requested or being verified at once.
-const CHUNK_WINDOW: usize = 16;
+const CHUNK_WINDOW: usize = 64;
+/// A follower whose restore lasts this long compares its sources with the other upstreams.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
+/// One chunk can take this long on a fast but distant connection, in TCP's slow start.
+const MAX_SLOW_START_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct SnapshotSync {
@@ -95,6 +100,14 @@ fn has_padded_history(manifest: &SnapshotManifest) -> bool {
 impl Restore {
     fn get_height(&self) -> Height {
         self.manifest.checkpoint.header.height
+    }
+
+    /// Returns the connected upstreams that have this checkpoint, and the others that have reached its height.
+    fn partition_upstreams(&self, context: &Context) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
+        let (sources, mut alternatives): (Vec<_>, Vec<_>) = (context.peers.list_connected().into_iter())
+            .partition(|peer| self.sources.contains(peer) || self.chunk_senders.contains(peer));
+        alternatives.retain(|peer| context.peers.get_peer(*peer).progress.height > self.get_height());
+        (sources, alternatives)
     }
 
     fn count_missing_chunks(&self) -> u32 {
@@ -176,6 +189,7 @@ impl SnapshotSync {
     pub(super) fn advance_stage(
         &mut self,
         needs_snapshot: bool,
+        downloader: &Downloader,
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
@@ -192,12 +206,28 @@ impl SnapshotSync {
             {
                 self.choose_manifest(pipeline, context)
             }
-            Stage::Restoring(_) if context.role == Role::Follower => self.leave_slow_sources(context),
+            Stage::Restoring(_) if context.role == Role::Follower => {
+                self.leave_slow_sources(downloader, context)
+            }
             _ => {}
         }
     }
 
-    fn leave_slow_sources(&mut self, context: &mut Context) {
+    /// Returns the upstreams whose chunk time a restoring follower needs to judge its sources.
+    pub(super) fn list_probe_targets(&self, context: &Context) -> Vec<ValidatorIndex> {
+        match &self.stage {
+            Stage::Restoring(restore)
+                if context.role == Role::Follower
+                    && restore.count_missing_chunks() > 0
+                    && context.now.monotonic - restore.pace.restore_started_at >= PROBE_DELAY =>
+            {
+                restore.partition_upstreams(context).1
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn leave_slow_sources(&mut self, downloader: &Downloader, context: &mut Context) {
         let Stage::Restoring(restore) = &mut self.stage else { return };
         // The blocks of the history go first, and any upstream can send them.
         if !restore.history.get_missing_heights().is_empty() {
@@ -207,9 +237,10 @@ impl SnapshotSync {
         let Some(chunk_duration) = restore.pace.update_sample(missing_count, context.now.monotonic) else {
             return;
         };
-        let (sources, mut alternatives): (Vec<_>, Vec<_>) = (context.peers.list_connected().into_iter())
-            .partition(|peer| restore.sources.contains(peer) || restore.chunk_senders.contains(peer));
-        alternatives.retain(|peer| context.peers.get_peer(*peer).progress.height > restore.get_height());
+        let (sources, mut alternatives) = restore.partition_upstreams(context);
+        // If the own link is the bottleneck, the chunks of an alternative are as slow.
+        let max_time = MAX_SLOW_START_DURATION.max(chunk_duration / 2);
+        alternatives.retain(|peer| downloader.get_chunk_time(*peer).is_some_and(|time| time < max_time));
         let [remaining, total] =
             [missing_count, restore.manifest.chunk_count].map(|count| chunk_duration * count);
         if let Some(peer) = self.estimates.select_alternative(&sources, &alternatives, remaining, total) {

@@ -1,5 +1,6 @@
 //! Block sync and restores against slow links, pruned peers, silent peers and conflicting chains.
 
+mod distant_peers;
 mod network;
 mod retired_keys;
 mod tip_check;

@@ -12,6 +12,8 @@ use jonquil_types::testing::{
     approve_change, build_added_validator, build_genesis, certify_vote, derive_validator_key,
 };
 use jonquil_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 /// Block times are a second apart, so this many blocks span a validity window.
@@ -35,6 +37,9 @@ pub struct Network {
     pub transfer_time: Duration,
     /// Blocks then take no `transfer_time`.
     pub has_small_blocks: bool,
+    /// The mean time for which a block or a chunk then occupies the connection of its sender.
+    pub connection_transfer_time: Duration,
+    pub round_trip: Duration,
     pub transfer_count: u64,
     pub manifests: Vec<Arc<SnapshotManifest>>,
     pub abort_count: u32,
@@ -45,6 +50,8 @@ pub struct Network {
     validator_count: u16,
     verifier: Verifier,
     link_idle_at: Duration,
+    connection_idle_times: BTreeMap<ValidatorIndex, Duration>,
+    rng: ChaCha8Rng,
     events: BTreeMap<Duration, Vec<Event>>,
 }
 
@@ -264,6 +271,10 @@ impl Network {
             transfer_time: Duration::ZERO,
             validator_count: genesis.validators.get_count() as u16,
             has_small_blocks: false,
+            connection_transfer_time: Duration::ZERO,
+            round_trip: TIME_STEP,
+            connection_idle_times: BTreeMap::new(),
+            rng: ChaCha8Rng::seed_from_u64(0),
             transfer_count: 0,
             manifests: Vec::new(),
             abort_count: 0,
@@ -308,8 +319,13 @@ impl Network {
         tip: CertifiedBlock,
         answer_request: impl Fn(u16, SyncRequest) -> Option<SyncResponse>,
     ) {
+        let message = Message::Certificate(tip.certificate);
+        let mut event = self.verifier.verify_messages(vec![(ValidatorIndex(1), message)]).remove(0);
         for peer in (1..self.validator_count).map(ValidatorIndex) {
-            self.queue_message(self.elapsed, peer, Message::Certificate(tip.certificate.clone()));
+            if let Event::Message { from, .. } | Event::InvalidMessage { from, .. } = &mut event {
+                *from = peer;
+            }
+            self.queue_event(event.clone());
         }
         let end = self.elapsed + BLOCK_INTERVAL;
         while self.elapsed < end {
@@ -372,7 +388,11 @@ impl Network {
         {
             sent_at = sent_at.max(self.link_idle_at) + self.transfer_time;
             (self.link_idle_at, self.transfer_count) = (sent_at, self.transfer_count + 1);
+            let idle_at = self.connection_idle_times.entry(from).or_default();
+            sent_at = sent_at.max(*idle_at)
+                + self.connection_transfer_time.mul_f64(self.rng.random_range(0.4..1.6));
+            *idle_at = sent_at;
         }
-        self.queue_message(sent_at + TIME_STEP, from, Message::SyncResponse(response));
+        self.queue_message(sent_at + self.round_trip, from, Message::SyncResponse(response));
     }
 }

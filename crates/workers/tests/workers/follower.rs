@@ -208,6 +208,27 @@ fn follower_leaves_the_snapshot_of_an_upstream_that_slows_down() {
 }
 
 #[test]
+fn follower_on_a_slow_link_finishes_its_first_restore_although_the_checkpoints_differ() {
+    let mut chain = Chain::new(44, 120_000);
+    let [mut source, mut newer_source] = [35, 40]
+        .map(|interval| {
+            chain.config.checkpoint_interval = NonZeroU64::new(interval);
+            chain.build_disk(43)
+        })
+        .map(|disk| chain.boot_node(&disk));
+    let chunk_count = newer_source.request_manifest().unwrap().chunk_count;
+    let mut simulation =
+        Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[SlowChunks, Honest], 20));
+    (simulation.slow_source, simulation.undelayed_chunk_count) = (Some(newer_source), u32::MAX);
+    simulation.chunk_transfer_time = Duration::from_secs(7);
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    simulation.follow_source(&mut source, 44);
+    // The probe takes one more transfer.
+    simulation.run_for(&mut source, simulation.chunk_transfer_time * (chunk_count + 3));
+    assert_eq!((simulation.abort_count, simulation.node.get_checked_height()), (0, 44));
+}
+
+#[test]
 fn source_of_a_forged_snapshot_is_reported() {
     let chain = Chain::new(50, 100);
     for behavior in [ForgedChunks, FalseChunkCount] {

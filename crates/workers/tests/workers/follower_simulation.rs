@@ -57,6 +57,10 @@ pub struct Simulation<'a> {
     pub slow_source: Option<Node<'a>>,
     pub slow_chunk_count: u32,
     pub undelayed_chunk_count: u32,
+    /// The time for which a chunk occupies the link that all upstreams share.
+    pub chunk_transfer_time: Duration,
+    pub abort_count: u32,
+    link_idle_at: MonotonicTime,
     next_slow_chunk_at: MonotonicTime,
     chain: &'a Chain,
     behaviors: Vec<Behavior>,
@@ -104,6 +108,9 @@ impl<'a> Simulation<'a> {
             slow_source: None,
             slow_chunk_count: 0,
             undelayed_chunk_count: 0,
+            chunk_transfer_time: Duration::ZERO,
+            abort_count: 0,
+            link_idle_at: MonotonicTime(0),
             next_slow_chunk_at: MonotonicTime(0),
             chain,
             behaviors,
@@ -232,7 +239,13 @@ impl<'a> Simulation<'a> {
             _ => source.workers.serving.handle_request(request),
         };
         if let Some(response) = alter_response(self.behaviors[upstream.to_usize()], response) {
+            let is_chunk = matches!(response, SyncResponse::Chunk { bytes: Some(_), .. });
             self.queue_message(upstream, Message::SyncResponse(response));
+            if is_chunk {
+                self.link_idle_at = self.link_idle_at.max(self.now.monotonic) + self.chunk_transfer_time;
+                let (time, _) = self.queues.get_mut(&Queue::Upstream(upstream)).unwrap().back_mut().unwrap();
+                *time = self.link_idle_at.max(*time);
+            }
         }
     }
 
@@ -245,6 +258,7 @@ impl<'a> Simulation<'a> {
                 if let ExecutionJob::Execute(block) = &job {
                     self.executions.push((self.now.monotonic, block.get_height()));
                 }
+                self.abort_count += u32::from(matches!(job, ExecutionJob::AbortRestore));
                 for outcome in self.node.run_job(job).unwrap() {
                     if let ExecutionOutcome::Event(event) = outcome {
                         self.queue_event(Queue::Execution, event);
