@@ -5,11 +5,10 @@ use std::hash::Hasher;
 use std::rc::Rc;
 use std::time::Duration;
 
-use jonquil_engine::{Event, Message, SyncResponse};
-use jonquil_propagation::PropagationMessage;
+use jonquil_engine::{Event, Message};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
-use jonquil_types::{Channel, Genesis, MonotonicTime, ValidatorIndex, VoteKind, encode_value};
+use jonquil_types::{Channel, FrameOrder, Genesis, MonotonicTime, ValidatorIndex, VoteKind, encode_value};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -73,15 +72,6 @@ pub(super) struct Network {
     pub sides: Vec<bool>,
     /// The second node of each Twins validator, indexed by validator.
     twins: Vec<Option<NodeIndex>>,
-}
-
-fn is_datagram(message: &Message) -> bool {
-    use Message::{CatchUpRequest, Certificate, Gossip, Propagation, ReadClaim, ReadProbe};
-    match message {
-        Propagation(message) => !matches!(message, PropagationMessage::Fragments { .. }),
-        Certificate(_) | CatchUpRequest(_) | ReadProbe { .. } | ReadClaim { .. } | Gossip(_) => true,
-        _ => !message.get_votes().is_empty(),
-    }
 }
 
 impl LinkRule {
@@ -230,7 +220,7 @@ impl Simulation<'_> {
             delay += measurement.link_model.compute_extra_delay(key, byte_count, link.delay, now, rng);
         }
         let mut arrival = link.barrier_arrivals[channel as usize].max(now + link.delay + delay);
-        if !link.carries_datagrams || !is_datagram(message) {
+        if !link.carries_datagrams || message.get_order() != FrameOrder::Unordered {
             arrival = arrival.max(link.last_arrivals[channel as usize]);
             link.last_arrivals[channel as usize] = arrival;
         } else if self.scheduler.rng.random_bool(resend_probability) {
@@ -239,7 +229,7 @@ impl Simulation<'_> {
             arrival =
                 arrival + ACKNOWLEDGEMENT_MARGIN + round_trip + self.scheduler.draw_delay(2 * round_trip);
         }
-        if matches!(message, Message::SyncResponse(SyncResponse::ChangeProofs(_))) {
+        if message.get_order() == FrameOrder::Barrier {
             link.barrier_arrivals[channel as usize] = arrival;
         }
         let input = Input::Frame { peer: node, session: link.session, event: event.clone() };
