@@ -60,3 +60,19 @@ compilers and 32 tests of each binary ran beside the clusters, whose threads of 
 
 Two tests assumed a speed. `cluster_confirms_payments_across_restarts` now resubmits after `ChainStalled` only if the node's timelines show a commit gap of a second, and reads
 once the node has the client's height. `two_shards_survive_a_node_restart` requires the restart in the report if it ended before the load did.
+
+## Four copies of the RPC suite on two busy cores
+
+With eight tests at a time in each copy, and compilers beside them, 6 or 7 tests failed in every copy.
+
+| Cause | Fix |
+|---|---|
+| The mock block log scanned all blocks for its earliest height, which the index asks for at each block: a third of the CPU time of a test with 2,100 blocks | A log without a gap needs no scan |
+| The index writer and the disk reads had nice 10 beside the threads of other tests | Only a node lowers them. This was the first guess, and alone it did not help |
+| Compiling JSON schemas blocked the runtime until calls timed out and transactions expired | Each schema is compiled once, after the calls |
+| The first of 35,000 orders expired before the last was signed | Blocks of 1,000 |
+| A fee hold had to outlast eight sleeps of 100 ms | Virtual time |
+| One slow read used up the budget of reads with `all` | The test obeys the retry hint |
+
+`readiness_fails_while_a_thread_of_a_follower_is_stuck` hung once, which was a bug of the product: the engine was stopped while it held a lock of the status, and `/readyz` waited for that lock.
+After 3 s, the checks now answer from the heartbeats alone.

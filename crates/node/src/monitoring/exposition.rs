@@ -15,9 +15,12 @@ pub(super) async fn encode_metrics(
     State(registry): State<Arc<Registry>>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, StatusCode> {
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    // Off the runtime, so that a locked status delays no health check.
+    let encoding = tokio::task::spawn_blocking(move || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).map(|()| text)
+    });
+    let text = encoding.await.ok().and_then(Result::ok).ok_or(StatusCode::INTERNAL_SERVER_ERROR)?;
     let mut accepted_types = headers.get_all(ACCEPT).iter().flat_map(|value| value.to_str());
     Ok(if accepted_types.any(|value| value.contains("application/openmetrics-text")) {
         ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text)

@@ -7,7 +7,7 @@ use jonquil_types::metrics::{BackfillMetrics, UpstreamMetrics};
 use jonquil_types::{EngineStatus, Height, NodePhase};
 
 /// Far above the longest job of a thread that keeps up with the chain.
-const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
+pub(super) const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
 /// Long, because a supervisor restarts a node that is not live.
 const MAX_LIVE_HEARTBEAT_AGE: Duration = Duration::from_secs(60);
 

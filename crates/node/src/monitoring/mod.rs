@@ -35,7 +35,7 @@ use tokio::task::JoinHandle;
 
 use self::clock_offset::ClockOffsetCheck;
 use self::exposition::encode_metrics;
-use self::health::{Health, NodeRole};
+use self::health::{Health, MAX_READY_HEARTBEAT_AGE, NodeRole};
 pub(crate) use self::metrics::Metrics;
 use self::resources::ResourceMetrics;
 use self::status_collector::StatusCollector;
@@ -110,15 +110,27 @@ impl Monitor {
     }
 
     fn read_health(&self) -> Health {
+        self.build_health(self.feed.get())
+    }
+
+    /// A stuck thread may hold a lock of the status. The heartbeats alone then decide.
+    async fn read_health_with_timeout(self: Arc<Self>) -> Health {
+        let monitor = self.clone();
+        let read = tokio::task::spawn_blocking(move || monitor.read_health());
+        let health = tokio::time::timeout(MAX_READY_HEARTBEAT_AGE, read).await;
+        health.ok().and_then(Result::ok).unwrap_or_else(|| self.build_health(None))
+    }
+
+    fn build_health(&self, feed: Option<&Feed>) -> Health {
         Health {
-            status: self.feed.get().and_then(Feed::get_status),
+            status: feed.and_then(Feed::get_status),
             engine_heartbeat_age: self.engine_heartbeat.get_age(),
             oldest_heartbeat: self.watchdog.find_oldest_heartbeat(),
-            clock_fault: self.clock_check.lock().get_fault(),
+            clock_fault: feed.and_then(|_| self.clock_check.lock().get_fault()),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
-            lacks_recent_index: self.feed.get().is_some_and(Feed::lacks_recent_index),
-            index_rebuild_height: self.feed.get().and_then(Feed::get_index_rebuild_height),
-            max_vote_lag: compute_max_active_lag(self.get_block_interval()),
+            lacks_recent_index: feed.is_some_and(Feed::lacks_recent_index),
+            index_rebuild_height: feed.and_then(Feed::get_index_rebuild_height),
+            max_vote_lag: compute_max_active_lag(feed.and_then(Feed::get_block_interval).unwrap_or_default()),
             role: self.role,
         }
     }
@@ -167,7 +179,8 @@ impl MonitoringServer {
 
 fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(1).thread_name("monitoring").enable_all().build()?;
+    let runtime =
+        builder.worker_threads(1).max_blocking_threads(2).thread_name("monitoring").enable_all().build()?;
     let listener = runtime
         .block_on(TcpListener::bind(address))
         .with_context(|| format!("cannot listen on monitoring.listen_address {address}"))?;
@@ -187,7 +200,9 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
 
 /// OPTIONS is the default method of HAProxy's health check.
 fn route_check(check: fn(&Health) -> Result<(), String>) -> MethodRouter<Arc<Monitor>> {
-    let answer = move |State::<Arc<Monitor>>(it)| async move { format_check(check(&it.read_health())) };
+    let answer = move |State::<Arc<Monitor>>(it)| async move {
+        format_check(check(&it.read_health_with_timeout().await))
+    };
     get(answer).options(answer)
 }
 

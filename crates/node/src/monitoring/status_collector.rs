@@ -125,6 +125,15 @@ fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::R
     encode_metric(encoder, "cpu_seconds", "User and system time.", ConstCounter::new(status.cpu_seconds))?;
     engine.counters.iter().try_for_each(|(name, &value)| match describe_metric(name) {
         (MetricKind::Gauge, help) => encode_metric(encoder, name, help, convert_to_gauge(value)),
-        (MetricKind::Counter, help) => encode_metric(encoder, name, help, ConstCounter::new(value)),
+        (MetricKind::Counter, help) => match name.strip_suffix("_ms") {
+            // Prometheus requires base units.
+            Some(stem) => encode_metric(
+                encoder,
+                &format!("{stem}_seconds"),
+                help,
+                ConstCounter::new(value as f64 / 1e3),
+            ),
+            None => encode_metric(encoder, name, help, ConstCounter::new(value)),
+        },
     })
 }

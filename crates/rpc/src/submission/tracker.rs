@@ -26,8 +26,6 @@ const MAX_SHARD_WEIGHT: usize = MAX_TRACKED_TRANSACTIONS / SHARD_COUNT;
 const EVICTED_SHARD_WEIGHT: usize = MAX_SHARD_WEIGHT / 16;
 /// Past this limit, the connection with the most refused transactions is closed.
 const MAX_SHARD_REFUSALS: usize = MAX_SHARD_WEIGHT;
-/// Registrations for which a call holds the locks at a time.
-const MAX_LOCKED_REGISTRATIONS: usize = 128;
 
 #[derive(Default)]
 pub struct Tracker {
@@ -188,18 +186,12 @@ impl Tracker {
         client: ClientId,
         subscriber: Option<&Subscriber>,
     ) -> Vec<Registration<'_>> {
-        let mut registrations = Vec::with_capacity(transactions.len());
-        for chunk in transactions.chunks(MAX_LOCKED_REGISTRATIONS) {
-            // A clone is an atomic operation, which would wait for the cache miss of the previous insertion.
-            let subscribers = vec![subscriber.cloned(); chunk.len()];
-            let mut shards = self.lock_shards();
-            for (transaction, subscriber) in chunk.iter().zip(subscribers) {
-                let id = transaction.get_id();
-                let number = shards[get_shard_index(&id)].add_call(transaction, client, subscriber);
-                registrations.push(Registration { tracker: self, id, is_accepted: false, number });
-            }
-        }
-        registrations
+        let register_transaction = |transaction: &Transaction| {
+            let id = transaction.get_id();
+            let number = self.get_shard(&id).lock().add_call(transaction, client, subscriber.cloned());
+            Registration { tracker: self, id, is_accepted: false, number }
+        };
+        transactions.iter().map(register_transaction).collect()
     }
 
     /// Takes a transaction that is refused without a registration.
@@ -222,7 +214,7 @@ impl Tracker {
         number: ExecutionNumber,
         subscribers: &mut Vec<(usize, Weak<Connection>)>,
     ) {
-        let mut shards = self.lock_entries(ids);
+        let mut shards = self.lock_shards();
         for (index, id) in ids.iter().enumerate() {
             let Some(tracked) = shards[get_shard_index(id)].pending.get_mut(id) else { continue };
             for subscriber in tracked.subscribers.iter_mut().filter(|it| it.has_early_receipts) {
@@ -240,7 +232,7 @@ impl Tracker {
         number: Option<ExecutionNumber>,
         subscribers: &mut Vec<(usize, Weak<Connection>)>,
     ) {
-        let mut shards = self.lock_entries(ids);
+        let mut shards = self.lock_shards();
         let lacks_receipt = |it: &Subscriber| number.is_none() || it.execution_number != number;
         for (index, id) in ids.iter().enumerate() {
             let Shard { pending, refused, .. } = &mut *shards[get_shard_index(id)];
@@ -257,16 +249,6 @@ impl Tracker {
     /// A lock for each ID would keep the cache misses of the lookups from overlapping.
     fn lock_shards(&self) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
         self.shards.each_ref().map(Mutex::lock)
-    }
-
-    /// Also loads the entries of `ids` into the cache, before the reference counts of subscribers serialize the misses.
-    fn lock_entries(&self, ids: &[TransactionId]) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
-        let shards = self.lock_shards();
-        let entries = ids.iter().filter_map(|id| shards[get_shard_index(id)].pending.get(id));
-        std::hint::black_box(
-            entries.map(|it| it.subscribers.len() + it.open_call_count as usize).sum::<usize>(),
-        );
-        shards
     }
 
     /// Forgets the transactions that a skipped block up to `block_time` may include, and closes the connections of

@@ -22,7 +22,7 @@ async fn connect_two_clients(node: &Node) -> (RawConnection, RawConnection) {
 }
 
 /// No timeout of the server elapses while the result lives, because a blocking task stops a paused clock.
-fn stop_clock() -> mpsc::Sender<()> {
+pub fn stop_clock() -> mpsc::Sender<()> {
     let (guard, receiver) = mpsc::channel();
     tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
     tokio::time::pause();

@@ -9,6 +9,7 @@ use jonquil_types::testing::derive_account_key;
 use jonquil_types::{SessionPosition, Timestamp, Transaction, ValidityWindow};
 use serde_json::json;
 
+use crate::client_shares::stop_clock;
 use crate::mock_chain::*;
 use crate::outdated_nodes::fetch_verdict;
 use crate::protocol::encode_transaction;
@@ -25,14 +26,21 @@ async fn a_refusal_for_the_fee_is_final_only_after_a_read_barrier() {
         let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
         let transaction = chain.sign_expiring_transfer(1, block_time + Duration::from_secs(1));
         let parameters = json!({"transaction": encode_transaction(&transaction)});
+        let clock_guard = stop_clock();
         let call = tokio::spawn(async move { client.call_method("sendTransaction", parameters).await });
-        let count_submissions = || node.backend.submitted_ids.lock().len();
+        let wait_for_submissions = async |count| {
+            let started_at = std::time::Instant::now();
+            while node.backend.submitted_ids.lock().len() < count && !call.is_finished() {
+                assert!(started_at.elapsed().as_secs() < 30, "expected {count} submissions");
+                tokio::task::yield_now().await;
+            }
+        };
         for submission_count in 1..=8 {
-            wait_until(async || count_submissions() >= submission_count || call.is_finished()).await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            wait_for_submissions(submission_count).await;
+            tokio::time::advance(Duration::from_millis(100)).await;
             chain.commit_block(Vec::new());
         }
-        wait_until(async || count_submissions() >= 9 || call.is_finished()).await;
+        wait_for_submissions(9).await;
         assert!(!call.is_finished());
 
         node.backend.behavior.lock().refusal.take_if(|_| expected == "pending");
@@ -43,6 +51,8 @@ async fn a_refusal_for_the_fee_is_final_only_after_a_read_barrier() {
             barrier.send(node.backend.get_status().height).unwrap();
         }
         let response = call.await.unwrap();
+        tokio::time::resume();
+        drop(clock_guard);
         if expected == "pending" {
             assert_eq!(response["result"]["status"], expected, "{response}");
         } else {

@@ -512,8 +512,15 @@ impl Backend for MockBackend {
 
     fn get_earliest_height(&self) -> Height {
         let block_log = self.block_log.lock();
-        let has_no_parent = |height: &Height| !block_log.contains_key(&(*height - 1));
-        block_log.keys().copied().rfind(has_no_parent).unwrap_or(Height(1))
+        let (Some(&first), Some(&last)) = (block_log.keys().next(), block_log.keys().next_back()) else {
+            return Height(1);
+        };
+        // The index calls this for each block, so a log without a gap must need no scan.
+        if last.0 - first.0 + 1 == block_log.len() as u64 {
+            return first;
+        }
+        let heights = block_log.keys().rev().zip(0u64..);
+        heights.take_while(|(height, depth)| height.0 + depth == last.0).last().map_or(last, |it| *it.0)
     }
 
     fn get_lowest_height(&self) -> Height {
