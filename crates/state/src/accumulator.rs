@@ -5,7 +5,8 @@
 
 use jonquil_types::{Block, BlockAccumulator, Decision, Hash, Height, RulesVersion, Subtree, encode_value};
 
-use crate::{OverlayBuilder, State};
+use crate::State;
+use crate::entry_cache::EntryCache;
 
 /// Holds the first height and the root. With a level appended, it holds the peak of that level. An application must
 /// write no key with this prefix.
@@ -38,18 +39,22 @@ impl State {
 }
 
 /// Appends the decision of the parent of `block`, from the first block of rules version 5 on.
-pub(crate) fn append_parent(block: &Block, builder: &mut OverlayBuilder) {
-    let mut accumulator = builder.state.read_accumulator();
+pub(crate) fn append_parent(block: &Block, state: &State, cache: &mut EntryCache) {
+    let mut accumulator = state.read_accumulator();
     if block.get_rules_version() < RulesVersion::V5 && accumulator.peaks.is_empty() {
         return;
     }
-    // The application has finished, and its count omitted the peaks that are deleted here.
-    builder.entry_count += accumulator.peaks.len();
-    let parent = Decision { block_id: block.get_header().parent_id, result_hash: builder.state.result_hash };
+    let parent = Decision { block_id: block.get_header().parent_id, result_hash: state.result_hash };
     accumulator.append_decision(parent, |_, _| ());
     let (peak, hash) = accumulator.peaks[accumulator.peaks.len() - 1];
-    (0..peak.level).for_each(|level| builder.delete_value(&build_peak_key(level)));
-    builder.put_value(&build_peak_key(peak.level), &hash.0);
-    builder
-        .put_value(ACCUMULATOR_KEY, &encode_value(&(accumulator.first_height, accumulator.compute_root())));
+    let mut write_value = |key: &[u8], value: Option<&[u8]>| {
+        let index = cache.load_entry(state, key);
+        cache.replace_value(index, value);
+    };
+    (0..peak.level).for_each(|level| write_value(&build_peak_key(level), None));
+    write_value(&build_peak_key(peak.level), Some(&hash.0));
+    write_value(
+        ACCUMULATOR_KEY,
+        Some(&encode_value(&(accumulator.first_height, accumulator.compute_root()))),
+    );
 }

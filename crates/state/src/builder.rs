@@ -12,7 +12,13 @@ pub struct OverlayBuilder<'a> {
     key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
-    pub(crate) entry_count: usize,
+    entry_count: usize,
+}
+
+/// What remains of a builder when the application has finished.
+pub(crate) struct BlockWrites {
+    pub cache: EntryCache,
+    entry_count: usize,
 }
 
 impl<'a> OverlayBuilder<'a> {
@@ -25,6 +31,19 @@ impl<'a> OverlayBuilder<'a> {
         let cache = EntryCache::with_capacity(key_count);
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
         Self { state, cache, key_order, undo_log: None, entry_count }
+    }
+
+    /// As [`Self::with_capacity`], for a child of the block that has made the writes of `parent` on `state`.
+    pub(crate) fn with_parent(state: &'a State, key_count: usize, parent: &BlockWrites) -> Self {
+        let mut builder = Self::with_capacity(state, key_count + parent.cache.get_entries().len());
+        builder
+            .cache
+            .inherit_writes(&parent.cache, |key, index| builder.key_order.log_presence_change(key, index));
+        Self { entry_count: parent.entry_count, ..builder }
+    }
+
+    pub(crate) fn into_writes(self) -> BlockWrites {
+        BlockWrites { cache: self.cache, entry_count: self.entry_count }
     }
 
     /// Returns the number of entries, with the writes so far.

@@ -8,8 +8,7 @@ use hashbrown::HashMap;
 use jonquil_types::Hash;
 use prefetch_index::prefetch_index;
 
-use crate::builder::OverlayBuilder;
-use crate::entry_cache::{Entry, Status};
+use crate::entry_cache::{Entry, EntryCache, Status};
 use crate::index::{KeyHash, Link};
 use crate::leaves::{LeafBatch, Patch, PatchList};
 use crate::parallel::{map_parts, run_both, sort_items};
@@ -36,7 +35,8 @@ pub(crate) struct Delta {
 
 /// A delta whose links are being resolved.
 struct Draft<'a> {
-    builder: &'a OverlayBuilder<'a>,
+    state: &'a State,
+    cache: &'a EntryCache,
     delta: Delta,
     patches: PatchList,
 }
@@ -51,7 +51,7 @@ struct DeletionLinks {
 }
 
 /// Returns the new keys in ascending order.
-fn locate_insertions<'a>(OverlayBuilder { state, cache, .. }: &'a OverlayBuilder) -> Vec<Insertion<'a>> {
+fn locate_insertions<'a>(state: &State, cache: &'a EntryCache) -> Vec<Insertion<'a>> {
     let entries = cache.get_entries().iter().enumerate();
     let entries = entries.filter(|(_, entry)| entry.slot.is_none() && entry.status == Status::Written);
     let keys = entries.map(|(index, entry)| (cache.get_key(entry), index));
@@ -80,7 +80,7 @@ impl Draft<'_> {
 
     /// Patches the committed entries that were written, and lists those that were deleted.
     fn collect_changes(&mut self) {
-        for entry in self.builder.cache.get_entries() {
+        for entry in self.cache.get_entries() {
             match (entry.slot, entry.status) {
                 (Some(slot), Status::Written) => self.patches.push_patch(slot, Patch::Value(entry.value)),
                 (Some(slot), Status::Absent) => self.delta.deleted_keys.push((entry.hash, slot)),
@@ -91,7 +91,7 @@ impl Draft<'_> {
     }
 
     fn unlink_deletions(&mut self) -> DeletionLinks {
-        let (State { index, records, .. }, deleted_keys) = (self.builder.state, &self.delta.deleted_keys);
+        let (State { index, records, .. }, deleted_keys) = (self.state, &self.delta.deleted_keys);
         let indexes: HashMap<Slot, u32> = deleted_keys.iter().map(|(_, slot)| *slot).zip(0..).collect();
         let read_neighbors = |keys: &[(KeyHash, Slot)]| {
             keys.iter().for_each(|&(_, slot)| index.prefetch_previous(slot));
@@ -122,7 +122,7 @@ impl Draft<'_> {
         if let Some(&(_, slot)) = self.delta.deleted_keys.get(self.delta.inserted_keys.len()) {
             slot
         } else if layout.first_free_slot != SENTINEL {
-            let next_free_slot = self.builder.state.records.get_record(layout.first_free_slot).next;
+            let next_free_slot = self.state.records.get_record(layout.first_free_slot).next;
             std::mem::replace(&mut layout.first_free_slot, next_free_slot)
         } else {
             let slot_count = layout.slot_count.checked_add(1).expect("memory holds fewer than 2^32 slots");
@@ -162,9 +162,8 @@ impl Draft<'_> {
 }
 
 impl Delta {
-    pub fn from_builder(builder: &OverlayBuilder) -> Self {
-        let state = builder.state;
-        let entry_count = builder.cache.get_entries().len();
+    pub fn from_writes(state: &State, cache: &EntryCache) -> Self {
+        let entry_count = cache.get_entries().len();
         let delta = Self {
             layout: state.layout,
             root: state.get_root(),
@@ -175,16 +174,16 @@ impl Delta {
             leaf_batches: Vec::new(),
         };
         let patches = PatchList::with_capacity(2 * entry_count);
-        let mut draft = Draft { builder, delta, patches };
+        let mut draft = Draft { state, cache, delta, patches };
         let unlink_deletions = || {
             draft.collect_changes();
             draft.unlink_deletions()
         };
-        let (deletion_links, insertions) = run_both(unlink_deletions, || locate_insertions(builder));
+        let (deletion_links, insertions) = run_both(unlink_deletions, || locate_insertions(state, cache));
         draft.link_insertions(insertions, &deletion_links);
         draft.free_slots();
         let Draft { mut delta, patches, .. } = draft;
-        let (leaf_batches, leaves) = patches.build_leaves(builder, delta.layout);
+        let (leaf_batches, leaves) = patches.build_leaves(state, cache, delta.layout);
         if !leaves.is_empty() {
             delta.nodes = state.tree.compute_changed_nodes(delta.layout, leaves);
             delta.root = delta.layout.compute_root(delta.nodes[delta.layout.get_top_level()][0].1);

@@ -10,6 +10,7 @@ use hashbrown::DefaultHashBuilder;
 use prefetch_index::prefetch_index;
 
 use crate::index::{KeyHash, hash_key};
+use crate::pages::{PREFETCH_BATCH_LENGTH, iter_with_lookahead};
 use crate::record::{Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::state::State;
@@ -20,7 +21,7 @@ pub(crate) type EntryIndex = u32;
 /// A typical key with its value; it sizes the byte buffer.
 const EXPECTED_ENTRY_BYTES: usize = 64;
 
-/// Every call must pass the same state.
+/// Every call before [`Self::rebase_entries`] must pass the same state.
 pub(crate) struct EntryCache {
     /// Seeded anew for each block. Nothing iterates over `table`, so the seed affects no result.
     hasher: DefaultHashBuilder,
@@ -29,6 +30,8 @@ pub(crate) struct EntryCache {
     entries: Vec<Entry>,
     /// The keys and the values that the spans of `entries` refer to.
     bytes: Vec<u8>,
+    /// The first entries, which [`Self::inherit_writes`] has added.
+    inherited_count: usize,
 }
 
 pub(crate) struct Entry {
@@ -45,6 +48,8 @@ pub(crate) enum Status {
     Absent,
     /// Has its committed value, which only the state holds.
     Unchanged,
+    /// Has the value that the parent block wrote, which the state lacks so far.
+    Inherited,
     Written,
 }
 
@@ -83,6 +88,7 @@ impl EntryCache {
             table: SlotTable::with_capacity(entry_count),
             entries: Vec::with_capacity(entry_count),
             bytes: Vec::with_capacity(entry_count * EXPECTED_ENTRY_BYTES),
+            inherited_count: 0,
         }
     }
 
@@ -115,7 +121,7 @@ impl EntryCache {
         match entry.status {
             Status::Absent => None,
             Status::Unchanged => entry.slot.map(|slot| state.records.get_record(slot).value),
-            Status::Written => Some(self.get_bytes(entry.value)),
+            Status::Inherited | Status::Written => Some(self.get_bytes(entry.value)),
         }
     }
 
@@ -133,7 +139,7 @@ impl EntryCache {
         Some(self.table.find_slot(fingerprint, |number| self.get_key(self.get_entry(number - 1)) == key)? - 1)
     }
 
-    /// Returns the entry of `key`. A new entry is absent until `find_committed_slot` is called for it.
+    /// Returns the entry of `key`. A new entry is absent until `read_entries` is called for it.
     fn find_or_insert_entry(&mut self, key: &[u8], fingerprint: u32) -> EntryIndex {
         self.find_index(key, fingerprint).unwrap_or_else(|| {
             assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
@@ -151,11 +157,60 @@ impl EntryCache {
         })
     }
 
-    fn find_committed_slot(&mut self, state: &State, index: usize) {
-        let (State { index: key_index, records, .. }, entry) = (state, &mut self.entries[index]);
-        entry.slot = key_index.find_slot(records, &self.bytes[entry.key.to_range()], entry.hash);
-        if entry.slot.is_some() {
+    /// Finds the slots of the entries at `indexes`, in one pass per dependent memory access.
+    fn find_slots(&mut self, state: &State, indexes: impl Iterator<Item = usize> + Clone) {
+        indexes.clone().for_each(|index| state.index.prefetch_bucket(self.entries[index].hash));
+        for index in indexes.clone() {
+            self.entries[index].slot = state.index.find_candidate(self.entries[index].hash);
+        }
+        state.records.prefetch_records(indexes.clone().filter_map(|index| self.entries[index].slot));
+        for index in indexes {
+            let Entry { key, hash, slot, .. } = &mut self.entries[index];
+            *slot =
+                slot.and_then(|_| state.index.find_slot(&state.records, &self.bytes[key.to_range()], *hash));
+        }
+    }
+
+    /// Reads the new entries from `first_index` on from `state`.
+    fn read_entries(&mut self, state: &State, first_index: usize) {
+        self.find_slots(state, first_index..self.entries.len());
+        for entry in self.entries[first_index..].iter_mut().filter(|entry| entry.slot.is_some()) {
             entry.status = Status::Unchanged;
+        }
+    }
+
+    /// Adds the writes of `parent` to this empty cache, and passes those that differ from the state in presence to
+    /// `log_change`.
+    pub fn inherit_writes(&mut self, parent: &Self, mut log_change: impl FnMut(&[u8], EntryIndex)) {
+        for entry in &parent.entries {
+            let status = match (entry.status, entry.slot) {
+                (Status::Written, _) => Status::Inherited,
+                (Status::Absent, Some(_)) => Status::Absent,
+                _ => continue,
+            };
+            if entry.slot.is_some() == (status == Status::Absent) {
+                log_change(parent.get_key(entry), self.entries.len() as EntryIndex);
+            }
+            let [key, value] =
+                [entry.key, entry.value].map(|it| Span::append_bytes(&mut self.bytes, parent.get_bytes(it)));
+            self.entries.push(Entry { key, value, status, ..*entry });
+        }
+        self.inherited_count = self.entries.len();
+        let fingerprints =
+            Vec::from_iter(self.entries.iter().map(|it| self.compute_fingerprint(self.get_key(it))));
+        for ((&fingerprint, &later_fingerprint), number) in iter_with_lookahead(&fingerprints).zip(1..) {
+            self.table.prefetch_bucket(later_fingerprint);
+            self.table.insert_slot(fingerprint, number);
+        }
+    }
+
+    /// Gives the changed ones of the inherited entries their slots in `state`, which now has the parent's writes.
+    pub fn rebase_entries(&mut self, state: &State) {
+        let is_changed = |index: &usize| self.entries[*index].status != Status::Inherited;
+        for indexes in
+            Vec::from_iter((0..self.inherited_count).filter(is_changed)).chunks(PREFETCH_BATCH_LENGTH)
+        {
+            self.find_slots(state, indexes.iter().copied());
         }
     }
 
@@ -169,7 +224,7 @@ impl EntryCache {
         let entry_count = self.entries.len();
         let index = self.find_or_insert_entry(key, self.compute_fingerprint(key));
         if index as usize == entry_count {
-            self.find_committed_slot(state, entry_count);
+            self.read_entries(state, entry_count);
         }
         index
     }
@@ -198,17 +253,7 @@ impl EntryCache {
         let pairs = fingerprints.into_iter().zip(keys);
         let indexes =
             pairs.map(|(fingerprint, key)| self.find_or_insert_entry(key.as_ref(), fingerprint)).collect();
-        self.entries[first_index..].iter().for_each(|entry| state.index.prefetch_bucket(entry.hash));
-        for entry in &mut self.entries[first_index..] {
-            entry.slot = state.index.find_candidate(entry.hash);
-        }
-        let candidates = self.entries[first_index..].iter().filter_map(|entry| entry.slot);
-        state.records.prefetch_records(candidates);
-        for index in first_index..self.entries.len() {
-            if self.entries[index].slot.is_some() {
-                self.find_committed_slot(state, index);
-            }
-        }
+        self.read_entries(state, first_index);
         indexes
     }
 

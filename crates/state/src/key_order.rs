@@ -3,9 +3,8 @@
 //! Most keys are never iterated over in the block that inserts or deletes them. So a write only logs its entry,
 //! and an iteration first sorts in the logged entries that can have its prefix.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::HashMap;
 
@@ -26,8 +25,7 @@ pub(crate) struct KeyOrder {
     /// were written again.
     insertions: BTreeMap<OrderedKey, EntryIndex>,
     /// Maps a slot whose key was deleted to a later slot. Iteration skips all slots in between.
-    /// Atomic only so that the helper threads can share the finished builder.
-    skip_links: HashMap<Slot, AtomicU32>,
+    skip_links: HashMap<Slot, Cell<Slot>>,
     /// An entry that has become present or absent, and the previous elements of its group and of its first byte.
     log: Vec<(EntryIndex, [ElementNumber; 2])>,
     /// The last unsorted element of each group, and of each first byte.
@@ -87,7 +85,7 @@ impl KeyOrder {
         let listed_slot = entry.slot.filter(|slot| !self.skip_links.contains_key(slot));
         match (listed_slot, entry.status) {
             (Some(slot), Status::Absent) => {
-                self.skip_links.insert(slot, AtomicU32::new(state.records.get_record(slot).next));
+                self.skip_links.insert(slot, Cell::new(state.records.get_record(slot).next));
             }
             (Some(_), _) => {}
             (None, Status::Absent) => _ = self.insertions.remove(&OrderedKey::new(cache.get_key(entry))),
@@ -129,12 +127,12 @@ impl KeyOrder {
     fn skip_deleted(&self, first: Slot) -> Slot {
         let mut live_slot = first;
         while let Some(link) = self.skip_links.get(&live_slot) {
-            live_slot = link.load(Relaxed);
+            live_slot = link.get();
         }
         let mut slot = first;
         while let Some(link) = self.skip_links.get(&slot) {
-            slot = link.load(Relaxed);
-            link.store(live_slot, Relaxed);
+            slot = link.get();
+            link.set(live_slot);
         }
         live_slot
     }

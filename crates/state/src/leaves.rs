@@ -5,11 +5,11 @@ use std::ops::Range;
 use jonquil_types::hash_messages;
 use prefetch_index::prefetch_index;
 
-use crate::builder::OverlayBuilder;
-use crate::entry_cache::Span;
+use crate::entry_cache::{EntryCache, Span};
 use crate::pages::PREFETCH_BATCH_LENGTH;
 use crate::parallel::{map_parts, sort_items};
 use crate::record::{Record, SENTINEL, Slot};
+use crate::state::State;
 use crate::tree::{LEAF_SLOTS, Layout, Node};
 
 /// A typical leaf; it sizes the byte buffer.
@@ -41,7 +41,8 @@ pub(crate) struct LeafBatch {
 }
 
 struct LeafEncoder<'a> {
-    builder: &'a OverlayBuilder<'a>,
+    state: &'a State,
+    cache: &'a EntryCache,
     patches: &'a [Patch],
     layout: Layout,
 }
@@ -69,9 +70,14 @@ impl PatchList {
     }
 
     /// Returns the changed leaves of a state with `layout`, and their nodes.
-    pub fn build_leaves(mut self, builder: &OverlayBuilder, layout: Layout) -> (Vec<LeafBatch>, Vec<Node>) {
+    pub fn build_leaves(
+        mut self,
+        state: &State,
+        cache: &EntryCache,
+        layout: Layout,
+    ) -> (Vec<LeafBatch>, Vec<Node>) {
         sort_items(&mut self.patch_keys);
-        let encoder = LeafEncoder { builder, patches: &self.patches, layout };
+        let encoder = LeafEncoder { state, cache, patches: &self.patches, layout };
         let build_batch = |patch_keys: &[u64]| {
             let batch = encoder.encode_batch(patch_keys);
             let nodes = batch.compute_nodes();
@@ -92,7 +98,7 @@ impl LeafBatch {
 
 impl<'a> LeafEncoder<'a> {
     fn patch_record(&self, record: Record<'a>, patch_key: u64) -> Record<'a> {
-        let cache = &self.builder.cache;
+        let cache = self.cache;
         match self.patches[get_patch_index(patch_key)] {
             Patch::Entry { key, value } => {
                 Record { key: cache.get_bytes(key), value: cache.get_bytes(value), ..record }
@@ -105,7 +111,7 @@ impl<'a> LeafEncoder<'a> {
 
     /// Appends the leaf with `slots` to `batch`. `patch_keys` are those of that leaf.
     fn encode_leaf(&self, batch: &mut LeafBatch, slots: Range<Slot>, patch_keys: &[u64]) {
-        let records = &self.builder.state.records;
+        let records = &self.state.records;
         let (start, mut next_slot) = (batch.bytes.len(), slots.start);
         for slot_keys in patch_keys.chunk_by(|&left, &right| get_patch_slot(left) == get_patch_slot(right)) {
             let slot = get_patch_slot(slot_keys[0]);
@@ -122,7 +128,7 @@ impl<'a> LeafEncoder<'a> {
     }
 
     fn prefetch_leaves(&self, leaves: &[(Range<Slot>, &[u64])]) {
-        let OverlayBuilder { state, cache, .. } = self.builder;
+        let Self { state, cache, .. } = self;
         let patch_indexes = leaves.iter().flat_map(|(_, keys)| keys.iter().copied().map(get_patch_index));
         patch_indexes.clone().for_each(|index| prefetch_index(self.patches, index));
         state.records.prefetch_runs(leaves.iter().map(|(slots, _)| slots.clone()));
