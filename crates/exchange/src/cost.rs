@@ -3,11 +3,12 @@
 //! A block's summed cost is a rule of validity, so no transaction can lose this work to the others.
 
 use borsh::BorshDeserialize;
-use jonquil_types::RulesVersion;
+use jonquil_types::{Block, PayloadProfile, RulesVersion, Transaction};
 
 use crate::batch::{BATCH_OPERATION_TAG, MAX_BATCH_ITEMS, MAX_VERSION_4_BATCH_ITEMS};
 use crate::payload::read_prefixes;
-use crate::{BatchMode, Operation, TimeInForce};
+use crate::prefetch::PREFETCH_BATCH_LENGTH;
+use crate::{BatchMode, Operation, PayloadView, TimeInForce, classify_payload, decode_payload};
 
 /// Matches or cancels that a transaction is guaranteed if any of its items can take a step.
 pub const MIN_GUARANTEED_STEPS: u32 = 4;
@@ -39,8 +40,39 @@ pub fn compute_cost(payload: &[u8]) -> u32 {
     compute_versioned_cost(payload, RulesVersion::LATEST)
 }
 
+/// Decodes a valid `payload` once.
+pub(crate) fn profile_payload(payload: &[u8]) -> PayloadProfile {
+    match &decode_payload(payload) {
+        Ok(PayloadView { operation, .. }) => PayloadProfile {
+            cost: operation.get_items().len() as u32 + operation.count_guaranteed_steps(),
+            priority: operation.get_priority(),
+            is_removal: operation.is_removal(),
+        },
+        Err(_) => PayloadProfile {
+            cost: compute_cost(payload),
+            priority: classify_payload(payload),
+            is_removal: false,
+        },
+    }
+}
+
+/// `block` has rules version 2 or later. A stored profile has the cost under the latest rules.
+pub(crate) fn compute_block_cost(block: &Block) -> u32 {
+    let version = block.get_rules_version();
+    let get_cost = |item: &Transaction| match item.get_profile() {
+        Some(profile) if version == RulesVersion::LATEST => profile.cost,
+        _ => compute_versioned_cost(item.get_payload(), version),
+    };
+    let sum_costs = |batch: &[Transaction]| {
+        batch.iter().for_each(Transaction::prefetch_id);
+        batch.iter().filter(|item| item.get_profile().is_none()).for_each(Transaction::prefetch_header);
+        batch.iter().map(get_cost).sum::<u32>()
+    };
+    block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).map(sum_costs).sum()
+}
+
 /// `rules_version` is at least 2.
-pub(crate) fn compute_versioned_cost(payload: &[u8], rules_version: RulesVersion) -> u32 {
+fn compute_versioned_cost(payload: &[u8], rules_version: RulesVersion) -> u32 {
     read_cost(payload, rules_version).unwrap_or(1)
 }
 

@@ -2,14 +2,15 @@
 
 use jonquil_state::{Application, BlockDebits, DebitRates, FeeVerdict, OverlayBuilder, State};
 use jonquil_types::{
-    Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
+    Address, Block, Funding, PayloadProfile, Priority, Receipts, RulesVersion, Timestamp, Transaction,
+    VerifiedTransaction,
 };
 
 use crate::book::{NewOrder, get_counterpart};
 use crate::budget::WorkBudget;
 use crate::cancel_log::VoidedOrders;
 use crate::charges::ChargeList;
-use crate::cost::compute_versioned_cost;
+use crate::cost::compute_block_cost;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::payload::needs_later_rules;
@@ -30,11 +31,15 @@ impl Application for Exchange {
     }
 
     fn is_removal(payload: &[u8]) -> bool {
-        crate::Payload::from_bytes(payload).is_ok_and(|payload| payload.operation.is_removal())
+        decode_payload(payload).is_ok_and(|payload| payload.operation.is_removal())
     }
 
     fn compute_cost(payload: &[u8]) -> u32 {
         crate::compute_cost(payload)
+    }
+
+    fn profile_payload(payload: &[u8]) -> PayloadProfile {
+        crate::cost::profile_payload(payload)
     }
 
     fn get_fee(state: &State) -> u64 {
@@ -139,16 +144,8 @@ impl Exchange {
 }
 
 fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
-    let mut block_cost = 0;
-    for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
-        batch.iter().for_each(Transaction::prefetch_header);
-        block_cost += batch
-            .iter()
-            .map(|item| compute_versioned_cost(item.get_payload(), block.get_rules_version()))
-            .sum::<u32>();
-    }
     ledger.rules_version = block.get_rules_version();
-    ledger.budget = WorkBudget::new(Some(block_cost));
+    ledger.budget = WorkBudget::new(Some(compute_block_cost(block)));
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
     if ledger.has_version_5() {
         ledger.deposit = ledger.get_entry(DEPOSIT_KEY).unwrap_or(0);

@@ -224,6 +224,10 @@ impl TimeInForce {
 }
 
 impl Operation {
+    pub(crate) fn get_priority(&self) -> Priority {
+        if self.get_items().iter().all(Self::has_high_priority) { Priority::High } else { Priority::Normal }
+    }
+
     /// Returns a replacement that keeps `order_id`. Whichever such replacements fail or expire, a final cancel of
     /// `order_id` leaves nothing open.
     pub fn build_replacement(market: MarketId, order_id: OrderId, price: u64, quantity: u64) -> Self {
@@ -400,9 +404,7 @@ pub fn check_transaction(transaction: &Transaction) -> Result<(), PayloadError> 
 pub fn classify_payload(bytes: &[u8]) -> Priority {
     match decode_payload(bytes) {
         Err(_) if bytes.is_empty() => Priority::High,
-        Ok(payload) if payload.operation.get_items().iter().all(Operation::has_high_priority) => {
-            Priority::High
-        }
+        Ok(payload) => payload.operation.get_priority(),
         _ => Priority::Normal,
     }
 }

@@ -124,7 +124,9 @@ fn build_state(account_count: u32, fee: u64, deposit: u64) -> Result<(State, u16
 fn build_transaction(account: u32, payload: &Payload) -> Result<Transaction> {
     let (version, nonce, window) = (1u8, 0u64, [0u64, 1]);
     let envelope = encode_value(&(version, derive_address(account), nonce, window));
-    Ok(Transaction::from_bytes(&[&envelope[..], &payload.to_bytes(), &[0; 64]].concat())?)
+    let mut transaction = Transaction::from_bytes(&[&envelope[..], &payload.to_bytes(), &[0; 64]].concat())?;
+    transaction.store_profile(Exchange::profile_payload);
+    Ok(transaction)
 }
 
 fn convert_record(record: TraceRecord) -> Result<Transaction> {

@@ -47,7 +47,12 @@ pub fn build_transaction(account: u64, payload: &[u8]) -> Transaction {
 /// The signature is all zeros, because execution does not verify it.
 pub fn build_timed_transaction(account: u64, valid_from: u64, payload: &[u8]) -> Transaction {
     let envelope = encode_value(&(1u8, get_address(account), 0u64, valid_from, valid_from + 1));
-    Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap()
+    let mut transaction = Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap();
+    transaction.store_profile(Exchange::profile_payload);
+    let (cost, priority) = (compute_cost(payload), classify_payload(payload));
+    let is_removal = priority == Priority::High && Exchange::is_removal(payload);
+    assert_eq!(transaction.get_profile(), Some(PayloadProfile { cost, priority, is_removal }));
+    transaction
 }
 
 /// As [`build_timed_transaction`], in session 0 of `account`.
