@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use jonquil_types::{Hash, Height};
+use rayon::prelude::*;
 
 use crate::pages::RecordArray;
 use crate::record::Record;
 use crate::snapshot::{SnapshotChunk, SnapshotError};
 use crate::state::State;
 use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, LEAF_SLOTS, Layout, Node, hash_leaves};
+
+/// Fewer chunks are not worth the start of threads.
+const MIN_PARALLEL_CHUNK_COUNT: usize = 16;
 
 /// Collects the chunks of one state root, in any order. It stores only verified chunks.
 pub struct SnapshotRestorer {
@@ -67,6 +71,37 @@ impl SnapshotRestorer {
         self.layout = Some(chunk.layout);
         self.chunks.insert(chunk.index, verified);
         Ok(())
+    }
+
+    /// Inserts all `chunks` and finishes the restore, on every core. Takes the chunks in order.
+    pub fn restore_chunks<E: From<SnapshotError> + Send>(
+        mut self,
+        chunks: impl Iterator<Item = Result<SnapshotChunk, E>> + Send,
+    ) -> Result<State, E> {
+        let build_pool =
+            || rayon::ThreadPoolBuilder::new().thread_name(|_| "state-load".to_owned()).build().ok();
+        let Some(pool) = (chunks.size_hint().0 >= MIN_PARALLEL_CHUNK_COUNT).then(build_pool).flatten() else {
+            for chunk in chunks {
+                self.insert_chunk(&chunk?)?;
+            }
+            return Ok(self.finish_restore()?);
+        };
+        let root = self.root;
+        let verify_chunk = |chunk: Result<SnapshotChunk, E>| {
+            let chunk = chunk?;
+            let verified =
+                chunk.decode_verified(root).ok_or(SnapshotError::InvalidChunk { index: chunk.index })?;
+            Ok((chunk.layout, chunk.index, verified))
+        };
+        pool.install(|| {
+            for (layout, index, verified) in
+                chunks.par_bridge().map(verify_chunk).collect::<Result<Vec<_>, E>>()?
+            {
+                self.layout = Some(layout);
+                self.chunks.insert(index, verified);
+            }
+            Ok(self.finish_restore()?)
+        })
     }
 
     /// Returns `None` until a chunk has been verified. Every state has chunk 0.

@@ -1,5 +1,6 @@
 //! Conversion between a [`State`] and the checkpoint container, which also holds the genesis state.
 
+use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,15 +14,20 @@ use crate::WorkerError;
 pub(crate) fn load_state(checkpoint: &Checkpoint, root: Hash) -> Result<State, StorageError> {
     let metadata = checkpoint.get_metadata();
     let result_hash = metadata.certified.as_ref().map_or(Hash::default(), |it| it.result.compute_hash());
-    let mut restorer = SnapshotRestorer::new(metadata.get_height(), root, result_hash);
-    let build_error = |cause: &dyn std::error::Error| {
-        checkpoint.build_damage_error(format!("its content is not the state with root {root}: {cause}"))
-    };
-    for bytes in checkpoint.iter_chunks() {
-        let chunk: SnapshotChunk = borsh::from_slice(&bytes?).map_err(|error| build_error(&error))?;
-        restorer.insert_chunk(&chunk).map_err(|error| build_error(&error))?;
-    }
-    restorer.finish_restore().map_err(|error| build_error(&error))
+    let decode_chunk =
+        |bytes: Result<Vec<u8>, StorageError>| Ok(borsh::from_slice::<SnapshotChunk>(&bytes?)?);
+    let restorer = SnapshotRestorer::new(metadata.get_height(), root, result_hash);
+    restorer.restore_chunks(checkpoint.iter_chunks().map(decode_chunk)).map_err(
+        |error: Box<dyn Error + Send + Sync>| {
+            error.downcast().map_or_else(
+                |cause| {
+                    checkpoint
+                        .build_damage_error(format!("its content is not the state with root {root}: {cause}"))
+                },
+                |error| *error,
+            )
+        },
+    )
 }
 
 /// Runs `access` on the directory and the name of `path`, and adds `path` to its error.
