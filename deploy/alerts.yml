@@ -52,7 +52,7 @@ groups:
         expr: jonquil_memory_used_bytes > 0.8 * jonquil_memory_limit_bytes
         annotations:
           summary: At the memory limit of its machine, container or process, the node is killed.
-          runbook: docs/operations.md#full-state
+          runbook: docs/operations.md#low-memory
       - alert: BackfillStuck
         expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
         for: 10m

@@ -1,4 +1,5 @@
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from os import PathLike
 from types import GenericAlias
 from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, final
@@ -222,11 +223,28 @@ class NativeClient:
     def fetch_checkpoint(self) -> Call[str]: ...
     def get_status(self) -> Call[NodeStatus]: ...
     def get_account_history(
-        self, address: str, *, cursor: str | None = None, limit: int = 100
+        self,
+        address: str,
+        *,
+        cursor: str | None = None,
+        limit: int = 100,
+        from_height: int | None = None,
+        to_height: int | None = None,
+        from_time: datetime | int | None = None,
+        to_time: datetime | int | None = None,
     ) -> Call[HistoryPage]: ...
     def get_order_history(
-        self, address: str, *, cursor: str | None = None, limit: int = 100
+        self,
+        address: str,
+        *,
+        cursor: str | None = None,
+        limit: int = 100,
+        from_height: int | None = None,
+        to_height: int | None = None,
+        from_time: datetime | int | None = None,
+        to_time: datetime | int | None = None,
     ) -> Call[OrderHistoryPage]: ...
+    def get_height_at_time(self, time: datetime | int) -> Call[int]: ...
     def subscribe_blocks(self, *, from_height: int | None = None) -> Call[NativeStream[Block]]: ...
     def subscribe_fees(self, *, from_height: int | None = None) -> Call[NativeStream[Update[FeeIncome]]]: ...
     def subscribe_book(self, market: int, *, depth: int = 20) -> Call[NativeStream[BookUpdate]]: ...

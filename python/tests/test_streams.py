@@ -53,6 +53,14 @@ def test_history_and_its_stream_have_the_memos(localnet: Localnet, signer: Signe
         assert sorted(entry.transaction.memo for entry in entries) == memos
         first = client.get_account_history(recipient, limit=3)
         second = client.get_account_history(recipient, cursor=first.next_cursor)
+        oldest, newest = entries[0].confirmation, entries[-1].confirmation
+        client.submit_transactions([signer.sign_operation(transfer)])
+        receive_items(stream, 1)
+        assert client.get_height_at_time(newest.time) == newest.height
+        assert client.get_height_at_time(newest.time_us - 1) == newest.height - 1
+        page = client.get_account_history(recipient, from_time=oldest.time, to_time=newest.time)
+        assert list(page.entries) == entries[::-1]
+        assert len(client.get_account_history(recipient, from_height=newest.height + 1).entries) == 1
     assert [*first.entries, *second.entries] == entries[::-1]
     assert (len(first.entries), second.next_cursor) == (3, None)
 

@@ -45,9 +45,12 @@ pub struct HistoryResult<B = AccountBatch> {
     /// Proves where a page without a cursor starts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heads: Option<StateResult<ListHeads>>,
+    /// The first entry above the range, if the head is above it. Its link proves where the page starts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub successor: Option<B>,
     /// The batches are in descending order of height.
     pub batches: Vec<B>,
-    /// The link of the oldest entry, for callers that trust the node. `None` at the end of the history.
+    /// The link of the oldest entry, for callers that trust the node. `None` at the end of the history or of the range.
     pub next_cursor: Option<Position>,
 }
 

@@ -89,6 +89,15 @@ define_read_parameters!(GetAccountHistoryParameters {
     pub address: Address,
     /// The newest entry of the page: `next_cursor` of the previous page.
     pub cursor: Option<Position>,
+    /// The four bounds of a [`crate::HistoryRange`]. A cursor replaces the upper ones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_height: Option<Height>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_height: Option<Height>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_time: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_time: Option<Timestamp>,
     #[serde(default = "get_default_limit")]
     pub limit: u32,
     #[serde(default)]

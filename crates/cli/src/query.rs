@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
-use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified, VerifiedHeader};
+use jonquil_client::{
+    BlockDetail, ClientError, ErrorKind, HistoryRange, TransactionLookup, Verified, VerifiedHeader,
+};
 use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel, QUOTE_ASSET};
 use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
@@ -119,6 +121,9 @@ pub enum QueryCommand {
     Block {
         /// Height of the block [default: the latest]
         height: Option<u64>,
+        /// Show the last block up to this UTC time, such as 2027-01-09T12:00:00Z
+        #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "height")]
+        at_time: Option<Timestamp>,
         /// Also list the transaction IDs
         #[arg(long)]
         transactions: bool,
@@ -134,6 +139,18 @@ pub struct PageArguments {
     /// Continue at this entry, as printed by the previous page
     #[arg(long, value_name = "HEIGHT:INDEX")]
     cursor: Option<Position>,
+    /// Omit the blocks below this height
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
+    /// Omit the blocks above this height
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<u64>,
+    /// Omit the blocks before this UTC time, such as 2027-01-09T12:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    from_time: Option<Timestamp>,
+    /// Omit the blocks after this UTC time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    to_time: Option<Timestamp>,
     /// Most entries per page. For orders, an entry is one market of one block
     #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
     limit: u32,
@@ -143,6 +160,17 @@ pub struct PageArguments {
 
 fn build_limit_parser() -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(1..=i64::from(MAX_QUERY_LIMIT))
+}
+
+fn parse_time(text: &str) -> Result<Timestamp> {
+    Ok(Timestamp(0) + humantime::parse_rfc3339(text)?.duration_since(std::time::UNIX_EPOCH)?)
+}
+
+impl PageArguments {
+    fn get_range(&self) -> HistoryRange {
+        let [from_height, to_height] = [self.from_height, self.to_height].map(|height| height.map(Height));
+        HistoryRange { from_height, to_height, from_time: self.from_time, to_time: self.to_time }
+    }
 }
 
 pub async fn run_query(command: QueryCommand) -> Result<()> {
@@ -162,12 +190,8 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let session = &Session::new(session)?;
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
-        OrderHistory(PageArguments { account, cursor, limit, .. }) => {
-            show_order_history(session, account, cursor, limit).await
-        }
-        History(PageArguments { account, cursor, limit, .. }) => {
-            show_history(session, account, cursor, limit).await
-        }
+        OrderHistory(page) => show_order_history(session, &page).await,
+        History(page) => show_history(session, &page).await,
         Book { market, depth, .. } => show_book(session, &market, depth).await,
         Orders { account, after, limit, .. } => {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
@@ -178,6 +202,18 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
         Parameters { .. } => show_parameters(session).await,
         Transaction { id, .. } => show_transaction(session, id).await,
+        Block { at_time: Some(time), transactions, .. } => {
+            async {
+                let height = session.client.get_height_at_time(time).await?.value;
+                anyhow::ensure!(
+                    height > Height(0),
+                    "--at-time {} precedes the first block",
+                    time.to_rfc3339()
+                );
+                show_block(session, Some(height), transactions).await
+            }
+            .await
+        }
         Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
     };
     result.map_err(|error| session.explain_error(error))
@@ -222,12 +258,11 @@ async fn show_account(session: &Session, name: AccountName) -> Result<()> {
 
 async fn show_history(
     session: &Session,
-    name: AccountName,
-    cursor: Option<Position>,
-    limit: u32,
+    arguments @ &PageArguments { account, cursor, limit, .. }: &PageArguments,
 ) -> Result<()> {
-    let address = session.resolve_address(name)?;
-    let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
+    let (address, range) = (session.resolve_address(account)?, arguments.get_range());
+    let Verified { header, value: page } =
+        session.client.get_account_history_in_range(address, range, cursor, limit).await?;
     let (value, lines) = format_entries(&session.client, &session.get_output_units().await?, &page.entries);
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
     let text: String = headers
@@ -239,12 +274,11 @@ async fn show_history(
 
 async fn show_order_history(
     session: &Session,
-    name: AccountName,
-    cursor: Option<Position>,
-    limit: u32,
+    arguments @ &PageArguments { account, cursor, limit, .. }: &PageArguments,
 ) -> Result<()> {
-    let address = session.resolve_address(name)?;
-    let Verified { header, value: page } = session.client.get_order_history(address, cursor, limit).await?;
+    let (address, range) = (session.resolve_address(account)?, arguments.get_range());
+    let Verified { header, value: page } =
+        session.client.get_order_history_in_range(address, range, cursor, limit).await?;
     let units = session.get_output_units().await?;
     let text =
         page.entries.iter().map(|it| format!("{}  {}\n", it.height, format_order_end(&units, it))).collect();

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
+pub use jonquil_api::HistoryRange;
+use jonquil_api::{
+    AccountBatch, BlockDetail, GetAccountHistoryParameters, GetHeightAtTimeParameters, HeightAtTimeResult,
+    HistoryResult, methods,
+};
 use jonquil_exchange::{
     AccountList, Charges, Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt,
     get_charges_topic,
 };
-use jonquil_types::{Address, CertificateError, Transaction};
+use jonquil_types::{Address, CertificateError, Height, Timestamp, Transaction};
 use serde::de::DeserializeOwned;
 
 use crate::connection::Purpose;
@@ -129,7 +133,8 @@ impl Verifier {
         Ok(entries)
     }
 
-    /// Checks that the answer to `request` has consecutive entries from its cursor, or else from the newest.
+    /// Checks that the answer to `request` has consecutive entries from its cursor, or else from the newest of its
+    /// heights. It takes no bounds by time: convert those with [`Client::get_height_at_time`].
     pub fn verify_history(
         &self,
         request: &GetAccountHistoryParameters,
@@ -143,20 +148,39 @@ impl Verifier {
         request: &GetAccountHistoryParameters,
         result: &HistoryResult<E::Batch>,
     ) -> Result<Verified<HistoryPage<E>>, VerificationError> {
+        if request.from_time.or(request.to_time).is_some() {
+            return Err(VerificationError::WrongSubject("a range by time, which a page does not prove"));
+        }
         let address = request.address;
+        let limit_to_range =
+            |position: Position| position.to_entry().filter(|it| Some(it.height) >= request.from_height);
         let (state_header, start) = match request.cursor {
             Some(cursor) => (None, cursor),
             None => {
                 let heads = result.heads.as_ref().ok_or(VerificationError::MissingMember("heads"))?;
                 let Verified { header, value } =
                     self.verify_state(&ListHeadsQuery { address }, request.min_height, heads)?;
-                if value.get_head(E::LIST).to_entry().is_none() {
+                let mut start = value.get_head(E::LIST);
+                if let Some(to_height) = request.to_height.filter(|height| *height < start.height) {
+                    let batch =
+                        result.successor.as_ref().ok_or(VerificationError::MissingMember("successor"))?;
+                    let successors = E::verify_batch(self, address, batch)?;
+                    let (link, (position, _)) =
+                        check_consecutive(successors.iter().map(E::get_linked_position))?;
+                    if position.height <= to_height || link.previous.height > to_height {
+                        return Err(VerificationError::WrongSubject(
+                            "a successor that does not follow the range",
+                        ));
+                    }
+                    start = link.previous;
+                }
+                if limit_to_range(start).is_none() {
                     return Ok(Verified {
                         header,
                         value: HistoryPage { entries: Vec::new(), next_cursor: None },
                     });
                 }
-                (Some(header), value.get_head(E::LIST))
+                (Some(header), start)
             }
         };
         let (mut entries, mut unlinked_blocks) = (Vec::new(), Vec::new());
@@ -183,7 +207,37 @@ impl Verifier {
             return Err(VerificationError::OmittedEntry(start));
         }
         let header = state_header.unwrap_or_else(|| entries[0].get_header().clone());
-        Ok(Verified { header, value: HistoryPage { entries, next_cursor: oldest_link.previous.to_entry() } })
+        entries.retain(|entry| limit_to_range(entry.get_linked_position().0).is_some());
+        Ok(Verified {
+            header,
+            value: HistoryPage { entries, next_cursor: limit_to_range(oldest_link.previous) },
+        })
+    }
+
+    /// The returned header is that of the next block, or else that of the height itself.
+    pub fn verify_height_at_time(
+        &self,
+        GetHeightAtTimeParameters { time, min_height }: GetHeightAtTimeParameters,
+        HeightAtTimeResult { height, block, next_block }: HeightAtTimeResult,
+    ) -> Result<Verified<Height>, VerificationError> {
+        // Without a next block, the node claims that `block` is the latest.
+        let expected_height = next_block.is_some().then_some(height);
+        let verify_header = |height, block| {
+            self.verify_block(height, min_height, BlockDetail::Header, block).map(|it| it.header)
+        };
+        let header = block.map(|block| verify_header(expected_height, block)).transpose()?;
+        let next_header = next_block.map(|block| verify_header(Some(height + 1), block)).transpose()?;
+        if header
+            .as_ref()
+            .map_or(height != Height(0), |it| it.header.height != height || it.header.time > time)
+            || next_header.as_ref().is_some_and(|it| it.header.time <= time)
+        {
+            return Err(VerificationError::WrongSubject("blocks of another time"));
+        }
+        Ok(Verified {
+            header: next_header.or(header).ok_or(VerificationError::MissingMember("block"))?,
+            value: height,
+        })
     }
 }
 
@@ -196,20 +250,64 @@ impl Client {
         cursor: Option<Position>,
         limit: u32,
     ) -> Result<Verified<HistoryPage>, ClientError> {
-        self.read_page(address, cursor, limit).await
+        self.read_page(address, HistoryRange::default(), cursor, limit).await
+    }
+
+    /// As [`Self::get_account_history`], for the entries of `range`. Pass the same range for every page.
+    pub async fn get_account_history_in_range(
+        &self,
+        address: Address,
+        range: HistoryRange,
+        cursor: Option<Position>,
+        limit: u32,
+    ) -> Result<Verified<HistoryPage>, ClientError> {
+        self.read_page(address, range, cursor, limit).await
+    }
+
+    /// Returns the last height whose block time is at most `time`, or 0. It is final if the returned header is above it.
+    pub async fn get_height_at_time(&self, time: Timestamp) -> Result<Verified<Height>, ClientError> {
+        let read = |client: Self| async move {
+            let build_request = |min_height| GetHeightAtTimeParameters { time, min_height };
+            let verify = |min_height, result| {
+                client.get_verifier().verify_height_at_time(build_request(min_height), result).map(Some)
+            };
+            client.try_current_endpoints(methods::GET_HEIGHT_AT_TIME, build_request, verify).await
+        };
+        let mut answer = read(self.clone()).await?;
+        if answer.get_height() == answer.value {
+            answer = self.read_recent(read, |answer| &answer.header).await?;
+        }
+        self.raise_highest_height(answer.get_height());
+        Ok(answer)
     }
 
     pub(crate) async fn read_page<E: ListEntry>(
         &self,
         address: Address,
+        range: HistoryRange,
         cursor: Option<Position>,
         limit: u32,
     ) -> Result<Verified<HistoryPage<E>>, ClientError> {
+        let find_height = |time| async move {
+            self.get_height_at_time(time)
+                .await
+                .map(|answer| Some(answer.value).filter(|height| *height < answer.get_height()))
+        };
+        let range = HistoryRange { to_time: range.to_time.filter(|_| cursor.is_none()), ..range };
+        let (from_height, to_height) = range.resolve_heights(find_height).await?;
+        if cursor.is_some_and(|cursor| Some(cursor.height) < from_height) {
+            let header = self.get_block(None, BlockDetail::Header).await?.header;
+            return Ok(Verified { header, value: HistoryPage { entries: Vec::new(), next_cursor: None } });
+        }
         let read = |client: Self| async move {
             let verifier = client.get_verifier();
             let build_request = |min_height| GetAccountHistoryParameters {
                 address,
                 cursor,
+                from_height,
+                to_height,
+                from_time: None,
+                to_time: None,
                 limit,
                 proof_only: true,
                 min_height,

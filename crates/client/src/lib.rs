@@ -47,7 +47,7 @@ pub use book::{BookStream, BookUpdate};
 pub use client::Client;
 pub use config::ClientConfig;
 pub use error::ClientError;
-pub use history::{AccountEntry, HistoryPage};
+pub use history::{AccountEntry, HistoryPage, HistoryRange};
 pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
 pub use order_status::*;
 pub use session::SignedOrder;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use jonquil_api::{EventBatch, GetOrderParameters, Notification, methods};
+use jonquil_api::{EventBatch, GetOrderParameters, HistoryRange, Notification, methods};
 use jonquil_exchange::{
     AccountList, EventError, Link, MarketId, OpenOrder, OrderEnd, OrderId, OrderQuery, Position,
     get_order_ends_topic,
@@ -116,7 +116,18 @@ impl Client {
         cursor: Option<Position>,
         limit: u32,
     ) -> Result<Verified<HistoryPage<AccountOrderEnd>>, ClientError> {
-        let Verified { header, value } = self.read_page::<MarketEntry>(address, cursor, limit).await?;
+        self.get_order_history_in_range(address, HistoryRange::default(), cursor, limit).await
+    }
+
+    /// As [`Self::get_order_history`], for the entries of `range`. Pass the same range for every page.
+    pub async fn get_order_history_in_range(
+        &self,
+        address: Address,
+        range: HistoryRange,
+        cursor: Option<Position>,
+        limit: u32,
+    ) -> Result<Verified<HistoryPage<AccountOrderEnd>>, ClientError> {
+        let Verified { header, value } = self.read_page::<MarketEntry>(address, range, cursor, limit).await?;
         let entries = value.entries.into_iter().flat_map(|entry| entry.ends.into_iter().rev()).collect();
         Ok(Verified { header, value: HistoryPage { entries, next_cursor: value.next_cursor } })
     }

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::TryFutureExt;
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, Verified, changes};
+use jonquil_client::{
+    BlockDetail, Client, ClientConfig, ClientError, HistoryRange, Outcome, Verified, changes,
+};
 use jonquil_exchange::Position;
 use jonquil_types::{Address, Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
 use pyo3::exceptions::PyTypeError;
@@ -29,6 +31,26 @@ pub struct NativeClient {
 fn read_checkpoint(path: &Path) -> PyResult<Committee> {
     read_json_file(path)
         .map_err(|error| build_value_error(format!("trusted_checkpoint {}: {error}", path.display())))
+}
+
+/// Takes a `datetime` with a time zone, or microseconds since the Unix epoch.
+fn convert_time(name: &str, object: &Bound<'_, PyAny>) -> PyResult<Timestamp> {
+    if !object.hasattr("tzinfo")? {
+        return convert_argument(name, object);
+    } else if object.getattr("tzinfo")?.is_none() {
+        return Err(build_value_error(format!("{name}: the datetime {object} has no time zone")));
+    }
+    Ok(Timestamp((object.call_method0("timestamp")?.extract::<f64>()? * 1e6).round() as u64))
+}
+
+fn build_range(
+    heights: [Option<u64>; 2],
+    [from_time, to_time]: [Option<&Bound<'_, PyAny>>; 2],
+) -> PyResult<HistoryRange> {
+    let [from_height, to_height] = heights.map(|height| height.map(Height));
+    let from_time = from_time.map(|time| convert_time("from_time", time)).transpose()?;
+    let to_time = to_time.map(|time| convert_time("to_time", time)).transpose()?;
+    Ok(HistoryRange { from_height, to_height, from_time, to_time })
 }
 
 fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
@@ -342,34 +364,52 @@ impl NativeClient {
 
     /// Return up to `limit` transactions from or to the account, newest first, starting at `cursor`.
     ///
-    /// Each entry is verified, and so is that none is missing.
-    #[pyo3(signature = (address, *, cursor=None, limit=100))]
+    /// Each entry is verified, and so is that none is missing. The bounds are inclusive; pass them for every page.
+    #[pyo3(signature = (address, *, cursor=None, limit=100, from_height=None, to_height=None, from_time=None, to_time=None))]
+    #[expect(clippy::too_many_arguments, reason = "keyword arguments")]
     fn get_account_history(
         &self,
         py: Python<'_>,
         address: &Bound<'_, PyAny>,
         cursor: Option<&Bound<'_, PyAny>>,
         limit: u32,
+        from_height: Option<u64>,
+        to_height: Option<u64>,
+        from_time: Option<&Bound<'_, PyAny>>,
+        to_time: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Call> {
+        let range = build_range([from_height, to_height], [from_time, to_time])?;
         self.start_page_read(py, address, cursor, limit, |client, address, cursor| async move {
-            client.get_account_history(address, cursor, limit).await
+            client.get_account_history_in_range(address, range, cursor, limit).await
         })
     }
 
     /// `get_account_history` for the ends of the account's orders.
     ///
     /// `limit` counts each market and block with a fill or an end, so a page can have more entries, or none.
-    #[pyo3(signature = (address, *, cursor=None, limit=100))]
+    #[pyo3(signature = (address, *, cursor=None, limit=100, from_height=None, to_height=None, from_time=None, to_time=None))]
+    #[expect(clippy::too_many_arguments, reason = "keyword arguments")]
     fn get_order_history(
         &self,
         py: Python<'_>,
         address: &Bound<'_, PyAny>,
         cursor: Option<&Bound<'_, PyAny>>,
         limit: u32,
+        from_height: Option<u64>,
+        to_height: Option<u64>,
+        from_time: Option<&Bound<'_, PyAny>>,
+        to_time: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Call> {
+        let range = build_range([from_height, to_height], [from_time, to_time])?;
         self.start_page_read(py, address, cursor, limit, |client, address, cursor| async move {
-            client.get_order_history(address, cursor, limit).await
+            client.get_order_history_in_range(address, range, cursor, limit).await
         })
+    }
+
+    /// Return the last height whose block time is at most `time`, or 0. An integer is Unix microseconds.
+    fn get_height_at_time(&self, py: Python<'_>, time: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let time = convert_time("time", time)?;
+        self.start_call(py, async move |client| client.get_height_at_time(time).await.map(|answer| answer.value))
     }
 
     /// Stream every block from `from_height` on, or else after the latest block.

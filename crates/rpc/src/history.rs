@@ -1,4 +1,4 @@
-//! `getBlock`, and the histories, which follow an account's links from block to block and need no index.
+//! `getBlock`, `getHeightAtTime`, and the histories, which follow an account's links from block to block and need no index.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use jonquil_api::limits::MAX_HISTORY_LIMIT;
 use jonquil_api::{
     AccountBatch, BlockDetail, BlockResult, ErrorKind, EventBatch, GetAccountHistoryParameters,
-    GetBlockParameters, HistoryResult, RpcError,
+    GetBlockParameters, GetHeightAtTimeParameters, HeightAtTimeResult, HistoryRange, HistoryResult, RpcError,
 };
 use jonquil_exchange::{AccountList, Link, Position};
 use jonquil_types::{Address, Height};
@@ -51,6 +51,25 @@ pub async fn get_block(
         (BlockDetail::Header, None) => read.await,
         _ => connection.run_bulk_read(read).await,
     }
+}
+
+pub async fn get_height_at_time(
+    service: Arc<Service>,
+    GetHeightAtTimeParameters { time, min_height }: GetHeightAtTimeParameters,
+) -> Result<HeightAtTimeResult, RpcError> {
+    let latest_height = service.state.begin_read(min_height, &[]).await?;
+    let read_result = move |blocks: &BlockStore| {
+        let height = blocks.find_height_at_time(time, latest_height)?;
+        let read_block = |height| {
+            (Height(1)..=latest_height).contains(&height).then(|| blocks.read_summary(height)).transpose()
+        };
+        Ok(HeightAtTimeResult { height, block: read_block(height)?, next_block: read_block(height + 1)? })
+    };
+    let result = wait_for_block_log(|| service.blocks.read_disk(read_result)).await?;
+    if result.next_block.is_none() {
+        service.tip.check_recency()?;
+    }
+    Ok(result)
 }
 
 pub struct PagePart<B> {
@@ -141,8 +160,10 @@ pub async fn get_history<B: HistoryBatch>(
     parameters: GetAccountHistoryParameters,
     connection: Arc<Connection>,
 ) -> Result<Json, RpcError> {
-    let GetAccountHistoryParameters { address, cursor, limit, proof_only, min_height, ref known_heights } =
-        parameters;
+    let GetAccountHistoryParameters {
+        address, cursor, limit, proof_only, min_height, ref known_heights, ..
+    } = parameters;
+    let GetAccountHistoryParameters { from_height, to_height, from_time, to_time, .. } = parameters;
     if limit == 0 {
         return Err(ErrorKind::InvalidParams.with_message("limit must be at least 1"));
     }
@@ -159,8 +180,29 @@ pub async fn get_history<B: HistoryBatch>(
             (result.height, Some(result), heads.get_head(B::LIST).to_entry())
         }
     };
-    let page = HistoryResult::<B> { height, heads, batches: Vec::new(), next_cursor };
-    if next_cursor.is_none() {
+    let find_height = |time| {
+        let blocks = &service.blocks;
+        let read = move |blocks: &BlockStore| {
+            Ok(Some(blocks.find_height_at_time(time, height)?).filter(|it| *it < height))
+        };
+        wait_for_block_log(move || blocks.read_disk(read))
+    };
+    let range =
+        HistoryRange { from_height, to_height, from_time, to_time: to_time.filter(|_| cursor.is_none()) };
+    let (from_height, to_height) = range.resolve_heights(find_height).await?;
+    let parameters = GetAccountHistoryParameters { from_height, ..parameters };
+    let mut page = HistoryResult::<B> { height, heads, successor: None, batches: Vec::new(), next_cursor };
+    if let (None, Some(head), Some(to_height)) = (cursor, next_cursor, to_height)
+        && head.height > to_height
+    {
+        let position = service.blocks.find_successor((address, B::LIST), to_height, head).await?;
+        let parameters = parameters.clone();
+        let part =
+            service.blocks.read_disk(move |blocks| B::read_batch(blocks, &parameters, position, 1)).await?;
+        (page.successor, page.next_cursor) = (Some(part.batch), part.oldest_link.previous.to_entry());
+    }
+    page.next_cursor.take_if(|next| Some(next.height) < from_height);
+    if page.next_cursor.is_none() {
         return service.memory.encode_json(&page);
     }
     let read = wait_for_block_log(|| {
@@ -195,7 +237,8 @@ fn fill_page<B: HistoryBatch>(
             result => result?,
         };
         page.batches.push(part.batch);
-        page.next_cursor = part.oldest_link.previous.to_entry();
+        page.next_cursor =
+            part.oldest_link.previous.to_entry().filter(|next| Some(next.height) >= parameters.from_height);
         remaining_count -= part.entry_count;
         byte_count += part.size;
         if remaining_count == 0

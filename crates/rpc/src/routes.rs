@@ -193,6 +193,9 @@ fn build_table() -> RouteTable {
     });
     table.add_method(GET_PARAMETERS, async |service, query, _| service.state.get_parameters(query).await);
     table.add_method(GET_BLOCK, history::get_block);
+    table.add_method(GET_HEIGHT_AT_TIME, |service, parameters, _| {
+        history::get_height_at_time(service, parameters)
+    });
     table.add_method(GET_BLOCK_PROOF, |service, parameters, _| {
         block_proofs::get_block_proof(service, parameters)
     });

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use jonquil_api::RpcError;
-use jonquil_exchange::{AccountList, Position};
+use jonquil_api::{ErrorKind, RpcError};
+use jonquil_exchange::{AccountList, Link, Position};
 use jonquil_types::{Address, Height};
 use parking_lot::Mutex;
 
@@ -21,6 +22,8 @@ const LONG_SEARCH_STEP_COUNT: u32 = 16;
 const MAX_SHARED_SEARCHES: usize = 4096;
 /// The stream of an account with more active blocks after a pruned height ends, so that its client soon asks another node.
 const MAX_LINKS_TO_PRUNED_HEIGHT: usize = 256;
+/// The search for the end of a range then fails, and a repeated call continues it.
+const SUCCESSOR_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Without the account index, it follows one link backward from the head for each idle block that the stream
 /// loads. A long search also probes one block per step below the lowest known entry, since any entry has a link
@@ -155,6 +158,28 @@ impl BlockStore {
         None
     }
 
+    /// Returns the first entry above `height`. `head` is above it too.
+    pub async fn find_successor(
+        self: &Arc<Self>,
+        (address, list): (Address, AccountList),
+        height: Height,
+        head: Position,
+    ) -> Result<Position, RpcError> {
+        let (mut search, mut height, started_at) =
+            (ActivitySearch::new(address, list), height + 1, Instant::now());
+        while started_at.elapsed() < SUCCESSOR_SEARCH_TIMEOUT {
+            let read = move |blocks: &Self| blocks.read_first_entry(address, list, height);
+            if let Some((index, _)) = wait_for_block_log(|| self.read_disk(read)).await? {
+                return Ok(Position { height, index });
+            }
+            height = search.skip_idle_heights(self, height + 1, head).await?;
+        }
+        let message = format!(
+            "the search for the end of the range has reached height {height}; repeat the call, or ask a node with rpc.account_index"
+        );
+        Err(ErrorKind::RateLimited.with_message(message))
+    }
+
     /// Returns `None` if the index does not cover `height`. Blocks the thread.
     fn search_index(&self, address: Address, height: Height) -> Option<Height> {
         self.index
@@ -181,14 +206,27 @@ impl BlockStore {
         list: AccountList,
         height: Height,
     ) -> Result<Option<Position>, RpcError> {
-        let first_link = match list {
-            AccountList::History => {
-                self.load_block(height)?.list_history_entries(address).first().map(|entry| entry.1)
-            }
-            AccountList::Fills => {
-                self.load_events(height)?.list_fill_entries(address).first().map(|entry| entry.1)
-            }
-        };
-        Ok(first_link.map(|link| link.previous))
+        Ok(self.read_first_entry(address, list, height)?.map(|(_, link)| link.previous))
+    }
+
+    /// Returns the index and the link of the first entry of the list at `height`. Blocks the thread.
+    fn read_first_entry(
+        &self,
+        address: Address,
+        list: AccountList,
+        height: Height,
+    ) -> Result<Option<(u32, Link)>, RpcError> {
+        Ok(match list {
+            AccountList::History => self
+                .load_block(height)?
+                .list_history_entries(address)
+                .first()
+                .map(|(index, link)| (*index as u32, *link)),
+            AccountList::Fills => self
+                .load_events(height)?
+                .list_fill_entries(address)
+                .first()
+                .map(|(market, link)| (u32::from(*market), *link)),
+        })
     }
 }

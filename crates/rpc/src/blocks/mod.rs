@@ -5,6 +5,7 @@ mod cache;
 mod coverage;
 mod lookup;
 mod outlined;
+mod times;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -13,6 +13,7 @@ mod envelopes;
 mod failover;
 mod fee_hold;
 mod history;
+mod history_ranges;
 mod huge_blocks;
 mod index_coverage;
 mod index_rebuild;

@@ -1,0 +1,108 @@
+//! The height at a time, and histories with bounds.
+
+use std::sync::Arc;
+
+use jonquil_client::{Client, ClientError, HistoryRange};
+use jonquil_types::{Height, Timestamp};
+use serde_json::json;
+
+use crate::mock_chain::*;
+use crate::proxy::RawConnection;
+
+const ENTRY_HEIGHTS: [u64; 7] = [19, 12, 11, 11, 4, 3, 3];
+
+/// Block `n` has the time `100 * n`.
+fn build_chain() -> Arc<Chain> {
+    let chain = Chain::new(1);
+    for height in 1..=20 {
+        chain.set_block_time(Some(Timestamp(100 * height)));
+        let amounts = (1..).zip(ENTRY_HEIGHTS).filter(|entry| entry.1 == height);
+        chain.commit_block(amounts.map(|(amount, _)| chain.sign_transfer(amount)).collect());
+    }
+    chain
+}
+
+async fn list_heights(client: &Client, range: HistoryRange) -> Result<Vec<u64>, ClientError> {
+    let (mut heights, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = client.get_account_history_in_range(get_address(1), range, cursor, 3).await?.value;
+        heights.extend(page.entries.iter().map(|entry| entry.get_position().height.0));
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            return Ok(heights);
+        }
+    }
+}
+
+#[tokio::test]
+async fn range_by_height_or_time_has_exactly_its_entries() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for (time, expected) in [(0, 0), (99, 0), (100, 1), (1199, 11), (1200, 12), (2000, 20), (u64::MAX, 20)] {
+        assert_eq!(client.get_height_at_time(Timestamp(time)).await.unwrap().value, Height(expected));
+    }
+    for (first, last) in [(0, 2), (3, 3), (4, 11), (5, 10), (1, 18), (12, 30), (20, 30), (25, 30), (12, 4)] {
+        let expected =
+            Vec::from_iter(ENTRY_HEIGHTS.into_iter().filter(|height| (first..=last).contains(height)));
+        let (from_time, to_time) = (Some(Timestamp(100 * first)), Some(Timestamp(100 * last)));
+        for range in [
+            HistoryRange {
+                from_height: Some(Height(first)),
+                to_height: Some(Height(last)),
+                ..Default::default()
+            },
+            HistoryRange { from_time, to_time, ..Default::default() },
+        ] {
+            assert_eq!(list_heights(&client, range).await.unwrap(), expected, "{range:?}");
+        }
+        let parameters =
+            json!({"address": get_address(1), "fromTime": from_time, "toTime": to_time, "limit": 1});
+        let result = connection.call_until_admitted("getAccountHistory", parameters).await["result"].take();
+        let result: jonquil_api::HistoryResult = serde_json::from_value(result).unwrap();
+        assert_eq!(
+            result.batches.first().map(|batch| batch.confirmations.height.0),
+            expected.first().copied()
+        );
+        assert_eq!(result.next_cursor.map(|cursor| cursor.height.0), expected.get(1).copied());
+    }
+}
+
+#[tokio::test]
+async fn answer_for_another_bound_is_rejected() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let build_requests =
+        |height: u64| [json!({"address": get_address(1), "toHeight": height}), json!({"time": 100 * height})];
+    for answered_height in [0, 4, 11, 12, 20] {
+        let ([page_request, time_request], [other_page, other_time]) =
+            (build_requests(11), build_requests(answered_height));
+        let page = connection.call_method("getAccountHistory", other_page).await["result"].take();
+        let verdict = client.get_verifier().verify_history(
+            &serde_json::from_value(page_request).unwrap(),
+            &serde_json::from_value(page).unwrap(),
+        );
+        assert_eq!(verdict.is_ok(), answered_height == 11);
+        let result = connection.call_method("getHeightAtTime", other_time).await["result"].take();
+        let verdict = client.get_verifier().verify_height_at_time(
+            serde_json::from_value(time_request).unwrap(),
+            serde_json::from_value(result).unwrap(),
+        );
+        assert_eq!(verdict.is_ok(), answered_height == 11);
+    }
+}
+
+#[tokio::test]
+async fn time_before_the_stored_blocks_is_pruned() {
+    let chain = build_chain();
+    chain.set_first_stored_height(Height(10));
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    assert_eq!(client.get_height_at_time(Timestamp(1000)).await.unwrap().value, Height(10));
+    assert!(
+        client.get_height_at_time(Timestamp(999)).await.unwrap_err().to_string().contains("HistoryPruned")
+    );
+}
