@@ -53,6 +53,17 @@ groups:
         annotations:
           summary: At the memory limit of its machine, container or process, the node is killed.
           runbook: docs/operations.md#low-memory
+      - alert: ArchiveBehind
+        expr: jonquil_archive_pending_blocks > 4096 and deriv(jonquil_archive_pending_blocks[10m]) > 0
+        for: 5m
+        annotations:
+          summary: Uploads fail or are too slow, so the node deletes no block. Its log names the cause.
+          runbook: docs/operations.md#archive-faults
+      - alert: ArchiveCopyLost
+        expr: increase(jonquil_archive_lost_copies_total[1h]) > 0
+        annotations:
+          summary: An archived object is missing or damaged. The log names it.
+          runbook: docs/operations.md#archive-faults
       - alert: BackfillStuck
         expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
         for: 10m

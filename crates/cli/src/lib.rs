@@ -4,6 +4,7 @@ mod account_entries;
 mod allocations;
 mod allocator;
 mod approvals;
+mod archive;
 mod change_store;
 mod files;
 mod genesis;
@@ -64,6 +65,9 @@ pub enum Command {
     /// Repair the blocks or the vote log of a stopped node
     #[command(subcommand, after_help = recover::PRUNE_EXAMPLE)]
     Recover(recover::RecoverCommand),
+    /// Check an archive of old blocks in a directory or a bucket
+    #[command(subcommand, after_help = archive::VERIFY_EXAMPLE)]
+    Archive(archive::ArchiveCommand),
     /// Sign and submit a transaction, and wait for its verified confirmation
     #[command(subcommand, after_help = transaction::TRANSFER_EXAMPLE)]
     Tx(transaction::TransactionCommand),
@@ -115,6 +119,7 @@ impl Command {
                 Ok(())
             }
             Self::Recover(command) => recover::run_recover(command),
+            Self::Archive(command) => archive::run_archive(command),
             Self::Tx(command) => run_on_current_thread(transaction::run_transaction(command)),
             Self::Watch(command) => run_async(watch::run_watch(command)),
             Self::Query(command) => run_on_current_thread(query::run_query(command)),

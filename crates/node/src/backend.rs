@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use jonquil_archive::HistoryReader;
 use jonquil_engine::{Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_follower::ReadBarrier;
 use jonquil_network::NetworkCounters;
+use jonquil_rpc::index::RunArchive;
 use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
 use jonquil_state::{BlockProof, State};
-use jonquil_storage::{BlockReader, EvidenceStore};
-use jonquil_types::metrics::StateMetrics;
+use jonquil_storage::EvidenceStore;
+use jonquil_types::metrics::{ArchiveMetrics, StateMetrics};
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EncodedCommit, EngineStatus, Evidence, ExecutionOutput,
     Height, LinkStatus, NodePhase, PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
@@ -20,6 +22,7 @@ use jonquil_workers::{BlockProver, SharedState, Workers};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
+use crate::archiving::IndexArchive;
 use crate::inbox::{Inbox, Input, Lane};
 use crate::published_status::PublishedStatus;
 
@@ -42,7 +45,7 @@ pub(crate) struct NodeBackend {
     pub(crate) status: Arc<RwLock<PublishedStatus>>,
     add_counters: CounterSource,
     committed_state: SharedState,
-    block_reader: BlockReader,
+    history: HistoryReader,
     block_prover: BlockProver,
     evidence: EvidenceStore,
     verifier: Arc<Verifier>,
@@ -55,6 +58,7 @@ impl NodeBackend {
     /// The status starts as `Recovering`. The engine thread or the synchronizer writes it from then on.
     pub(crate) fn new(
         workers: &Workers<Exchange>,
+        history: HistoryReader,
         verifier: Arc<Verifier>,
         read_barrier: Arc<ReadBarrier>,
         admission: Arc<dyn SubmissionSink>,
@@ -66,7 +70,7 @@ impl NodeBackend {
             status: Arc::default(),
             add_counters,
             committed_state: workers.committed_state.clone(),
-            block_reader: workers.block_reader.clone(),
+            history,
             block_prover: workers.block_prover.clone(),
             evidence: workers.evidence.clone(),
             verifier,
@@ -136,50 +140,63 @@ impl Backend for NodeBackend {
         if let Some(metrics) = read_state_metrics(&self.committed_state.read_committed().state) {
             metrics.add_counters(&mut status.counters);
         }
+        let archive_lost_copies =
+            self.history.archive.as_ref().map_or(0, |archive| archive.count_lost_copies());
+        ArchiveMetrics {
+            archive_lost_copies,
+            archive_pending_blocks: self.history.count_unarchived_heights(),
+        }
+        .add_counters(&mut status.counters);
         (self.add_counters)(&mut status.counters);
         status
     }
 
     fn get_earliest_height(&self) -> Height {
-        self.block_reader.get_earliest_height().unwrap_or(Height(1))
+        self.history.get_earliest_height().unwrap_or(Height(1))
     }
 
     fn get_earliest_output_height(&self) -> Height {
         // During a restore, the log ends with blocks that are above the state and cannot be read yet.
         let state_height = self.committed_state.read_committed().state.get_height();
-        let last_height = self.block_reader.get_last_height().unwrap_or_default().min(state_height);
-        self.block_reader.find_missing_height(last_height) + 1
+        let last_height = self.history.blocks.get_last_height().unwrap_or_default().min(state_height);
+        self.history.find_missing_height(last_height) + 1
     }
 
     fn get_lowest_height(&self) -> Height {
-        self.block_reader.get_lowest_height().unwrap_or(Height(1))
+        self.history.get_lowest_height().unwrap_or(Height(1))
     }
 
     fn find_block_height(&self, height: Height) -> Height {
-        self.block_reader.find_stored_height(height)
+        self.history.find_stored_height(height)
     }
 
     fn find_output_height(&self, height: Height) -> Height {
-        self.block_reader.find_available_height(height)
+        self.history.find_available_height(height)
     }
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
-        let Some(CertifiedBlock { block, certificate }) = self.block_reader.read_block(height)? else {
-            return Ok(None);
-        };
-        Ok(Some(StoredBlock { block, certificate, output: self.read_output(height)? }))
+        let commit = self.history.read_commit(height)?;
+        Ok(commit.map(|(CertifiedBlock { block, certificate }, output)| StoredBlock {
+            block,
+            certificate,
+            output: output.map(Arc::new),
+        }))
     }
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
-        Ok(self.block_reader.read_certified_header(height)?)
+        Ok(self.history.read_certified_header(height)?)
     }
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
-        Ok(self.block_reader.read_output(height)?.map(Arc::new))
+        Ok(self.history.read_output(height)?.map(Arc::new))
     }
 
     fn open_commit(&self, height: Height) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
-        self.block_reader.open_encoded_commit(height).ok()?
+        self.history.blocks.open_encoded_commit(height).ok()?
+    }
+
+    fn get_run_archive(&self) -> Option<Arc<dyn RunArchive>> {
+        Some(Arc::new(IndexArchive(self.history.archive.clone()?, self.history.blocks.clone())))
     }
 
     fn prove_heights(&self, heights: BTreeSet<Height>) -> Option<BlockProof> {

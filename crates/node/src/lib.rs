@@ -8,6 +8,7 @@
 //!
 //! This crate holds no protocol logic: only threads, bounded queues and the files of a home directory.
 
+mod archiving;
 mod backend;
 mod block_verifier;
 mod config;

@@ -17,6 +17,7 @@ use parking_lot::RwLock;
 use tokio::runtime::Runtime;
 
 use crate::Home;
+use crate::archiving::ArchiveService;
 use crate::backend::{CounterSource, NodeBackend, SubmissionSink};
 use crate::feed::FeedService;
 use crate::inbox::Inbox;
@@ -32,6 +33,7 @@ const INDEX_DIRECTORY_NAME: &str = "index";
 pub struct Node {
     close_queues: Box<dyn Fn() + Send + Sync>,
     pub(crate) threads: ThreadSet,
+    archive_service: Option<ArchiveService>,
     rpc_address: SocketAddr,
     rpc_server: Option<RpcServer>,
     runtime: Runtime,
@@ -46,7 +48,7 @@ pub(crate) struct NodeBase {
     monitoring: MonitoringServer,
     pub(crate) follower_feed: FeedService,
     /// Holds the lock of the data directory.
-    _disk: Arc<FileSystemDisk>,
+    disk: Arc<FileSystemDisk>,
 }
 
 /// The parts in which a validator and a follower differ for their clients.
@@ -89,7 +91,7 @@ impl NodeBase {
         let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
         let tip = boot_state.recent_blocks.last();
         let follower_feed = FeedService::new(home, tip, verifier.clone(), &workers.serving, feed_priority)?;
-        Ok((Self { verifier, monitoring, follower_feed, _disk: disk }, boot_state, workers))
+        Ok((Self { verifier, monitoring, follower_feed, disk }, boot_state, workers))
     }
 
     /// Listens for followers, and on a validator for RPC. The caller then adds its threads to the node.
@@ -107,8 +109,10 @@ impl NodeBase {
         });
         let validator_port =
             validator.as_ref().map(|role| (role.public_key, role.inbox.clone(), role.network.get_counters()));
+        let archive_service = ArchiveService::open_archive(home, self.disk.clone())?;
         let backend = NodeBackend::new(
             workers,
+            ArchiveService::create_reader(archive_service.as_ref(), workers),
             self.verifier.clone(),
             read_barrier.clone(),
             admission,
@@ -126,6 +130,7 @@ impl NodeBase {
         }
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };
         let mut node = Node {
+            archive_service,
             close_queues,
             threads: ThreadSet::new(observers.monitor.watchdog.clone()),
             rpc_address: rpc_server.get_local_address(),
@@ -136,6 +141,9 @@ impl NodeBase {
         };
         if validator_index.is_some() {
             node.open_rpc_port(Duration::ZERO)?;
+        }
+        if let Some(service) = &node.archive_service {
+            service.spawn_archiver(&mut node.threads, workers)?;
         }
         Ok((node, observers))
     }
@@ -173,6 +181,7 @@ impl Node {
     /// The engine stops first. That closes the workers' queues, and they finish the queued writes.
     fn stop_threads(&mut self) -> Result<()> {
         (self.close_queues)();
+        self.archive_service = None;
         if let Some(rpc_server) = self.rpc_server.take() {
             self.runtime.block_on(rpc_server.stop_serving());
         }

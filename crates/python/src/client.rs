@@ -409,7 +409,9 @@ impl NativeClient {
     /// Return the last height whose block time is at most `time`, or 0. An integer is Unix microseconds.
     fn get_height_at_time(&self, py: Python<'_>, time: &Bound<'_, PyAny>) -> PyResult<Call> {
         let time = convert_time("time", time)?;
-        self.start_call(py, async move |client| client.get_height_at_time(time).await.map(|answer| answer.value))
+        self.start_call(py, async move |client| {
+            client.get_height_at_time(time).await.map(|answer| answer.value)
+        })
     }
 
     /// Stream every block from `from_height` on, or else after the latest block.

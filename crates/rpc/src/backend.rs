@@ -15,6 +15,7 @@ use jonquil_types::{
 };
 use tokio::sync::oneshot;
 
+/// An `io::Error` of the kind `NotConnected` means that the archive is unreachable, and says nothing about the block.
 pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Only the methods that say so may block: the others run on the async runtime.
@@ -97,6 +98,10 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Gives access to parts of a commit with an output, without verifying them. May block.
     fn open_commit(&self, _height: Height) -> Option<(CertifiedHeader, Box<dyn EncodedCommit>)> {
+        None
+    }
+
+    fn get_run_archive(&self) -> Option<Arc<dyn crate::index::RunArchive>> {
         None
     }
 

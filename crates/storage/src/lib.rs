@@ -7,6 +7,7 @@
 
 mod accumulator;
 mod block_log;
+mod bundle_catalog;
 mod chain_marker;
 mod change_proofs;
 mod checkpoint;
@@ -25,8 +26,9 @@ mod vote_marker;
 pub use accumulator::{AccumulatorReader, AccumulatorStore};
 pub use block_log::{
     BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
-    measure_unsealed_bytes, remove_segments_below,
+    measure_unsealed_bytes, remove_segments, remove_segments_below,
 };
+pub use bundle_catalog::BundleCatalog;
 pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;
 pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};

@@ -82,6 +82,12 @@ define_metrics! {
         /// 1 while a peer may still supply a missing block.
         backfill_pending: Gauge,
     }
+    ArchiveMetrics {
+        /// Reads that found an archived copy missing or damaged.
+        archive_lost_copies: Counter,
+        /// Stored blocks that the archives do not have yet.
+        archive_pending_blocks: Gauge,
+    }
     StateMetrics {
         /// Entries of the committed state.
         state_entries: Gauge,

@@ -5,6 +5,7 @@
 //! peers must confirm it instead. The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
@@ -13,13 +14,15 @@ use jonquil_storage::{
     StorageResult,
 };
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{BlockId, CertifiedBlock, Decision, ExecutionOutput, Header, Height, RulesVersion};
+use jonquil_types::{
+    BlockId, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Header, Height, RulesVersion,
+};
 
 use crate::included_results::IncludedResults;
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::tile_scan::TileScan;
-use crate::{StorageConfig, WorkerError};
+use crate::{ArchiveHeights, StorageConfig, WorkerError};
 
 type PageEntry = (CertifiedBlock, Option<ExecutionOutput>);
 
@@ -51,6 +54,7 @@ pub struct BackfillWorker {
     tile_scan: TileScan,
     scrubber: Scrubber,
     retained_blocks: Option<u64>,
+    archive_heights: Arc<ArchiveHeights>,
     /// Whether heights below the lowest stored one count as missing.
     extends_history: bool,
     /// Below it, a certificate alone proves nothing.
@@ -107,6 +111,7 @@ impl BackfillWorker {
             tile_scan: TileScan::default(),
             scrubber: Scrubber::new(log.get_reader(), seed),
             retained_blocks: config.retained_blocks,
+            archive_heights: Arc::default(),
             extends_history: true,
             trusted_height: Height(0),
             retired_height: Height(0),
@@ -116,6 +121,27 @@ impl BackfillWorker {
             kind: PageKind::Commits,
             logged_missing_count: 0,
             has_logged_skip: false,
+        }
+    }
+
+    pub(crate) fn with_archive(self, archive_heights: Arc<ArchiveHeights>) -> Self {
+        Self { archive_heights, ..self }
+    }
+
+    /// Returns a test of whether untrusted headers are of this chain. Each needs a valid certificate, and its leaf in the
+    /// accumulator. Only before the accumulator does the certificate of a set that is not retired suffice.
+    pub fn create_header_check(&self) -> impl Fn(&[&CertifiedHeader]) -> bool + use<> {
+        let (accumulator, change_proofs, trusted_height) =
+            (self.accumulator.clone(), self.change_proofs.clone(), self.trusted_height);
+        move |headers| {
+            let (mut leaves, history) = (accumulator.create_reader(), change_proofs.get_history());
+            let unproven_heights = (history.find_retired_height() + 1).max(trusted_height)
+                ..leaves.get_accumulator().first_height;
+            headers.iter().all(|certified| {
+                let (height, leaf) = (certified.header.height, certified.compute_decision().compute_leaf());
+                (unproven_heights.contains(&height) || leaves.read_leaf(height) == Some(leaf))
+                    && history.verify_header(certified).is_ok()
+            })
         }
     }
 
@@ -209,10 +235,11 @@ impl BackfillWorker {
     fn get_first_height(&self) -> Height {
         let retained_height =
             self.retained_blocks.map_or(Height(0), |block_count| self.get_last_height() - block_count) + 1;
-        match self.extends_history {
-            true => retained_height,
-            false => retained_height.max(self.blocks.get_lowest_height().unwrap_or_default()),
-        }
+        let lowest_height = self.blocks.get_lowest_height().unwrap_or_default();
+        retained_height.max(match self.extends_history {
+            true => lowest_height.min(*self.archive_heights.first_unarchived_height.lock()),
+            false => lowest_height,
+        })
     }
 
     /// Makes the stored commits available, and selects the highest missing height up to `limit`.

@@ -27,7 +27,7 @@ use jonquil_types::{
 use crate::checkpoint::CheckpointSchedule;
 use crate::headers::HeaderReader;
 use crate::open_checkpoints::OpenCheckpointRegistry;
-use crate::retention::Retention;
+use crate::retention::{ArchiveHeights, Retention};
 use crate::state_file::load_state;
 use crate::{
     BackfillWorker, BlockLogWorker, BlockProver, CheckpointWorker, CommittedState, ExecutionWorker,
@@ -68,6 +68,7 @@ pub struct Workers<A> {
     pub committed_state: SharedState,
     pub block_reader: BlockReader,
     pub block_prover: BlockProver,
+    pub archive_heights: Arc<ArchiveHeights>,
 }
 
 /// Consecutive blocks of the log, streamed into the replay set. It holds only the last window.
@@ -239,8 +240,11 @@ pub fn boot_workers<A: Application>(
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
     let archive = HeaderArchive::new(disk.clone());
     let headers = HeaderReader::new(block_reader.clone(), archive.clone());
-    let retention = Retention::new(block_reader.clone(), archive, change_proofs.clone(), accumulator.clone());
+    let mut retention =
+        Retention::new(block_reader.clone(), archive, change_proofs.clone(), accumulator.clone());
     let block_prover = BlockProver { committed: committed_state.clone(), accumulator: accumulator.clone() };
+    let archive_heights = Arc::<ArchiveHeights>::default();
+    retention.archive_heights = (!config.archives.is_empty()).then(|| archive_heights.clone());
     let needed_height = retention.get_needed_height().clone();
     let open_checkpoints = OpenCheckpointRegistry::default();
     let workers = Workers {
@@ -251,7 +255,8 @@ pub fn boot_workers<A: Application>(
             accumulator,
             config,
             parameters.seed,
-        ),
+        )
+        .with_archive(archive_heights.clone()),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),
@@ -277,6 +282,7 @@ pub fn boot_workers<A: Application>(
         committed_state,
         block_reader,
         block_prover,
+        archive_heights,
     };
     Ok((
         BootState { history, signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool },

@@ -24,6 +24,10 @@ pub struct StorageConfig {
     /// checkpoint needs. Off by default because deleted receipts can no longer be served; set it on
     /// nodes that serve no history. See `journal/storage-block-log.md`.
     pub retained_blocks: Option<u64>,
+    /// Directories or `s3://` buckets that get every block, and from which the node serves what `retained_blocks` has
+    /// deleted. Empty by default because the operator must provide the storage. See `journal/archive.md`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
 }
 
 impl Default for StorageConfig {
@@ -33,6 +37,7 @@ impl Default for StorageConfig {
             checkpoint_pause: Duration::from_millis(25),
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             retained_blocks: None,
+            archives: Vec::new(),
         }
     }
 }

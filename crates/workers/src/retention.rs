@@ -11,6 +11,7 @@ use jonquil_storage::{
     skip_file_fault,
 };
 use jonquil_types::{Height, Timestamp, encode_value};
+use parking_lot::Mutex;
 
 /// The headers of this many deleted blocks are kept. They take about 2.3 GB, and span 9 days at 50 ms a block.
 const RETAINED_HEADER_COUNT: u64 = 1 << 24;
@@ -24,7 +25,18 @@ const LEASED_BYTES_PER_CHECKPOINT_BYTE: u64 = 2;
 #[derive(Clone)]
 pub(crate) struct NeededHeight(Arc<AtomicU64>);
 
+/// What the workers and the archiver tell each other.
+#[derive(Default)]
+pub struct ArchiveHeights {
+    /// The retention sets it. The archiver deletes the blocks below it, once every archive has them.
+    pub first_kept_height: Mutex<Height>,
+    /// The archiver sets it. The archive has every lower block, so the backfill does not extend the log below it.
+    pub first_unarchived_height: Mutex<Height>,
+}
+
 pub(crate) struct Retention {
+    /// `None` without an archive.
+    pub(crate) archive_heights: Option<Arc<ArchiveHeights>>,
     blocks: BlockReader,
     headers: HeaderArchive,
     change_proofs: ChangeProofStore,
@@ -60,6 +72,7 @@ impl Retention {
         accumulator: AccumulatorStore,
     ) -> Self {
         Self {
+            archive_heights: None,
             blocks,
             headers,
             change_proofs,
@@ -130,6 +143,10 @@ impl Retention {
             (first_height, leased_bytes) = (first_height.min(*run_start), leased_bytes + run_bytes);
         }
         self.archived_runs.retain(|(run_start, _)| *run_start >= first_height);
-        self.blocks.remove_blocks_below(first_height)
+        let Some(heights) = &self.archive_heights else {
+            return self.blocks.remove_blocks_below(first_height);
+        };
+        *heights.first_kept_height.lock() = first_height;
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use jonquil_node::{DATA_DIRECTORY_NAME, load_config};
 use jonquil_storage::{
-    CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments_below,
+    BundleCatalog, CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments,
 };
 use serde_json::json;
 
@@ -15,24 +15,19 @@ use crate::output::print_output;
 /// Room for the blocks that a node stores until its next checkpoint lets it delete older ones.
 const MIN_GROWTH_BYTES: u64 = 32_000_000;
 
-fn check_free_space(free_bytes: u64, required_bytes: u64, can_delete_more: bool) -> Result<()> {
+fn check_free_space(free_bytes: u64, required_bytes: u64, remedy: &str) -> Result<()> {
     ensure!(
         free_bytes >= required_bytes,
-        "only {} MB are free, and the node needs {} MB to start and to write a checkpoint; {}",
+        "only {} MB are free, and the node needs {} MB to start and to write a checkpoint; {remedy}",
         free_bytes / 1_000_000,
         required_bytes.div_ceil(1_000_000),
-        if can_delete_more {
-            "lower --keep-blocks, or add space"
-        } else {
-            "add space, because a start reads all remaining blocks"
-        }
     );
     Ok(())
 }
 
 pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result<()> {
     // Fails unless `home` is a home, before anything is created in it.
-    load_config(home)?;
+    let has_archive = !load_config(home)?.storage.archives.is_empty();
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
     let checkpoints = CheckpointStore::open_store(disk.clone())?;
     let (history_start, newest_height) = checkpoints
@@ -40,7 +35,22 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
         .zip(checkpoints.list_heights().first().copied())
         .context("there is no checkpoint, so a start needs every block")?;
     let first_kept_height = history_start.min(newest_height + 1 - kept_block_count);
-    let segment_count = remove_segments_below(&*disk, first_kept_height)?;
+    let catalog = has_archive.then(|| BundleCatalog::open_catalog(disk.clone())).transpose()?;
+    let keeps_unarchived = std::cell::Cell::new(false);
+    let segment_count = remove_segments(&*disk, |heights| {
+        let is_old = heights.end <= first_kept_height;
+        let is_unarchived =
+            catalog.as_ref().is_some_and(|it| it.find_excluded_height(heights.end - 1) >= heights.start);
+        keeps_unarchived.update(|keeps| keeps || is_old && is_unarchived);
+        is_old && !is_unarchived
+    })?;
+    let remedy = if keeps_unarchived.get() {
+        "add space, because storage.archives lacks older blocks"
+    } else if first_kept_height < history_start {
+        "lower --keep-blocks, or add space"
+    } else {
+        "add space, because a start reads all remaining blocks"
+    };
     let text = format!("deleted {segment_count} segments below height {first_kept_height}");
     let mut checkpoint_bytes = 0;
     for height in checkpoints.list_heights() {
@@ -50,7 +60,7 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     let volume = rustix::fs::statvfs(home.join(DATA_DIRECTORY_NAME))?;
     let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
     let required_bytes = measure_unsealed_bytes(&*disk)? + checkpoint_bytes + MIN_GROWTH_BYTES;
-    check_free_space(free_bytes, required_bytes, first_kept_height < history_start).context(text.clone())?;
+    check_free_space(free_bytes, required_bytes, remedy).context(text.clone())?;
     print_output(
         is_json,
         &json!({"deletedSegmentCount": segment_count, "firstKeptHeight": first_kept_height}),

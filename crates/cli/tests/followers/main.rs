@@ -1,5 +1,6 @@
 //! Followers as real processes, driven through the command line.
 
+mod archives;
 mod cluster;
 #[cfg(target_os = "linux")]
 mod descriptors;

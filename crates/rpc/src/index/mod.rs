@@ -5,6 +5,7 @@
 //! log again. An entry is only a hint: the caller checks it against the block.
 
 mod accounts;
+mod archived;
 mod directory;
 mod gaps;
 mod progress;
@@ -28,6 +29,7 @@ use parking_lot::RwLock;
 use rustix::io::Errno;
 
 pub use self::accounts::{AccountKey, AccountTable};
+pub use self::archived::RunArchive;
 use self::gaps::Gaps;
 use self::recent::RecentKeys;
 use self::run::{Period, Run, StoredRun};
@@ -40,6 +42,8 @@ const RUN_ENTRY_COUNT: usize = 200_000;
 const RUN_BLOCK_COUNT: u64 = 2000;
 /// Past this, while the disk is slow, new blocks are left out and later read from the block log.
 const MAX_MEMORY_ENTRIES: usize = 8 * RUN_ENTRY_COUNT;
+/// The runs that one lookup reads from the archive: a day at 20,000 transactions a second.
+const MAX_ARCHIVED_RUN_READS: usize = 4;
 
 /// The first 128 bits of an ID. To hide another's transaction would take a second preimage.
 type Key = u128;
@@ -266,12 +270,22 @@ impl TransactionIndex {
         if *times.start() == Timestamp(0) {
             runs.reverse();
         }
+        let mut archived_count = 0;
         for run in runs {
+            archived_count += usize::from(run.is_archived());
+            if run.is_archived() && archived_count > MAX_ARCHIVED_RUN_READS {
+                continue;
+            }
             for location in self.read_run(run, |run| run.read_locations(key))? {
                 if let Some(value) = check_location(location)? {
                     return Ok(Some(value));
                 }
             }
+        }
+        if archived_count > MAX_ARCHIVED_RUN_READS {
+            let message =
+                "the lookup spans too much of the archived history; pass the transaction's validFrom";
+            return Err(ErrorKind::HistoryPruned.with_message(message));
         }
         coverage.map(|()| None)
     }
@@ -311,9 +325,16 @@ impl TransactionIndex {
         run: &StoredRun,
         read: impl FnOnce(&StoredRun) -> io::Result<T>,
     ) -> Result<T, RpcError> {
-        // A rebuild that has begun since the lookup has deleted the file.
         read(run).map_err(|error| {
-            if run.file.is_closed() { build_rebuild_error(Height(0)) } else { self.report_error(&error) }
+            if run.is_archived() {
+                tracing::warn!(%error, "cannot read an archived run of the transaction index");
+                ErrorKind::InternalError.with_message("the node cannot read its archive")
+            } else if run.file.is_closed() {
+                // A rebuild that has begun since the lookup has deleted the file.
+                build_rebuild_error(Height(0))
+            } else {
+                self.report_error(&error)
+            }
         })
     }
 

@@ -13,14 +13,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use jonquil_types::{Height, Timestamp};
+use jonquil_types::{Hash, Height, Timestamp, hash_value};
 
-use super::table::{Blob, Entry, PageWriter, Pair, TableRoot};
+use super::archived::{ArchivedRun, RunArchive};
+use super::table::{Blob, ByteSource, Entry, PageWriter, Pair, TableRoot};
 use super::{AccountKey, Key, Location};
 
+pub const MAX_MERGE_COUNT: u8 = 2;
 const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
 /// A merge syncs and pauses after this many bytes, so that no fsync of a log queues behind more.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const MERGE_PAUSE: Duration = Duration::from_millis(10);
 
 /// The lowest and the highest block of a run. It may lack blocks between them.
@@ -47,7 +50,7 @@ pub struct Run {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct RunDescriptor {
     pub number: u64,
-    /// How often its entries have been merged.
+    /// How often its entries have been merged. Above `MAX_MERGE_COUNT`, the run is in the archive and has no file.
     pub level: u8,
     pub period: Period,
     pub byte_count: u64,
@@ -60,6 +63,7 @@ pub struct RunDescriptor {
 
 pub struct RunDirectory {
     pub path: PathBuf,
+    pub archive: Option<Arc<dyn RunArchive>>,
     /// Once it is set, the files may belong to another store: merges stop, and nothing is deleted.
     pub is_closed: AtomicBool,
 }
@@ -123,12 +127,12 @@ impl Write for MergeOutput {
 
 fn merge_tables<E: Entry>(
     writer: &mut PageWriter<impl Write>,
-    inputs: &[(File, &RunDescriptor)],
+    inputs: &[(Box<dyn ByteSource>, &RunDescriptor)],
     select_table: fn(&RunDescriptor) -> TableRoot,
 ) -> io::Result<TableRoot> {
     let (mut cursors, mut heap) = (Vec::new(), BinaryHeap::new());
     for (file, descriptor) in inputs {
-        let mut cursor = select_table(descriptor).iter_entries::<E>(file, 0);
+        let mut cursor = select_table(descriptor).iter_entries::<E>(&**file, 0);
         if let Some(entry) = cursor.next().transpose()? {
             heap.push(Reverse((entry.get_sort_key(), cursors.len())));
             cursors.push((cursor, Some(entry)));
@@ -186,6 +190,24 @@ impl RunFile {
         Ok(StoredRun { descriptor, file: self })
     }
 
+    /// Verifies `run`, and copies it to `archive` until that succeeds. The result stands for that copy.
+    pub fn archive_run(self, run: &StoredRun, archive: &dyn RunArchive) -> io::Result<StoredRun> {
+        run.verify_table::<Pair>(run.descriptor.transactions)?;
+        run.verify_table::<Pair>(run.descriptor.accounts)?;
+        run.verify_table::<Blob>(run.descriptor.outlines)?;
+        while !self.is_closed() {
+            let Err(error) = archive.store_run(run.compute_digest(), &mut File::open(run.file.get_path())?)
+            else {
+                let descriptor =
+                    RunDescriptor { number: self.number, level: MAX_MERGE_COUNT + 1, ..run.descriptor };
+                return Ok(StoredRun { descriptor, file: self });
+            };
+            tracing::warn!("cannot archive a run of the transaction index: {error}");
+            std::thread::park_timeout(UPLOAD_RETRY_INTERVAL);
+        }
+        Err(io::Error::other("the index is closed"))
+    }
+
     /// Writes and syncs a run of `level` with the entries of all `runs`.
     pub fn merge_runs(self, runs: &[Arc<StoredRun>], level: u8) -> io::Result<StoredRun> {
         let inputs =
@@ -225,14 +247,41 @@ impl StoredRun {
         self.descriptor.period
     }
 
-    fn open_file(&self) -> io::Result<File> {
-        File::open(self.file.get_path())
+    pub fn is_archived(&self) -> bool {
+        self.descriptor.level > MAX_MERGE_COUNT
+    }
+
+    fn compute_digest(&self) -> Hash {
+        hash_value(
+            "index run",
+            &[self.descriptor.transactions, self.descriptor.accounts, self.descriptor.outlines],
+        )
+    }
+
+    fn open_file(&self) -> io::Result<Box<dyn ByteSource>> {
+        if !self.is_archived() {
+            return Ok(Box::new(File::open(self.file.get_path())?));
+        }
+        let archive = self
+            .file
+            .directory
+            .archive
+            .clone()
+            .ok_or_else(|| io::Error::other("storage.archives is empty"))?;
+        Ok(Box::new(ArchivedRun(archive, self.compute_digest())))
+    }
+
+    fn verify_table<E: Entry>(&self, table: TableRoot) -> io::Result<()> {
+        table
+            .iter_entries::<E>(&*self.open_file()?, 0)
+            .take_while(|_| !self.file.is_closed())
+            .try_for_each(|entry| entry.map(drop))
     }
 
     /// Returns the locations of the IDs that share their first 64 bits with `key`.
     pub fn read_locations(&self, key: Key) -> io::Result<Vec<Location>> {
         let (file, key) = (self.open_file()?, shorten_key(key));
-        let entries = self.descriptor.transactions.iter_entries::<Pair>(&file, Pair(key, 0).get_sort_key());
+        let entries = self.descriptor.transactions.iter_entries::<Pair>(&*file, Pair(key, 0).get_sort_key());
         let decode_location = |Pair(_, value)| Location {
             height: Height(value >> INDEX_BITS),
             index: (value % (1 << INDEX_BITS)) as u32,
@@ -247,7 +296,7 @@ impl StoredRun {
     pub fn read_short_keys(&self) -> io::Result<Box<[u64]>> {
         self.descriptor
             .transactions
-            .iter_entries::<Pair>(&self.open_file()?, 0)
+            .iter_entries::<Pair>(&*self.open_file()?, 0)
             .map(|entry| Ok(entry?.0))
             .collect()
     }
@@ -255,12 +304,13 @@ impl StoredRun {
     /// Returns the lowest height of `key` from `first_height` on.
     pub fn read_account_height(&self, key: AccountKey, first_height: Height) -> io::Result<Option<Height>> {
         let sort_key = Pair(key, first_height.0).get_sort_key();
-        let entry = self.descriptor.accounts.iter_entries::<Pair>(&self.open_file()?, sort_key).next();
+        let entry = self.descriptor.accounts.iter_entries::<Pair>(&*self.open_file()?, sort_key).next();
         Ok(entry.transpose()?.filter(|pair| pair.0 == key).map(|pair| Height(pair.1)))
     }
 
     pub fn read_outline(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
-        let entry = self.descriptor.outlines.iter_entries::<Blob>(&self.open_file()?, height.0.into()).next();
+        let entry =
+            self.descriptor.outlines.iter_entries::<Blob>(&*self.open_file()?, height.0.into()).next();
         Ok(entry.transpose()?.filter(|blob| blob.0 == height.0).map(|blob| blob.1))
     }
 }

@@ -14,16 +14,16 @@ use std::thread::JoinHandle;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Height, Timestamp, encode_value, hash_parts};
 
+use super::RunArchive;
 use super::directory::{remove_indexes, remove_path};
 use super::progress::Progress;
-use super::run::{Run, RunDescriptor, RunDirectory, RunFile, StoredRun};
+use super::run::{MAX_MERGE_COUNT, Run, RunDescriptor, RunDirectory, RunFile, StoredRun};
 
 /// Part of the name of the store's directory. An index of another version is deleted and rebuilt.
 const FORMAT_VERSION: u32 = 5;
 const MANIFEST_NAME: &str = "manifest";
 /// At 20,000 transactions a second, the runs of the three levels span 10 seconds, 8 minutes and 6 hours.
 pub const MERGE_FAN_IN: usize = 48;
-const MAX_MERGE_COUNT: usize = 2;
 /// Added to the nice value of the writer. All validators merge at the same height, so a merge must use only the time
 /// that blocks leave.
 #[cfg(target_os = "linux")]
@@ -37,8 +37,9 @@ pub struct Store {
     pub progress: Progress,
     pub runs: RunList,
     next_number: u64,
-    /// By the level of the inputs, so that a long merge does not delay the short ones.
-    merges: [Option<Merge>; MAX_MERGE_COUNT],
+    /// By the level of the inputs, so that a long merge does not delay the short ones. The last
+    /// only moves one run to the archive.
+    merges: [Option<Merge>; MAX_MERGE_COUNT as usize + 1],
 }
 
 struct Merge {
@@ -58,19 +59,24 @@ fn read_manifest(path: &Path) -> io::Result<(Progress, Vec<RunDescriptor>)> {
 
 impl Store {
     /// Opens or creates the index named `name`, and deletes the other indexes of its chain in `parent_directory`.
-    pub fn open_directory(parent_directory: &Path, name: &str) -> io::Result<Self> {
+    pub fn open_directory(
+        parent_directory: &Path,
+        name: &str,
+        archive: Option<Arc<dyn RunArchive>>,
+    ) -> io::Result<Self> {
         let directory_name = format!("v{FORMAT_VERSION}-{name}");
         let path = parent_directory.join(&directory_name);
         fs::create_dir_all(&path)?;
         remove_indexes(parent_directory, name, Some(&directory_name))?;
         let (progress, descriptors) = read_manifest(&path.join(MANIFEST_NAME))?;
         let next_number = descriptors.iter().map(|descriptor| descriptor.number + 1).max().unwrap_or(0);
-        let directory = Arc::new(RunDirectory { path, is_closed: false.into() });
+        let directory = Arc::new(RunDirectory { path, archive, is_closed: false.into() });
         let open_run = |descriptor: RunDescriptor| {
             Arc::new(StoredRun { file: RunFile::new(directory.clone(), descriptor.number, true), descriptor })
         };
         let runs: RunList = descriptors.into_iter().map(open_run).collect();
-        let mut missing_paths = BTreeSet::from_iter(runs.iter().map(|run| run.file.get_path()));
+        let mut missing_paths =
+            BTreeSet::from_iter(runs.iter().filter(|run| !run.is_archived()).map(|run| run.file.get_path()));
         for entry in fs::read_dir(&directory.path)? {
             let path = entry?.path();
             if !missing_paths.remove(&path) && !path.ends_with(MANIFEST_NAME) {
@@ -127,7 +133,7 @@ impl Store {
     /// Commits the finished merges and starts those that are due, without waiting. Returns whether `runs` has changed.
     pub fn poll_merges(&mut self) -> io::Result<bool> {
         let mut has_changed = false;
-        for level in 0..MAX_MERGE_COUNT {
+        for level in 0..self.merges.len() {
             if let Some(Merge { input_numbers, thread }) =
                 self.merges[level].take_if(|it| it.thread.is_finished())
             {
@@ -144,11 +150,16 @@ impl Store {
             {
                 let (file, input_numbers) =
                     (self.create_file(), inputs.iter().map(|run| run.descriptor.number).collect());
+                let archive =
+                    self.directory.archive.clone().filter(|_| level == usize::from(MAX_MERGE_COUNT));
                 let thread = std::thread::Builder::new().name("rpc-index-merge".into()).spawn(move || {
                     // Only on Linux does the nice value belong to the thread.
                     #[cfg(target_os = "linux")]
                     let _ = rustix::process::nice(MERGE_NICE_INCREMENT);
-                    file.merge_runs(&inputs, level as u8 + 1)
+                    match archive {
+                        Some(archive) => file.archive_run(&inputs[0], &*archive),
+                        None => file.merge_runs(&inputs, level as u8 + 1),
+                    }
                 })?;
                 self.merges[level] = Some(Merge { input_numbers, thread });
             }
@@ -164,6 +175,13 @@ impl Store {
     /// Returns `MERGE_FAN_IN` runs of `level` with no heights between them, except those of lower levels. The period of
     /// a merged run thus stays short, also while a rebuild or a backfill adds runs far from the newest.
     fn select_inputs(&self, level: u8) -> Option<Vec<Arc<StoredRun>>> {
+        if level == MAX_MERGE_COUNT {
+            let local_height = self.directory.archive.as_ref()?.get_first_local_height();
+            let is_due = |run: &&Arc<StoredRun>| {
+                run.descriptor.level == level && run.get_period().last_height < local_height
+            };
+            return Some(vec![self.runs.iter().find(is_due)?.clone()]);
+        }
         let (recent_time, mut inputs, mut last_height) = (self.get_recent_time(), Vec::new(), Height(0));
         for run in self
             .runs
@@ -186,6 +204,9 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.directory.is_closed.store(true, Ordering::Relaxed);
-        self.merges.iter_mut().filter_map(Option::take).for_each(|merge| _ = merge.thread.join());
+        for Merge { thread, .. } in self.merges.iter_mut().filter_map(Option::take) {
+            thread.thread().unpark();
+            let _ = thread.join();
+        }
     }
 }

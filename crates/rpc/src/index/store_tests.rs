@@ -79,7 +79,7 @@ fn read_files(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 /// Thousands of fsyncs would take minutes on a busy disk.
 fn create_store() -> (tempfile::TempDir, Store) {
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-    let store = Store::open_directory(directory.path(), NAME).unwrap();
+    let store = Store::open_directory(directory.path(), NAME, None).unwrap();
     (directory, store)
 }
 
@@ -103,7 +103,7 @@ fn flipped_bit_or_lost_file_never_gives_a_wrong_answer() {
     (1..=2).for_each(|height| write_height(&mut store, height, 1).unwrap());
     drop(store);
     let check_store = || {
-        let store = Store::open_directory(directory.path(), NAME)?;
+        let store = Store::open_directory(directory.path(), NAME, None)?;
         (1..=store.progress.get_last_height().0)
             .try_for_each(|height| assert_height(&store, height, 0..1))?;
         io::Result::Ok(store.progress.clone())
@@ -234,6 +234,60 @@ fn retention_deletes_whole_runs_after_their_last_lookup() {
     drop(runs);
     assert_eq!(read_files(directory.path()).len(), 2);
     assert_height(&store, 3, 0..1).unwrap();
+}
+
+#[derive(Default)]
+struct MemoryArchive(parking_lot::Mutex<BTreeMap<jonquil_types::Hash, Vec<u8>>>);
+
+impl RunArchive for MemoryArchive {
+    fn get_first_local_height(&self) -> Height {
+        Height(7)
+    }
+
+    fn store_run(&self, digest: jonquil_types::Hash, file: &mut dyn io::Read) -> io::Result<()> {
+        file.read_to_end(self.0.lock().entry(digest).or_default()).map(drop)
+    }
+
+    fn read_run(
+        &self,
+        digest: jonquil_types::Hash,
+        range: Range<u64>,
+        is_intact: &dyn Fn(&[u8]) -> bool,
+    ) -> io::Result<Vec<u8>> {
+        let bytes = self.0.lock()[&digest][range.start as usize..range.end as usize].to_vec();
+        if is_intact(&bytes) { Ok(bytes) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+}
+
+#[test]
+fn fully_merged_runs_of_deleted_blocks_move_to_the_archive() {
+    let (directory, mut store) = create_store();
+    (1..=9).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    let mut runs = std::mem::take(&mut store.runs).to_vec();
+    runs.iter_mut().for_each(|run| Arc::get_mut(run).unwrap().descriptor.level = run::MAX_MERGE_COUNT);
+    store.write_manifest(runs, build_progress(9)).unwrap();
+    drop(store);
+    let archive = Arc::new(MemoryArchive::default());
+    let open_store = || Store::open_directory(directory.path(), NAME, Some(archive.clone())).unwrap();
+    finish_merges(&mut open_store()).unwrap();
+    assert_eq!((archive.0.lock().len(), read_files(directory.path()).len()), (6, 4));
+    let store = open_store();
+    (1..=9).for_each(|height| assert_height(&store, height, 0..1).unwrap());
+    let index = build_index(&store);
+    let find_height = |height, first_height| {
+        let (times, heights) = (get_time(first_height)..=*ALL_TIMES.end(), Height(1)..=Height(9));
+        index
+            .find_location(&build_id(height, 0), &times, &heights, |it| Ok(Some(it.height.0)))
+            .map_err(|error| error.kind)
+    };
+    assert_eq!(
+        [find_height(1, 1), find_height(8, 1), find_height(3, 0), find_height(10, 3)],
+        [Ok(Some(1)), Ok(Some(8)), Ok(Some(3)), Ok(None)]
+    );
+    assert_eq!(find_height(1, 0), Err(ErrorKind::HistoryPruned));
+    archive.0.lock().values_mut().for_each(|bytes| bytes[4] ^= 1);
+    assert_eq!(find_height(1, 1), Err(ErrorKind::InternalError));
+    assert!(!index.is_damaged.load(Ordering::Relaxed));
 }
 
 #[test]

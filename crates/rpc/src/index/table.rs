@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,7 +24,8 @@ pub trait Entry: Sized {
 }
 
 pub trait ByteSource {
-    fn read_range(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>>;
+    /// Fails unless `is_intact` accepts the bytes.
+    fn read_range(&self, range: Range<u64>, is_intact: &dyn Fn(&[u8]) -> bool) -> io::Result<Vec<u8>>;
 }
 
 /// A key with one of its values.
@@ -63,9 +65,14 @@ pub struct Cursor<'a, E> {
 pub struct TableRoot(Option<(u8, PagePointer)>);
 
 impl ByteSource for File {
-    fn read_range(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; byte_count];
-        self.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    fn read_range(&self, range: Range<u64>, is_intact: &dyn Fn(&[u8]) -> bool) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read_exact_at(&mut bytes, range.start)?;
+        if is_intact(&bytes) {
+            Ok(bytes)
+        } else {
+            Err(io::Error::other(format!("the page at {range:?} does not match its digest")))
+        }
     }
 }
 
@@ -214,18 +221,15 @@ impl<E: Entry> Cursor<'_, E> {
         level: u8,
         PagePointer { offset, byte_count, digest, .. }: PagePointer,
     ) -> io::Result<()> {
-        let page = self.source.read_range(offset, byte_count as usize)?;
-        let build_error =
-            || io::Error::other(format!("the page at offset {offset} does not match its digest"));
-        if compute_digest(&page) != digest {
-            return Err(build_error());
-        }
+        let page = self
+            .source
+            .read_range(offset..offset + u64::from(byte_count), &|page| compute_digest(page) == digest)?;
         if let Some(child_level) = level.checked_sub(1) {
             let children = borsh::from_slice::<Vec<PagePointer>>(&page)?.into_iter().rev();
             let children = children.take_while(|child| child.last_sort_key >= self.first_sort_key);
             self.pages.extend(children.map(|child| (child_level, child)));
         } else {
-            let mut entries = E::decode_page(&page).ok_or_else(build_error)?;
+            let mut entries = E::decode_page(&page).ok_or(io::ErrorKind::InvalidData)?;
             entries.drain(..entries.partition_point(|entry| entry.get_sort_key() < self.first_sort_key));
             self.entries = entries.into_iter();
         }

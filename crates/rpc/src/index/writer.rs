@@ -10,16 +10,21 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{BlockId, BlockOutline, ChainId, Height, encode_value};
+use jonquil_types::{BlockId, BlockOutline, ChainId, Height, Timestamp, TransactionId, encode_value};
 
 use super::directory::{ACCOUNTS_SUFFIX, remove_indexes};
 use super::gaps::find_stored_height;
 use super::progress::Progress;
 use super::store::Store;
-use super::{AccountTable, IndexedBlock, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex};
+use super::{
+    AccountKey, AccountTable, IndexedBlock, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex,
+};
 use crate::{Backend, BackendError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A rebuild reads this many blocks at once, on as many threads as it has cores and at most `MAX_READ_THREADS`.
+const BATCH_BLOCK_COUNT: u64 = 32;
+const MAX_READ_THREADS: usize = 8;
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Stops the writer thread. Entries that are only in memory are rebuilt at the next start.
@@ -42,6 +47,15 @@ struct Writer {
     next_retry_at: Instant,
     /// The unreadable blocks below this height have been retried since `next_retry_at`.
     retry_height: Height,
+}
+
+/// What the index takes from a stored block.
+struct ReadBlock {
+    time: Timestamp,
+    ids: Vec<TransactionId>,
+    accounts: Vec<AccountKey>,
+    outline: Option<Vec<u8>>,
+    has_output: bool,
 }
 
 impl TransactionIndex {
@@ -145,7 +159,7 @@ impl Writer {
     }
 
     fn open_store(&mut self) -> io::Result<()> {
-        let mut store = Store::open_directory(&self.directory, &self.name)?;
+        let mut store = Store::open_directory(&self.directory, &self.name, self.backend.get_run_archive())?;
         self.progress = store.progress.clone();
         if let Some((height, id)) = self.progress.last_block
             && self.read_block_id(height) != Some(id)
@@ -223,10 +237,10 @@ impl Writer {
                 .live_times
                 .is_none_or(|(first_time, last_time)| last_time - first_time < MAX_VALIDITY_WINDOW);
         drop(memory);
-        is_needed && height >= self.backend.get_earliest_height() && self.pass_block(height)
+        is_needed && height >= self.backend.get_earliest_height() && self.pass_blocks(&[height]) > 0
     }
 
-    /// Indexes the first block that is missing below the live heights, if the block log has it.
+    /// Indexes the first blocks that are missing below the live heights, if the block log has them.
     fn index_stored_block(&self) -> bool {
         let (height, live_start) = {
             let memory = self.index.memory.read();
@@ -242,36 +256,76 @@ impl Writer {
             memory.advance_height(first_height - 1);
             return true;
         }
-        let is_passed = self.pass_block(height);
-        if is_passed {
-            self.index.memory.write().advance_height(height);
-        }
-        is_passed
+        let passed_count = self.pass_blocks(&Vec::from_iter(
+            (height.0..live_start.min(height + BATCH_BLOCK_COUNT).0).map(Height),
+        ));
+        self.index.memory.write().advance_height(height - 1 + passed_count);
+        passed_count > 0
     }
 
-    /// Indexes the highest block of the gaps that the block log has. Lower blocks do not wait for a missing one.
+    /// Indexes the highest blocks of the gaps that the block log has. Lower blocks do not wait for a missing one.
     fn index_backfilled_block(&self) -> bool {
         let gaps = self.index.memory.read().gaps.clone();
         let block_height = find_stored_height(&gaps.blocks, |height| self.backend.find_block_height(height));
         let output_height =
             find_stored_height(&gaps.outputs, |height| self.backend.find_output_height(height));
-        block_height.max(output_height).is_some_and(|height| self.pass_block(height))
+        let Some(height) = block_height.max(output_height) else { return false };
+        let is_due = |height: &Height| {
+            gaps.outputs.contains(height) && self.backend.find_output_height(*height) == *height
+        };
+        let lower_heights = (1..BATCH_BLOCK_COUNT).map(|distance| height - distance).take_while(is_due);
+        self.pass_blocks(&Vec::from_iter([height].into_iter().chain(lower_heights))) > 0
     }
 
-    /// Indexes a block or records it as unreadable. Returns whether the block log has it.
-    fn pass_block(&self, height: Height) -> bool {
-        self.index_block(height).unwrap_or_else(|error| {
-            tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
-            let mut memory = self.index.memory.write();
-            memory.unreadable_heights.insert(height);
-            memory.gaps.remove_heights(height..height + 1);
-            true
+    /// Indexes each block or records it as unreadable, up to the first that is not stored or whose archive is
+    /// unreachable. Returns their number.
+    fn pass_blocks(&self, heights: &[Height]) -> u64 {
+        let pass_block = |(&height, result): (&Height, Result<Option<ReadBlock>, BackendError>)| match result
+        {
+            Ok(block) => block.map(|block| self.insert_block(height, block)),
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotConnected) => {
+                None
+            }
+            Err(error) => {
+                tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
+                let mut memory = self.index.memory.write();
+                memory.unreadable_heights.insert(height);
+                memory.gaps.remove_heights(height..height + 1);
+                Some(())
+            }
+        };
+        heights.iter().zip(self.read_blocks(heights)).map_while(pass_block).count() as u64
+    }
+
+    fn read_blocks(&self, heights: &[Height]) -> Vec<Result<Option<ReadBlock>, BackendError>> {
+        let read_chunk =
+            |chunk: &[Height]| Vec::from_iter(chunk.iter().map(|height| self.read_block(*height)));
+        if heights.len() == 1 {
+            return read_chunk(heights);
+        }
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_READ_THREADS));
+        std::thread::scope(|scope| {
+            let spawn_reader = |chunk| {
+                (
+                    chunk,
+                    std::thread::Builder::new()
+                        .name("rpc-index".into())
+                        .spawn_scoped(scope, move || read_chunk(chunk)),
+                )
+            };
+            let readers =
+                Vec::from_iter(heights.chunks(heights.len().div_ceil(thread_count)).map(spawn_reader));
+            let results = readers.into_iter().flat_map(|(chunk, thread)| match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                Err(_) => read_chunk(chunk),
+            });
+            results.collect()
         })
     }
 
-    /// Returns whether the block log has a block at `height`.
-    fn index_block(&self, height: Height) -> Result<bool, BackendError> {
-        let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
+    fn read_block(&self, height: Height) -> Result<Option<ReadBlock>, BackendError> {
+        let Some(stored) = self.backend.read_block(height)? else { return Ok(None) };
         let ids = Vec::from_iter(stored.block.get_transactions().iter().map(|item| item.get_id()));
         let receipts = stored.output.as_ref().map(|output| &output.receipts);
         let outline =
@@ -283,7 +337,20 @@ impl Writer {
         } else {
             Vec::new()
         };
-        let time = stored.block.get_header().time;
+        Ok(Some(ReadBlock {
+            time: stored.block.get_header().time,
+            ids,
+            accounts,
+            outline,
+            has_output: stored.output.is_some(),
+        }))
+    }
+
+    fn insert_block(
+        &self,
+        height: Height,
+        ReadBlock { time, ids, accounts, outline, has_output }: ReadBlock,
+    ) {
         let block = IndexedBlock { height, time, ids: &ids, accounts, outline };
         let mut memory = self.index.memory.write();
         if height + 1 != memory.live_heights.start {
@@ -299,10 +366,9 @@ impl Writer {
             memory.advance_height(Height(0));
         }
         memory.gaps.remove_heights(height..height + 1);
-        if stored.output.is_none() {
+        if !has_output {
             memory.gaps.add_missing_output(height);
         }
-        Ok(true)
     }
 
     /// Retries each unreadable block in turn, because it may have been replaced or deleted. Returns whether it tried one.
@@ -317,7 +383,8 @@ impl Writer {
             return false;
         };
         self.retry_height = height + 1;
-        if let Ok(is_stored) = self.index_block(height) {
+        if let Ok(block) = self.read_block(height) {
+            let is_stored = block.map(|block| self.insert_block(height, block)).is_some();
             let mut memory = self.index.memory.write();
             memory.unreadable_heights.remove(&height);
             if !is_stored {

@@ -16,8 +16,10 @@ fn build_chain() -> Arc<Chain> {
     let chain = Chain::new(1);
     for height in 1..=20 {
         chain.set_block_time(Some(Timestamp(100 * height)));
-        let amounts = (1..).zip(ENTRY_HEIGHTS).filter(|entry| entry.1 == height);
-        chain.commit_block(amounts.map(|(amount, _)| chain.sign_transfer(amount)).collect());
+        let nonces = (1..).zip(ENTRY_HEIGHTS).filter(|entry| entry.1 == height);
+        chain.commit_block(
+            nonces.map(|(nonce, _)| chain.sign_expiring_transfer(nonce, Timestamp(5000))).collect(),
+        );
     }
     chain
 }

@@ -12,12 +12,12 @@ const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
 /// Small commits are evicted after about this many bytes, or the same pages would be read again and again.
 const EVICTION_INTERVAL_BYTES: usize = 256 << 10;
 
-pub(super) fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
+pub(crate) fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
     let ranges = heights.iter().take_while(|range| range.start <= limit);
     ranges.last().map_or(Height(0), |range| limit.min(range.end - 1))
 }
 
-fn find_excluded_height(heights: &RangeSet<Height>, limit: Height) -> Height {
+pub(crate) fn find_excluded_height(heights: &RangeSet<Height>, limit: Height) -> Height {
     heights.get(&limit).map_or(limit, |range| range.start - 1)
 }
 

@@ -219,15 +219,30 @@ impl BlockReader {
 
     /// Deletes the sealed segments that lie wholly below `height`.
     pub fn remove_blocks_below(&self, height: Height) -> StorageResult<()> {
-        let ids = self.catalog.read().sealed.find_groups(Height(0)..height);
-        ids.into_iter().try_for_each(|id| self.remove_group_blocks(id, height))
+        self.remove_blocks_within(Height(0)..height)
     }
 
-    fn remove_group_blocks(&self, id: GroupId, height: Height) -> StorageResult<()> {
+    /// Deletes the sealed segments that lie wholly within `heights`.
+    pub fn remove_blocks_within(&self, heights: Range<Height>) -> StorageResult<()> {
+        let ids = self.catalog.read().sealed.find_groups(heights.clone());
+        ids.into_iter().try_for_each(|id| self.remove_group_blocks(id, &heights))
+    }
+
+    /// Returns the heights of the shortest sealed segment that begins at the lowest height.
+    pub fn find_lowest_segment(&self) -> StorageResult<Option<Range<Height>>> {
+        let copies = self.locate_copies(self.get_lowest_height().unwrap_or_default())?.into_iter();
+        let sealed = copies.filter(|(_, active_offset)| active_offset.is_none());
+        Ok(sealed.filter_map(|(range, _)| range.to_heights()).min_by_key(|heights| heights.end))
+    }
+
+    fn remove_group_blocks(&self, id: GroupId, heights: &Range<Height>) -> StorageResult<()> {
         self.load_group(id)?;
         let (guard, mut catalog) = (self.group_lock.lock(), self.catalog.write());
-        let (removed, kept): (Vec<SegmentRange>, Vec<_>) =
-            catalog.sealed.get_segments(id).iter().partition(|range| range.last_height < height);
+        let (removed, kept): (Vec<SegmentRange>, Vec<_>) = catalog
+            .sealed
+            .get_segments(id)
+            .iter()
+            .partition(|range| heights.start <= range.first_height && range.last_height < heights.end);
         let Some(group) = catalog.sealed.groups.get_mut(&id).filter(|_| !removed.is_empty()) else {
             return Ok(());
         };
@@ -267,13 +282,18 @@ fn list_directories(disk: &dyn Disk) -> StorageResult<Vec<(String, Vec<String>)>
 /// Deletes the sealed segments that lie wholly below `height` from a log that is not open, and returns
 /// their number. Unlike `BlockLog::open_log`, it needs no free space.
 pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<usize> {
+    remove_segments(disk, |heights| heights.end <= height)
+}
+
+/// Like [`remove_segments_below`], for the segments whose heights `is_removed` accepts.
+pub fn remove_segments(disk: &dyn Disk, is_removed: impl Fn(Range<Height>) -> bool) -> StorageResult<usize> {
     let mut removed_sequences = BTreeSet::new();
     for (directory, names) in list_directories(disk)? {
         let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
         let mut sequences = BTreeSet::from_iter(ranges.clone().map(|range| range.sequence));
         // Files that were copied over an older copy leave a second, shorter index.
         ranges
-            .filter(|range| range.last_height >= height)
+            .filter(|range| !is_removed(range.first_height..range.last_height + 1))
             .for_each(|range| _ = sequences.remove(&range.sequence));
         if !sequences.is_empty() {
             remove_file(disk, CATALOG_PATH)?;

@@ -21,10 +21,11 @@ use std::sync::Arc;
 use jonquil_types::{Block, BlockId, BlockRecord, CertifiedBlock, ExecutionOutput, Height};
 use parking_lot::RwLock;
 
+pub(crate) use self::availability::{find_excluded_height, find_included_height};
 pub use self::backfill::BackfillWriter;
 pub use self::extents::CommitExtents;
 use self::groups::{LogListing, list_log};
-pub use self::groups::{measure_unsealed_bytes, remove_segments_below};
+pub use self::groups::{measure_unsealed_bytes, remove_segments, remove_segments_below};
 pub use self::reader::BlockReader;
 use self::reader::Catalog;
 use self::record::{RecordKind, SegmentTag, read_record, read_retagged_payload};

@@ -210,6 +210,23 @@ impl BlockReader {
         })
     }
 
+    /// Returns the header with the encodings of the block and of its receipts, or `None` without receipts.
+    pub fn read_encoded_commit(&self, height: Height) -> StorageResult<Option<(CertifiedHeader, Vec<u8>)>> {
+        let read_value = |log: &FrameReader, offset| {
+            log.decode_payload(offset, |mut payload| {
+                RecordPrefix::deserialize(&mut payload).map(|_| payload.to_vec())
+            })
+        };
+        let output = self.read_newest_copy(height, |log, commit| {
+            let receipts = commit.receipts_offset.map(|offset| read_value(log, offset)).transpose()?;
+            Ok(commit.into_certified_header().zip(receipts))
+        })?;
+        let Some((certified, receipts)) = output else { return Ok(None) };
+        let block =
+            self.read_newest_copy(height, |log, commit| read_value(log, commit.body_offset).map(Some))?;
+        Ok(block.map(|block| (certified, [block, receipts].concat())))
+    }
+
     /// `read` returns `None` only for a copy without receipts. If no copy yields a value, `height` is missing.
     pub(super) fn read_newest_copy<T>(
         &self,

@@ -1,0 +1,171 @@
+//! All locations of a node as one store. A read takes the first intact copy, and a write makes and verifies every copy.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use jonquil_storage::BundleCatalog;
+use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Height, hash_parts};
+use parking_lot::Mutex;
+
+use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
+use crate::location::build_damage_error;
+use crate::{BundleId, Location, is_unreachable};
+
+/// One has 1.2 MB with 100 validators. The oldest is evicted.
+const MAX_CACHED_MANIFESTS: usize = 8;
+
+pub struct Archive {
+    pub(crate) locations: Vec<Box<dyn Location>>,
+    pub(crate) catalog: BundleCatalog,
+    manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
+    /// The copies that were verified once, and then found missing or damaged.
+    pub(crate) lost_copy_count: AtomicU64,
+}
+
+fn format_part_path(file_digest: Hash, part_index: u64) -> String {
+    format!("index/{file_digest}/{part_index}")
+}
+
+impl Archive {
+    pub fn new(locations: Vec<Box<dyn Location>>, catalog: BundleCatalog) -> Self {
+        Self { locations, catalog, manifests: Mutex::default(), lost_copy_count: AtomicU64::new(0) }
+    }
+
+    pub fn count_lost_copies(&self) -> u64 {
+        self.lost_copy_count.load(Relaxed)
+    }
+
+    /// Returns what `decode` makes of an object that should exist, or `None` if the copy is missing or damaged.
+    pub(crate) fn read_copy<T>(
+        &self,
+        location: &dyn Location,
+        path: &str,
+        range: Option<Range<u64>>,
+        decode: impl Fn(Bytes) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        self.check_copy(location, path, location.read_object(path, range).map(decode))
+    }
+
+    fn check_copy<T>(
+        &self,
+        location: &dyn Location,
+        path: &str,
+        result: io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        match result {
+            Ok(Some(value)) => Ok(Some(value)),
+            Err(error) if is_unreachable(&error) => Err(error),
+            _ => {
+                tracing::warn!("{path} is missing or damaged in the archive {location}");
+                self.lost_copy_count.fetch_add(1, Relaxed);
+                Ok(None)
+            }
+        }
+    }
+
+    fn find_copy<T>(
+        &self,
+        path: &str,
+        read: impl Fn(&dyn Location) -> io::Result<Option<T>>,
+    ) -> io::Result<T> {
+        let mut last_error = None;
+        for location in &self.locations {
+            match read(&**location) {
+                Ok(Some(value)) => return Ok(value),
+                result => last_error = result.err().or(last_error),
+            }
+        }
+        Err(last_error
+            .unwrap_or_else(|| build_damage_error(format!("no archive has an intact copy of {path}"))))
+    }
+
+    /// Returns once every location has returned exactly `bytes` for `path`. An intact object is never written again.
+    pub(crate) fn store_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        for location in &self.locations {
+            let is_stored = || match location.read_object(path, None) {
+                Err(error) if is_unreachable(&error) => Err(error),
+                result => Ok(result.is_ok_and(|stored| stored == bytes)),
+            };
+            if !is_stored()? {
+                location.write_object(path, bytes.clone())?;
+                if !is_stored()? {
+                    return Err(build_damage_error(format!(
+                        "the archive {location} does not return {path} as it was written"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if this node has not recorded the bundle.
+    pub(crate) fn read_manifest(&self, id: BundleId) -> io::Result<Option<(Hash, Arc<Manifest>)>> {
+        let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)? else { return Ok(None) };
+        if let Some(cached) = self.manifests.lock().iter().find(|cached| cached.0 == digest) {
+            return Ok(Some(cached.clone()));
+        }
+        let path = id.format_path(digest, MANIFEST_EXTENSION);
+        let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
+        let bytes = self.find_copy(&path, |location| self.read_copy(location, &path, None, check_digest))?;
+        let (entry, mut manifests) =
+            ((digest, Arc::new(Manifest::from_bytes(id, &bytes)?)), self.manifests.lock());
+        manifests.retain(|cached| cached.0 != digest);
+        manifests.truncate(MAX_CACHED_MANIFESTS - 1);
+        manifests.push_front(entry.clone());
+        Ok(Some(entry))
+    }
+
+    pub fn read_certified_header(&self, height: Height) -> io::Result<Option<CertifiedHeader>> {
+        let manifest = self.read_manifest(BundleId::for_height(height))?;
+        Ok(manifest.and_then(|(_, manifest)| Some(manifest.find_entry(height)?.certified.clone())))
+    }
+
+    pub fn read_commit(&self, height: Height) -> io::Result<Option<(CertifiedBlock, ExecutionOutput)>> {
+        let id = BundleId::for_height(height);
+        let Some((_, manifest)) = self.read_manifest(id)? else { return Ok(None) };
+        let Some(entry) = manifest.find_entry(height) else { return Ok(None) };
+        let path = id.format_path(manifest.object_digests[entry.object_index as usize], DATA_EXTENSION);
+        let decode = |bytes: Bytes| entry.decode_commit(&bytes);
+        self.find_copy(&path, |location| self.read_copy(location, &path, Some(entry.range.clone()), decode))
+            .map(Some)
+    }
+
+    /// Stores a run of the transaction index, whose content `digest` identifies.
+    pub fn store_index_run(&self, digest: Hash, file: &mut dyn Read) -> io::Result<()> {
+        for part_index in 0.. {
+            let mut part = Vec::new();
+            if file.take(FULL_OBJECT_BYTES as u64).read_to_end(&mut part)? == 0 {
+                break;
+            }
+            self.store_object(&format_part_path(digest, part_index), part.into())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first copy of `range` of that run that `is_intact` accepts.
+    pub fn read_index_run(
+        &self,
+        digest: Hash,
+        range: Range<u64>,
+        is_intact: &dyn Fn(&[u8]) -> bool,
+    ) -> io::Result<Vec<u8>> {
+        let part_bytes = FULL_OBJECT_BYTES as u64;
+        let read_parts = |location: &dyn Location| {
+            let mut bytes = Vec::new();
+            for part_index in range.start / part_bytes..range.end.div_ceil(part_bytes) {
+                let [start, end] = [range.start, range.end]
+                    .map(|it| it.saturating_sub(part_index * part_bytes).min(part_bytes));
+                bytes.extend_from_slice(
+                    &location.read_object(&format_part_path(digest, part_index), Some(start..end))?,
+                );
+            }
+            Ok(Some(bytes).filter(|bytes| is_intact(bytes)))
+        };
+        let path = format_part_path(digest, range.start / part_bytes);
+        self.find_copy(&path, |location| self.check_copy(location, &path, read_parts(location)))
+    }
+}

@@ -1,0 +1,272 @@
+//! Uploads bundles, deletes the local blocks that every archive has, adopts the bundles of other nodes, and audits.
+//!
+//! Every step can be repeated. The data objects are read back before the manifest is written, and the manifest before the
+//! catalog records it. A deletion reads every copy again.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jonquil_storage::BlockReader;
+use jonquil_types::{CertifiedHeader, Hash, Height, encode_value, hash_parts};
+use rangemap::RangeSet;
+
+use crate::bundle::{
+    DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry, list_bundles,
+};
+use crate::location::build_damage_error;
+use crate::verification::{read_listed_manifest, verify_data_objects};
+use crate::{Archive, BundleId, is_unreachable};
+
+/// One audit in this many reads the objects. The others only list them.
+const FULL_AUDIT_INTERVAL: u64 = 64;
+
+/// Whether a header, its result and its certificate are those of this node's chain.
+type HeaderCheck = Box<dyn Fn(&[&CertifiedHeader]) -> bool + Send>;
+
+pub struct Archiver {
+    archive: Arc<Archive>,
+    blocks: BlockReader,
+    check_headers: HeaderCheck,
+    /// The bundles that the present import has yet to try, each with the index of its location. The next one is last.
+    import_queue: Vec<(BundleId, usize)>,
+    /// The next audit is of the highest archived height up to this one.
+    audit_height: Height,
+    audit_count: u64,
+}
+
+fn iter_heights(heights: Range<Height>) -> impl Iterator<Item = Height> {
+    (heights.start.0..heights.end.0).map(Height)
+}
+
+fn list_paths(id: BundleId, digest: Hash, manifest: &Manifest) -> Vec<(Hash, String)> {
+    let objects = manifest.object_digests.iter().map(|digest| (*digest, DATA_EXTENSION));
+    objects
+        .chain([(digest, MANIFEST_EXTENSION)])
+        .map(|(digest, extension)| (digest, id.format_path(digest, extension)))
+        .collect()
+}
+
+impl Archiver {
+    /// The audit starts at a height that depends on `seed`, so that a node that restarts often still covers all.
+    pub fn new(archive: Arc<Archive>, blocks: BlockReader, check_headers: HeaderCheck, seed: u64) -> Self {
+        let audit_height = Height(seed % (archive.catalog.find_included_height(Height(u64::MAX)).0 + 1));
+        Self { archive, blocks, check_headers, import_queue: Vec::new(), audit_height, audit_count: 0 }
+    }
+
+    /// Returns the height below which the archive has every block.
+    pub fn get_archived_height(&self) -> Height {
+        self.archive.catalog.get_heights().get(&Height(1)).map_or(Height(1), |heights| heights.end)
+    }
+
+    /// Uploads the lowest bundle that the block log completes. Returns whether there was one.
+    pub fn upload_next_bundle(&self) -> io::Result<bool> {
+        let (archived_heights, synced_height) =
+            (self.archive.catalog.get_heights(), self.blocks.get_synced_height());
+        let first_height = self.blocks.get_lowest_height().unwrap_or(Height(1));
+        let local_heights = first_height..first_height.max(synced_height + 1);
+        let is_available = |gap: Range<Height>| self.blocks.find_missing_height(gap.end - 1) < gap.start;
+        let is_complete = |id: &BundleId| {
+            id.get_heights().end <= local_heights.end
+                && archived_heights.gaps(&id.get_heights()).all(is_available)
+        };
+        let iter_ids = |gap: Range<Height>| {
+            (BundleId::for_height(gap.start).0..=BundleId::for_height(gap.end - 1).0).map(BundleId)
+        };
+        let id = archived_heights.gaps(&local_heights).flat_map(iter_ids).find(is_complete);
+        id.map_or(Ok(false), |id| self.upload_bundle(id).map(|()| true))
+    }
+
+    /// Stores each height of the bundle that the block log or the archive has with its receipts.
+    fn upload_bundle(&self, id: BundleId) -> io::Result<()> {
+        let (mut manifest, mut object, archived_heights) =
+            (Manifest::default(), Vec::new(), self.archive.catalog.get_heights());
+        let store_object = |bytes: Vec<u8>, extension| {
+            let digest = hash_parts(&[&bytes]);
+            self.archive.store_object(&id.format_path(digest, extension), bytes.into()).map(|()| digest)
+        };
+        for height in iter_heights(id.get_heights()) {
+            let commit = match self.blocks.read_encoded_commit(height) {
+                Ok(None) | Err(_) if archived_heights.contains(&height) => {
+                    self.read_archived_commit(height)?
+                }
+                // It has no intact copy, so its deletion loses nothing.
+                Err(jonquil_storage::StorageError::Damaged { .. }) => None,
+                result => result.map_err(io::Error::other)?,
+            };
+            let Some((certified, bytes)) = commit else { continue };
+            let (object_index, start) = (manifest.object_digests.len() as u32, object.len() as u64);
+            object.extend(bytes);
+            manifest.entries.push(ManifestEntry {
+                certified,
+                object_index,
+                range: start..object.len() as u64,
+            });
+            if object.len() >= FULL_OBJECT_BYTES {
+                manifest.object_digests.push(store_object(std::mem::take(&mut object), DATA_EXTENSION)?);
+            }
+        }
+        if !object.is_empty() {
+            manifest.object_digests.push(store_object(object, DATA_EXTENSION)?);
+        }
+        if manifest.entries.is_empty() {
+            return Ok(());
+        }
+        self.record_bundle(id, store_object(manifest.to_bytes(), MANIFEST_EXTENSION)?, &manifest)
+    }
+
+    fn read_archived_commit(&self, height: Height) -> io::Result<Option<(CertifiedHeader, Vec<u8>)>> {
+        let bytes = self
+            .archive
+            .read_commit(height)?
+            .map(|(certified, output)| encode_value(&(certified.block, output.receipts)));
+        Ok(self.archive.read_certified_header(height)?.zip(bytes))
+    }
+
+    fn record_bundle(&self, id: BundleId, digest: Hash, manifest: &Manifest) -> io::Result<()> {
+        self.archive.catalog.insert_bundle(id.0, digest, manifest.get_heights()).map_err(io::Error::other)
+    }
+
+    /// Deletes the lowest segment of the block log, if its bundles end below `first_kept_height`, once every location has
+    /// returned all of them intact. Returns whether it did.
+    pub fn delete_next_segment(&self, first_kept_height: Height) -> io::Result<bool> {
+        let Some(heights) = self.blocks.find_lowest_segment().map_err(io::Error::other)? else {
+            return Ok(false);
+        };
+        let [first_id, last_id] = [heights.start, heights.end - 1].map(BundleId::for_height);
+        let end_height = last_id.get_heights().end;
+        if end_height > first_kept_height {
+            return Ok(false);
+        }
+        for id in (first_id.0..=last_id.0).map(BundleId) {
+            if self.archive.catalog.get_heights().gaps(&id.get_heights()).next().is_some() {
+                self.upload_bundle(id)?;
+            }
+            self.repair_bundle(id)?;
+        }
+        self.blocks
+            .remove_blocks_within(first_id.get_heights().start..end_height)
+            .map_err(io::Error::other)?;
+        Ok(true)
+    }
+
+    /// Reads every copy of the bundle, and replaces each lost one from another location or from the block log.
+    fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
+        match self.repair_copies(id) {
+            Err(error) if !is_unreachable(&error) => self.upload_bundle(id),
+            result => result,
+        }
+    }
+
+    fn repair_copies(&self, id: BundleId) -> io::Result<()> {
+        let Some((digest, manifest)) = self.archive.read_manifest(id)? else {
+            return Err(build_damage_error(format!("this node has no record of {}", id.format_directory())));
+        };
+        for (digest, path) in list_paths(id, digest, &manifest) {
+            let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
+            let copies = self
+                .archive
+                .locations
+                .iter()
+                .map(|location| self.archive.read_copy(&**location, &path, None, check_digest));
+            let copies = copies.collect::<io::Result<Vec<_>>>()?;
+            if copies.contains(&None) {
+                let intact = copies.into_iter().flatten().next();
+                self.archive.store_object(
+                    &path,
+                    intact.ok_or_else(|| build_damage_error(format!("no archive has {path}")))?,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that every location still has the next bundle, and repairs it otherwise.
+    pub fn audit_next_bundle(&mut self) -> io::Result<()> {
+        let find_height =
+            |limit| Some(self.archive.catalog.find_included_height(limit)).filter(|it| *it > Height(0));
+        let Some(height) = find_height(self.audit_height).or_else(|| find_height(Height(u64::MAX))) else {
+            return Ok(());
+        };
+        let id = BundleId::for_height(height);
+        (self.audit_height, self.audit_count) = (id.get_heights().start - 1, self.audit_count + 1);
+        if self.audit_count.is_multiple_of(FULL_AUDIT_INTERVAL)
+            || !self.is_listed_everywhere(id).unwrap_or(false)
+        {
+            self.repair_bundle(id)?;
+        }
+        Ok(())
+    }
+
+    fn is_listed_everywhere(&self, id: BundleId) -> io::Result<bool> {
+        let Some((digest, manifest)) = self.archive.read_manifest(id)? else { return Ok(false) };
+        let paths = list_paths(id, digest, &manifest);
+        self.archive.locations.iter().try_fold(true, |is_listed, location| {
+            let names = location.list_names(&id.format_directory())?;
+            Ok(is_listed
+                && paths
+                    .iter()
+                    .all(|(_, path)| names.iter().any(|name| path.rsplit('/').next() == Some(name))))
+        })
+    }
+
+    /// Lists the bundles with heights that neither the block log nor the catalog has, unless an import is in progress.
+    pub fn start_import(&mut self) -> io::Result<()> {
+        let (mut missing_heights, mut height) = (RangeSet::new(), self.blocks.get_synced_height());
+        while let last_height @ Height(1..) = self.blocks.find_missing_height(height) {
+            height = self.blocks.find_available_height(last_height - 1);
+            missing_heights.insert(height + 1..last_height + 1);
+        }
+        self.archive.catalog.get_heights().into_iter().for_each(|heights| missing_heights.remove(heights));
+        if missing_heights.is_empty() || !self.import_queue.is_empty() {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        for (index, location) in self.archive.locations.iter().enumerate() {
+            match list_bundles(&**location, &missing_heights) {
+                Ok(ids) => self.import_queue.extend(ids.into_iter().map(|id| (id, index))),
+                Err(error) => result = Err(error),
+            }
+        }
+        self.import_queue.sort_unstable();
+        result
+    }
+
+    /// Records the next bundle of the import, if one of its manifests is of this chain and adds heights. Nothing is
+    /// executed: each read verifies the data against the certified headers. Returns whether the import had a bundle left.
+    pub fn import_next_bundle(&mut self) -> io::Result<bool> {
+        let Some((id, location_index)) = self.import_queue.pop() else { return Ok(false) };
+        let location = &*self.archive.locations[location_index];
+        for digest in id.list_manifests(location)? {
+            let known_heights =
+                &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
+            if known_heights.get(&id.get_heights().start) == Some(&id.get_heights()) {
+                break;
+            }
+            let verify_manifest = |manifest: Manifest| {
+                let heights = manifest.get_heights();
+                let is_accepted = heights != known_heights
+                    && &heights & &known_heights == known_heights
+                    && (self.check_headers)(&Vec::from_iter(
+                        manifest.entries.iter().map(|entry| &entry.certified),
+                    ));
+                // A deletion trusts the digests in the manifest, so they must be proven if it replaces any other copy.
+                let has_other_copy =
+                    !known_heights.is_empty() || self.blocks.get_lowest_height() < Some(id.get_heights().end);
+                if is_accepted && has_other_copy {
+                    verify_data_objects(location, id, &manifest, |_| Ok(()))?;
+                }
+                Ok(is_accepted.then_some(manifest))
+            };
+            match read_listed_manifest(location, id, digest).and_then(verify_manifest) {
+                Ok(manifest) => {
+                    manifest.iter().try_for_each(|manifest| self.record_bundle(id, digest, manifest))?
+                }
+                Err(error) if is_unreachable(&error) => return Err(error),
+                Err(error) => tracing::warn!("skipping a manifest of the archive {location}: {error}"),
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,20 @@
+//! Old blocks and receipts in object storage: directories or S3-compatible buckets. `docs/archive.md` is the manual.
+//!
+//! An archive is untrusted. Each object is named by its SHA-256, and a node keeps the digest of each bundle's manifest on
+//! its own disk. Every function blocks, and none runs on a thread for which a vote waits.
+
+mod archive;
+mod archiver;
+mod bundle;
+mod history;
+mod location;
+mod object_location;
+mod verification;
+
+pub use archive::Archive;
+pub use archiver::Archiver;
+pub use bundle::{BUNDLE_BLOCK_COUNT, BundleId};
+pub use history::HistoryReader;
+pub use location::{Location, is_unreachable};
+pub use object_location::{LocationRuntime, ObjectLocation};
+pub use verification::{VerificationReport, verify_location};

@@ -1,0 +1,25 @@
+//! One copy of the archive.
+
+use std::ops::Range;
+use std::{fmt, io};
+
+use bytes::Bytes;
+
+/// The objects of one chain. Paths are separated by `/`. A missing object is `ErrorKind::NotFound`, and a failure that
+/// says nothing about the object is `ErrorKind::NotConnected`.
+pub trait Location: fmt::Display + Send + Sync {
+    /// The object appears atomically, and is then durable.
+    fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()>;
+    /// Without `range`, reads the whole object.
+    fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    /// Returns the names of the objects and the directories in `directory`, which need not exist.
+    fn list_names(&self, directory: &str) -> io::Result<Vec<String>>;
+}
+
+pub fn is_unreachable(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotConnected
+}
+
+pub(crate) fn build_damage_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

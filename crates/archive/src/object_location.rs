@@ -1,0 +1,226 @@
+//! A [`Location`] in a directory or an S3-compatible bucket.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use bytes::Bytes;
+use jonquil_types::ChainId;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use url::Url;
+
+use crate::Location;
+use crate::bundle::MANIFEST_EXTENSION;
+use crate::location::build_damage_error;
+
+/// Above the largest block with its receipts.
+const MAX_OBJECT_BYTES: u64 = 600 << 20;
+/// For the reads for which a client waits.
+const CLIENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// After a read has timed out, further ones fail at once for this long, so that they occupy no thread.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_COUNT: usize = 2;
+
+/// The threads that perform the requests of all locations.
+pub struct LocationRuntime {
+    /// `None` only during the drop.
+    runtime: Option<Runtime>,
+    is_cancelled: watch::Sender<bool>,
+}
+
+pub struct ObjectLocation {
+    /// The address without its options, which may hold credentials.
+    name: String,
+    store: Box<dyn ObjectStore>,
+    prefix: ObjectPath,
+    /// It must exist, so that an absent mount is not mistaken for an empty archive.
+    directory: Option<PathBuf>,
+    runtime: Arc<LocationRuntime>,
+    last_read_failure: Mutex<Option<(Instant, String)>>,
+}
+
+impl LocationRuntime {
+    pub fn new() -> io::Result<Arc<Self>> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder
+            .worker_threads(2)
+            .max_blocking_threads(16)
+            .thread_name("archive-io")
+            .enable_all()
+            .build()?;
+        Ok(Arc::new(Self { runtime: Some(runtime), is_cancelled: watch::Sender::new(false) }))
+    }
+
+    /// Makes the open requests and all later ones fail.
+    pub fn cancel_requests(&self) {
+        self.is_cancelled.send_replace(true);
+    }
+}
+
+impl Drop for LocationRuntime {
+    /// Does not wait for a file system that hangs.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn open_bucket(address: &str) -> Result<(Box<dyn ObjectStore>, ObjectPath), Box<dyn std::error::Error>> {
+    let url = Url::parse(address)?;
+    let bucket = url
+        .host_str()
+        .filter(|_| url.scheme() == "s3")
+        .ok_or("expected a directory or s3://BUCKET/PREFIX")?;
+    // It fails if a provider is installed, which then serves as well.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
+    let mut builder =
+        AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+    for (key, value) in url.query_pairs() {
+        // A plus sign in a secret is no encoded space.
+        builder = builder.with_config(key.parse()?, value.replace(' ', "+"));
+    }
+    // Without them the library would ask the metadata service of a cloud.
+    if [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey]
+        .iter()
+        .any(|key| builder.get_config_value(key).is_none())
+    {
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the options access_key_id and secret_access_key".into());
+    }
+    Ok((Box::new(builder.build()?), ObjectPath::from_url_path(url.path())?))
+}
+
+impl ObjectLocation {
+    /// `address` is a directory, which is relative to `base_directory`, or `s3://BUCKET/PREFIX?OPTION=VALUE`. Performs no request.
+    pub fn new(
+        address: &str,
+        base_directory: &Path,
+        chain_id: ChainId,
+        runtime: Arc<LocationRuntime>,
+    ) -> io::Result<Self> {
+        let name = address.split_once('?').map_or(address, |(name, _)| name).to_owned();
+        let directory = (!address.contains("://"))
+            .then(|| std::path::absolute(base_directory.join(address)))
+            .transpose()?;
+        let open_directory =
+            |directory: &Path| -> Result<(Box<dyn ObjectStore>, _), Box<dyn std::error::Error>> {
+                // Parsing the URL resolves each `..`, which an object path must not have.
+                let url = Url::parse(
+                    Url::from_directory_path(directory).map_err(|()| "the path is not absolute")?.as_str(),
+                )?;
+                Ok((
+                    Box::new(LocalFileSystem::new().with_fsync(true)),
+                    ObjectPath::from_url_path(url.path())?,
+                ))
+            };
+        let (store, prefix) =
+            directory.as_deref().map_or_else(|| open_bucket(address), open_directory).map_err(|error| {
+                io::Error::new(io::ErrorKind::InvalidInput, format!("archive {name}: {error}"))
+            })?;
+        Ok(Self {
+            name,
+            store,
+            prefix: prefix.join(chain_id.to_string()),
+            directory,
+            runtime,
+            last_read_failure: Mutex::default(),
+        })
+    }
+
+    fn resolve_path(&self, path: &str) -> ObjectPath {
+        path.split('/').fold(self.prefix.clone(), ObjectPath::join)
+    }
+
+    fn build_unreachable_error(&self, reason: impl fmt::Display) -> io::Error {
+        io::Error::new(io::ErrorKind::NotConnected, format!("cannot reach the archive {self}: {reason}"))
+    }
+
+    fn run_request<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let request = async {
+            if let Some(directory) = &self.directory {
+                tokio::fs::metadata(directory).await.map_err(|error| self.build_unreachable_error(error))?;
+            }
+            request.await.map_err(|error| match error {
+                object_store::Error::NotFound { path, .. } => {
+                    io::Error::new(io::ErrorKind::NotFound, format!("the archive {self} lacks {path}"))
+                }
+                error => self.build_unreachable_error(error),
+            })
+        };
+        let mut is_cancelled = self.runtime.is_cancelled.subscribe();
+        self.runtime.runtime.as_ref().expect("the runtime is not dropped").handle().block_on(async {
+            tokio::select! {
+                biased;
+                _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => Err(self.build_unreachable_error("the node is stopping")),
+                result = request => result,
+                () = tokio::time::sleep(timeout) => Err(self.build_unreachable_error(format!("no answer within {timeout:?}"))),
+            }
+        })
+    }
+}
+
+impl fmt::Display for ObjectLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}
+
+impl Location for ObjectLocation {
+    fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.run_request(OBJECT_TIMEOUT, self.store.put(&self.resolve_path(path), bytes.into()))
+            .map(drop)
+            .map_err(|error| {
+                if crate::is_unreachable(&error) {
+                    error
+                } else {
+                    self.build_unreachable_error("the bucket does not exist")
+                }
+            })
+    }
+
+    fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        if let Some((failed_at, message)) = &*self.last_read_failure.lock()
+            && failed_at.elapsed() < READ_RETRY_DELAY
+        {
+            return Err(io::Error::new(io::ErrorKind::NotConnected, message.clone()));
+        }
+        let timeout = if range.is_some() || path.ends_with(MANIFEST_EXTENSION) {
+            CLIENT_READ_TIMEOUT
+        } else {
+            OBJECT_TIMEOUT
+        };
+        let started_at = Instant::now();
+        let result = self.run_request(timeout, async {
+            let response =
+                self.store.get_opts(&self.resolve_path(path), GetOptions::new().with_range(range)).await?;
+            if response.meta.size > MAX_OBJECT_BYTES { Ok(None) } else { response.bytes().await.map(Some) }
+        });
+        if let Some(error) = result.as_ref().err().filter(|_| started_at.elapsed() >= timeout) {
+            *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
+        }
+        result?
+            .ok_or_else(|| build_damage_error(format!("{path} in {self} exceeds {MAX_OBJECT_BYTES} bytes")))
+    }
+
+    fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
+        let listing = self.run_request(
+            OBJECT_TIMEOUT,
+            self.store.list_with_delimiter(Some(&self.resolve_path(directory))),
+        )?;
+        let paths =
+            listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+}

@@ -1,0 +1,349 @@
+//! The archiver on a simulated disk, with locations in memory that fail, lie or lose objects.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use jonquil_archive::*;
+use jonquil_storage::{BlockLog, BundleCatalog, Disk, SimulatedDisk};
+use jonquil_types::testing::{build_genesis, sign_certificate, sign_transaction};
+use jonquil_types::*;
+use parking_lot::Mutex;
+
+const LAST_HEIGHT: u64 = 2 * BUNDLE_BLOCK_COUNT + 60;
+const ARCHIVED_HEIGHT: u64 = 2 * BUNDLE_BLOCK_COUNT;
+/// Holds about 100 blocks.
+const SEGMENT_BYTES: u64 = 90_000;
+
+struct Chain {
+    genesis: Genesis,
+    commits: Vec<(CertifiedBlock, ExecutionOutput)>,
+}
+
+/// Clones share the objects.
+#[derive(Clone, Default)]
+struct MemoryLocation {
+    objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
+    /// Each request also counts as an operation of this disk, so that one crash point stops both.
+    disk: SimulatedDisk,
+    damages_writes: bool,
+}
+
+struct Node {
+    history: HistoryReader,
+    archiver: Archiver,
+}
+
+impl fmt::Display for MemoryLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("memory")
+    }
+}
+
+fn flip_middle_bit(bytes: &[u8]) -> Bytes {
+    bytes.iter().enumerate().map(|(index, byte)| byte ^ u8::from(index == bytes.len() / 2)).collect()
+}
+
+impl MemoryLocation {
+    fn count_request(&self) -> io::Result<()> {
+        self.disk.create_directory("").map_err(|_| io::ErrorKind::NotConnected.into())
+    }
+
+    fn list_paths(&self, extension: &str) -> Vec<String> {
+        self.objects.lock().keys().filter(|path| path.ends_with(extension)).cloned().collect()
+    }
+
+    fn damage_object(&self, extension: &str, index: usize) {
+        let path = self.list_paths(extension).remove(index);
+        self.objects.lock().entry(path).and_modify(|bytes| *bytes = flip_middle_bit(bytes));
+    }
+}
+
+impl Location for MemoryLocation {
+    fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.count_request()?;
+        self.objects
+            .lock()
+            .insert(path.into(), if self.damages_writes { flip_middle_bit(&bytes) } else { bytes });
+        Ok(())
+    }
+
+    fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.count_request()?;
+        let bytes = self.objects.lock().get(path).cloned().ok_or(io::ErrorKind::NotFound)?;
+        Ok(range.map_or(bytes.clone(), |range| bytes.slice(range.start as usize..range.end as usize)))
+    }
+
+    fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.count_request()?;
+        let (objects, prefix) = (self.objects.lock(), format!("{directory}/"));
+        let mut names = Vec::from_iter(
+            objects.keys().filter_map(|path| Some(path.strip_prefix(&prefix)?.split('/').next()?.to_owned())),
+        );
+        names.dedup();
+        Ok(names)
+    }
+}
+
+impl Chain {
+    /// The chains of all `receipt` values have the same genesis and the same blocks.
+    fn new(receipt: u8) -> Arc<Self> {
+        let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
+        let chain_id = genesis.compute_chain_id();
+        let build_commit = |parent_id: &mut BlockId, height| {
+            let position = BlockPosition {
+                height: Height(height),
+                parent_id: *parent_id,
+                time: Timestamp(height),
+                ..Default::default()
+            };
+            let block = Block::new(
+                position,
+                BlockMetadata::default(),
+                vec![sign_transaction(chain_id, 0, height, position.time, b"payload")],
+            );
+            let mut receipts = Receipts::default();
+            receipts.push_receipt(&receipt);
+            let (receipts_root, events_root) =
+                (receipts.build_tree(&block).get_root(), receipts.events.compute_root()?);
+            let result = ExecutionResult { receipts_root, events_root, ..Default::default() };
+            let ballot = Ballot::Precommit(Some(Decision {
+                block_id: block.get_id(),
+                result_hash: result.compute_hash(),
+            }));
+            let certificate = sign_certificate(
+                0,
+                chain_id,
+                Vote { height: position.height, round: Round(0), ballot },
+                [ValidatorIndex(0)],
+            );
+            *parent_id = block.get_id();
+            Some((CertifiedBlock { block: block.into(), certificate }, ExecutionOutput { result, receipts }))
+        };
+        Arc::new(Self {
+            commits: (1..=LAST_HEIGHT).scan(chain_id.to_genesis_block_id(), build_commit).collect(),
+            genesis,
+        })
+    }
+
+    fn build_disk(&self, first_height: usize) -> SimulatedDisk {
+        let disk = SimulatedDisk::new();
+        let mut log = BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap();
+        for (certified, output) in self.commits[first_height - 1..].iter().cloned() {
+            log.append_record(&BlockRecord::Commit { certified, output: Some(output.into()) }).unwrap();
+        }
+        log.sync_records().unwrap();
+        disk
+    }
+
+    fn start_node(self: &Arc<Self>, disk: &SimulatedDisk, locations: &[MemoryLocation]) -> Node {
+        let attach_location =
+            |it: &MemoryLocation| Box::new(MemoryLocation { disk: disk.clone(), ..it.clone() }) as _;
+        self.start_with_locations(disk, locations.iter().map(attach_location).collect())
+    }
+
+    fn start_with_locations(
+        self: &Arc<Self>,
+        disk: &SimulatedDisk,
+        locations: Vec<Box<dyn Location>>,
+    ) -> Node {
+        let mut log = BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap();
+        log.sync_records().unwrap();
+        let archive =
+            Arc::new(Archive::new(locations, BundleCatalog::open_catalog(disk.to_shared()).unwrap()));
+        let (blocks, chain) = (log.get_reader().clone(), self.clone());
+        let check_headers = move |headers: &[&CertifiedHeader]| {
+            headers.iter().all(|it| it.result == chain.commits[it.header.height.0 as usize - 1].1.result)
+        };
+        let archiver = Archiver::new(archive.clone(), blocks.clone(), Box::new(check_headers), 0);
+        Node { history: HistoryReader { blocks, archive: Some(archive) }, archiver }
+    }
+
+    fn assert_commits(&self, node: &Node, heights: RangeInclusive<u64>) {
+        for height in heights {
+            let (certified, output) = self.commits[height as usize - 1].clone();
+            assert_eq!(
+                node.history.read_commit(Height(height)).unwrap(),
+                Some((certified, Some(output))),
+                "height {height}"
+            );
+        }
+    }
+
+    /// Returns the end of the verified heights from 1 on, and the faults.
+    fn verify_location(&self, location: &dyn Location) -> (u64, Vec<String>) {
+        let report = verify_location(location, &self.genesis, |_, _| ()).unwrap();
+        (
+            report.verified_heights.first().filter(|it| it.start == Height(1)).map_or(0, |it| it.end.0 - 1),
+            report.faults,
+        )
+    }
+}
+
+impl Node {
+    fn upload_bundles(&self) -> io::Result<()> {
+        while self.archiver.upload_next_bundle()? {}
+        Ok(())
+    }
+
+    fn delete_segments(&self) -> io::Result<()> {
+        while self.archiver.delete_next_segment(Height(LAST_HEIGHT))? {}
+        Ok(())
+    }
+
+    fn import_bundles(&mut self) {
+        self.archiver.start_import().unwrap();
+        while self.archiver.import_next_bundle().unwrap() {}
+    }
+
+    fn get_local_height(&self) -> u64 {
+        self.history.blocks.get_earliest_height().unwrap().0
+    }
+
+    fn count_lost_copies(&self) -> u64 {
+        self.history.archive.as_ref().unwrap().count_lost_copies()
+    }
+}
+
+fn create_locations() -> [MemoryLocation; 2] {
+    Default::default()
+}
+
+#[test]
+fn kill_or_power_loss_at_any_step_loses_no_block() {
+    let chain = Chain::new(1);
+    let initial_disk = chain.build_disk(1);
+    for operation_count in 0.. {
+        for power_loss_seed in [None, Some(operation_count)] {
+            let (disk, locations) = (initial_disk.take_snapshot(), create_locations());
+            let node = chain.start_node(&disk, &locations);
+            disk.fail_after_operations(Some(operation_count));
+            if node.upload_bundles().and_then(|()| node.delete_segments()).is_ok() {
+                return assert!(operation_count > 40, "the run has only {operation_count} steps");
+            }
+            power_loss_seed.map_or_else(|| disk.fail_after_operations(None), |seed| disk.lose_power(seed));
+            let node = chain.start_node(&disk, &locations);
+            chain.assert_commits(&node, 1..=LAST_HEIGHT);
+            for location in locations.iter().filter(|_| node.get_local_height() > 1) {
+                assert!(chain.verify_location(location).0 + 1 >= node.get_local_height());
+            }
+            node.upload_bundles().and_then(|()| node.delete_segments()).unwrap();
+            assert!(node.get_local_height() > 400 && node.count_lost_copies() == 0);
+            assert_eq!(node.history.get_earliest_height(), Some(Height(1)));
+            assert_eq!(locations.map(|location| location.list_paths("").len()), [4; 2]);
+            chain.assert_commits(&node, 1..=LAST_HEIGHT);
+        }
+    }
+}
+
+#[test]
+fn nothing_is_deleted_while_one_location_returns_other_bytes() {
+    let chain = Chain::new(1);
+    let (disk, mut locations) = (chain.build_disk(1), create_locations());
+    locations[1].damages_writes = true;
+    let node = chain.start_node(&disk, &locations);
+    assert!(node.upload_bundles().is_err() && node.delete_segments().is_err());
+    assert_eq!(node.history.count_unarchived_heights(), LAST_HEIGHT);
+    // The same for a location that is added after the upload.
+    chain.start_node(&disk, &locations[..1]).upload_bundles().unwrap();
+    let node = chain.start_node(&disk, &locations);
+    assert!(node.delete_segments().is_err());
+    assert_eq!(node.get_local_height(), 1);
+}
+
+#[test]
+fn deletion_and_audit_replace_lost_copies() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let mut node = chain.start_node(&chain.build_disk(1), &locations);
+    node.upload_bundles().unwrap();
+    locations.iter().for_each(|location| location.damage_object(".data", 0));
+    node.delete_segments().unwrap();
+    assert_eq!(node.count_lost_copies(), 2);
+    locations[0].objects.lock().clear();
+    (0..2).for_each(|_| node.archiver.audit_next_bundle().unwrap());
+    assert_eq!(node.count_lost_copies(), 6);
+    assert_eq!(
+        locations.map(|location| chain.verify_location(&location)),
+        [(ARCHIVED_HEIGHT, vec![]), (ARCHIVED_HEIGHT, vec![])]
+    );
+}
+
+#[test]
+fn damaged_or_forged_archive_gives_no_wrong_answer() {
+    let (chain, forged_chain, locations) = (Chain::new(1), Chain::new(2), create_locations());
+    let (disk, forged_location) = (chain.build_disk(1), MemoryLocation::default());
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    forged_chain
+        .start_node(&forged_chain.build_disk(1), std::slice::from_ref(&forged_location))
+        .upload_bundles()
+        .unwrap();
+    for extension in [".data", ".manifest"] {
+        for (path, forged_path) in
+            locations[0].list_paths(extension).into_iter().zip(forged_location.list_paths(extension))
+        {
+            locations[0].objects.lock().insert(path, forged_location.objects.lock()[&forged_path].clone());
+        }
+        let node = chain.start_node(&disk, &locations[..1]);
+        assert!((1..node.get_local_height()).all(|height| node.history.read_commit(Height(height)).is_err()));
+        assert!(chain.verify_location(&locations[0]).1[0].ends_with("does not match its name"));
+        chain.assert_commits(&chain.start_node(&disk, &locations), 1..=LAST_HEIGHT);
+    }
+    let mut node = chain.start_node(&chain.build_disk(400), &[forged_location]);
+    node.import_bundles();
+    assert_eq!(node.history.get_lowest_height(), Some(Height(400)));
+}
+
+#[test]
+fn new_node_imports_a_shared_directory() {
+    let (chain, directory) = (Chain::new(1), tempfile::tempdir().unwrap());
+    let open_location = |address| {
+        Box::new(
+            ObjectLocation::new(
+                address,
+                directory.path(),
+                chain.genesis.compute_chain_id(),
+                LocationRuntime::new().unwrap(),
+            )
+            .unwrap(),
+        )
+    };
+    let start_node = |first_height| {
+        chain.start_with_locations(&chain.build_disk(first_height), vec![open_location("an archive")])
+    };
+    let (old_node, mut new_node) = (start_node(1), start_node(300));
+    assert!(is_unreachable(&old_node.upload_bundles().unwrap_err()), "the directory does not exist");
+    std::fs::create_dir(directory.path().join("an archive")).unwrap();
+    // This stores the part of a bundle that the new node has.
+    new_node.delete_segments().unwrap();
+    assert_eq!(chain.verify_location(&*open_location("an archive")).1, ["the heights 1 to 299 are missing"]);
+    old_node.upload_bundles().unwrap();
+    new_node.import_bundles();
+    assert_eq!(new_node.history.find_missing_height(Height(LAST_HEIGHT)), Height(0));
+    chain.assert_commits(&new_node, 1..=LAST_HEIGHT);
+
+    let (archive, run) =
+        (new_node.history.archive.unwrap(), Vec::from_iter((0..17 << 20).map(|index| (index % 251) as u8)));
+    archive.store_index_run(Hash::default(), &mut &run[..]).unwrap();
+    let range = (16 << 20) - 5..(16 << 20) + 5;
+    let read_range = |is_intact| {
+        archive.read_index_run(Hash::default(), range.start as u64..range.end as u64, &|_| is_intact)
+    };
+    assert_eq!(read_range(true).unwrap(), run[range.clone()]);
+    assert!(read_range(false).is_err());
+}
+
+#[test]
+fn invalid_address_is_named_without_its_credentials() {
+    for (address, expected) in [
+        ("ftp://host/path", "archive ftp://host/path: expected a directory or s3://BUCKET/PREFIX"),
+        ("s3://bucket?endpoint=http://127.0.0.1:1&access_key_id=a&secret_access_key=b&regoin=c", "regoin"),
+    ] {
+        let result =
+            ObjectLocation::new(address, ".".as_ref(), ChainId::default(), LocationRuntime::new().unwrap());
+        let message = result.err().unwrap().to_string();
+        assert!(message.contains(expected) && !message.contains("secret"), "{message}");
+    }
+}

@@ -1,0 +1,42 @@
+//! A validator fills an archive, and a follower that has restored a snapshot serves the earlier history from it.
+
+use crate::cluster::Cluster;
+use crate::support::wait_until;
+
+#[test]
+fn new_follower_serves_the_history_of_a_shared_archive() {
+    let mut cluster = Cluster::new(1, 1);
+    let directory = cluster.workspace.get_path("archive");
+    std::fs::create_dir(&directory).unwrap();
+    (0..2).for_each(|index| {
+        cluster.edit_config(index, |config| config.storage.archives = vec!["../../archive".into()])
+    });
+    let verification =
+        format!("archive verify archive --genesis {}", cluster.localnet.get_genesis_path().display());
+    cluster.workspace.assert_failure(&verification, "has no block of chain");
+    cluster.localnet.start_node(0).unwrap();
+    cluster.wait_for_phase(0, "active");
+    let payment = cluster.send_payment(0);
+    let last_height = payment["height"].as_u64().unwrap().next_multiple_of(256);
+    (0..=last_height).step_by(64).for_each(|height| cluster.wait_for_height(0, height));
+    wait_until("the archive has the payment", || {
+        let output = cluster.workspace.run_command(&format!("{verification} --json"));
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        output.status.success() && report["verifiedHeights"][0][1].as_u64() >= Some(last_height)
+    });
+
+    // The backfill gets one page at most, which ends above the payment.
+    (last_height..=last_height + 320).step_by(64).for_each(|height| cluster.wait_for_height(0, height));
+    cluster.edit_config(1, |config| config.engine.sync.backfill_bytes_per_second = 1.try_into().ok());
+    cluster.localnet.start_node(1).unwrap();
+    cluster.wait_for_phase(1, "active");
+    let query = cluster.add_endpoint(1, &format!("query transaction {}", payment["id"].as_str().unwrap()));
+    wait_until("the follower has the receipt", || cluster.workspace.run_command(&query).status.success());
+    cluster.assert_confirmation(1, &payment);
+    assert!(cluster.get_counter(1, "backfill_height") >= payment["height"].as_u64().unwrap());
+
+    std::fs::rename(&directory, cluster.workspace.get_path("moved")).unwrap();
+    std::fs::create_dir_all(&directory).unwrap();
+    cluster.wait_for_counter(0, "archive_lost_copies", 1);
+    cluster.send_payment(1);
+}

@@ -1,0 +1,123 @@
+//! Connects the archive of `storage.archives` to a node, and runs the archiver on a thread of its own.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use jonquil_archive::{Archive, Archiver, HistoryReader, LocationRuntime, ObjectLocation};
+use jonquil_exchange::Exchange;
+use jonquil_rpc::index::RunArchive;
+use jonquil_storage::{BlockReader, BundleCatalog, Disk};
+use jonquil_types::{Hash, Height};
+use jonquil_workers::{ArchiveHeights, Workers};
+
+use crate::Home;
+use crate::threads::{ThreadPriority, ThreadSet};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// One bundle is audited in this time, which covers a year of 80 ms blocks in 18 days.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between two searches for bundles to import is a tenth of the uptime, up to this.
+const MAX_IMPORT_INTERVAL: Duration = Duration::from_secs(60);
+const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Dropping it ends the archiver's thread, also during a request.
+pub(crate) struct ArchiveService {
+    pub(crate) archive: Arc<Archive>,
+    runtime: Arc<LocationRuntime>,
+    stop_channel: (Sender<()>, Receiver<()>),
+}
+
+/// Where the transaction index moves the runs of the blocks that only the archive has.
+pub(crate) struct IndexArchive(pub(crate) Arc<Archive>, pub(crate) BlockReader);
+
+impl ArchiveService {
+    /// Returns `None` without archives. Performs no request, so that an unreachable archive cannot delay a start.
+    pub(crate) fn open_archive<Key>(home: &Home<Key>, disk: Arc<dyn Disk>) -> Result<Option<Self>> {
+        let (addresses, chain_id) = (&home.config.storage.archives, home.genesis.compute_chain_id());
+        if addresses.is_empty() {
+            return Ok(None);
+        }
+        let runtime = LocationRuntime::new()?;
+        let open_location = |address: &String| {
+            Ok(Box::new(ObjectLocation::new(address, &home.directory, chain_id, runtime.clone())?) as _)
+        };
+        let locations =
+            addresses.iter().map(open_location).collect::<io::Result<_>>().context("storage.archives")?;
+        let archive = Arc::new(Archive::new(locations, BundleCatalog::open_catalog(disk)?));
+        Ok(Some(Self { archive, runtime, stop_channel: bounded(0) }))
+    }
+
+    pub(crate) fn create_reader(service: Option<&Self>, workers: &Workers<Exchange>) -> HistoryReader {
+        HistoryReader { blocks: workers.block_reader.clone(), archive: service.map(|it| it.archive.clone()) }
+    }
+
+    pub(crate) fn spawn_archiver(&self, threads: &mut ThreadSet, workers: &Workers<Exchange>) -> Result<()> {
+        let check_headers = Box::new(workers.backfill.create_header_check());
+        let archiver =
+            Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
+        let (heights, stop_signal) = (workers.archive_heights.clone(), self.stop_channel.1.clone());
+        threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
+            run_archiver(archiver, &heights, &stop_signal);
+            Ok(())
+        })
+    }
+}
+
+impl Drop for ArchiveService {
+    fn drop(&mut self) {
+        self.runtime.cancel_requests();
+    }
+}
+
+/// The tasks take turns, and each has its own delay, so that a failing one holds up no other.
+fn run_archiver(mut archiver: Archiver, heights: &ArchiveHeights, stop_signal: &Receiver<()>) {
+    type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
+    let started_at = Instant::now();
+    let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
+    let tasks: [(&str, Task); 5] = [
+        ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
+        ("delete archived blocks", &|it| {
+            let first_kept_height = *heights.first_kept_height.lock();
+            Ok(select_delay(it.delete_next_segment(first_kept_height)?, POLL_INTERVAL))
+        }),
+        ("list the archive", &|it| {
+            it.start_import().map(|()| (started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
+        }),
+        ("import blocks", &|it| Ok(select_delay(it.import_next_bundle()?, POLL_INTERVAL))),
+        ("audit the archive", &|it| it.audit_next_bundle().map(|()| AUDIT_INTERVAL)),
+    ];
+    let mut due_times = tasks.map(|_| started_at);
+    loop {
+        let ((description, task), due_at) =
+            tasks.iter().zip(&mut due_times).min_by_key(|it| *it.1).expect("there are tasks");
+        if stop_signal.recv_deadline(*due_at) != Err(RecvTimeoutError::Timeout) {
+            return;
+        }
+        let result = task(&mut archiver).inspect_err(|error| tracing::warn!("cannot {description}: {error}"));
+        *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
+        *heights.first_unarchived_height.lock() = archiver.get_archived_height();
+    }
+}
+
+impl RunArchive for IndexArchive {
+    fn get_first_local_height(&self) -> Height {
+        self.1.get_lowest_height().unwrap_or_default()
+    }
+
+    fn store_run(&self, digest: Hash, file: &mut dyn Read) -> io::Result<()> {
+        self.0.store_index_run(digest, file)
+    }
+
+    fn read_run(
+        &self,
+        digest: Hash,
+        range: Range<u64>,
+        is_intact: &dyn Fn(&[u8]) -> bool,
+    ) -> io::Result<Vec<u8>> {
+        self.0.read_index_run(digest, range, is_intact)
+    }
+}

@@ -1,0 +1,122 @@
+//! The digest of each bundle that this node has verified in the archive. Whatever the archive returns is checked against it.
+//!
+//! A lost or damaged file costs no data: the node imports its bundles again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use jonquil_types::{Hash, Height};
+use parking_lot::RwLock;
+use rangemap::RangeSet;
+
+use crate::block_log::{find_excluded_height, find_included_height};
+use crate::disk::Disk;
+use crate::error::{StorageResult, discard_damage};
+use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, prepare_directory};
+
+const DIRECTORY: &str = "archived";
+const EXTENSION: &str = ".bundles";
+/// A file has two frames: the heights of its bundles, which is all that a start reads, and then the digests.
+const FORMAT: FileFormat = FileFormat { magic: *b"JQAB", version: 1 };
+const FILE_BUNDLE_COUNT: u64 = 1024;
+
+type HeightList = Vec<Range<Height>>;
+
+/// Only one thread may insert.
+pub struct BundleCatalog {
+    disk: Arc<dyn Disk>,
+    heights: RwLock<RangeSet<Height>>,
+    /// By file. It is locked during each access to a file, and before `heights`.
+    file_heights: parking_lot::Mutex<BTreeMap<u64, HeightList>>,
+}
+
+fn format_path(file_index: u64) -> String {
+    format!("{DIRECTORY}/{file_index:07}{EXTENSION}")
+}
+
+impl BundleCatalog {
+    pub fn open_catalog(disk: Arc<dyn Disk>) -> StorageResult<Self> {
+        let mut file_heights = BTreeMap::<u64, HeightList>::new();
+        for index in prepare_directory(&*disk, DIRECTORY)?
+            .iter()
+            .filter_map(|name| name.strip_suffix(EXTENSION)?.parse().ok())
+        {
+            file_heights.insert(
+                index,
+                discard_damage(FrameReader::read_file(&*disk, &format_path(index), FORMAT))?
+                    .unwrap_or_default(),
+            );
+        }
+        let heights = RwLock::new(file_heights.values().flatten().cloned().collect());
+        Ok(Self { disk, heights, file_heights: file_heights.into() })
+    }
+
+    pub fn get_heights(&self) -> RangeSet<Height> {
+        self.heights.read().clone()
+    }
+
+    pub fn get_lowest_height(&self) -> Option<Height> {
+        self.heights.read().first().map(|heights| heights.start)
+    }
+
+    /// Returns the highest archived height up to `height`, or 0 if there is none.
+    pub fn find_included_height(&self, height: Height) -> Height {
+        find_included_height(&self.heights.read(), height)
+    }
+
+    /// Returns the highest height up to `height` that is not archived, or 0 if there is none.
+    pub fn find_excluded_height(&self, height: Height) -> Height {
+        find_excluded_height(&self.heights.read(), height)
+    }
+
+    /// Forgets the heights of a file that is lost or damaged.
+    fn read_digests(
+        &self,
+        file_index: u64,
+        file_heights: &mut BTreeMap<u64, HeightList>,
+    ) -> StorageResult<BTreeMap<u64, Hash>> {
+        let read_file =
+            |file: FrameReader| file.read_value(2 * HEADER_BYTES + file.verify_payload(HEADER_BYTES)?);
+        let digests = discard_damage(
+            FrameReader::open_file(&*self.disk, &format_path(file_index), FORMAT).and_then(read_file),
+        )?;
+        Ok(digests.unwrap_or_else(|| {
+            file_heights
+                .remove(&file_index)
+                .into_iter()
+                .flatten()
+                .for_each(|heights| self.heights.write().remove(heights));
+            BTreeMap::new()
+        }))
+    }
+
+    pub fn read_digest(&self, bundle_index: u64) -> StorageResult<Option<Hash>> {
+        Ok(self
+            .read_digests(bundle_index / FILE_BUNDLE_COUNT, &mut self.file_heights.lock())?
+            .remove(&bundle_index))
+    }
+
+    /// Durably sets the digest of a bundle. `heights` includes those that it had before.
+    pub fn insert_bundle(
+        &self,
+        bundle_index: u64,
+        digest: Hash,
+        mut heights: RangeSet<Height>,
+    ) -> StorageResult<()> {
+        let (file_index, mut file_heights) = (bundle_index / FILE_BUNDLE_COUNT, self.file_heights.lock());
+        let mut digests = self.read_digests(file_index, &mut file_heights)?;
+        digests.insert(bundle_index, digest);
+        heights.extend(file_heights.get(&file_index).into_iter().flatten().cloned());
+        let (heights, mut writer) = (
+            Vec::from_iter(heights),
+            FrameWriter::create_temporary(&*self.disk, &format_path(file_index), FORMAT)?,
+        );
+        writer.append_value(&heights)?;
+        writer.append_value(&digests)?;
+        writer.publish_file(&*self.disk)?;
+        self.heights.write().extend(heights.iter().cloned());
+        file_heights.insert(file_index, heights);
+        Ok(())
+    }
+}
