@@ -43,7 +43,7 @@ groups:
           summary: Set storage.retained_blocks, or add space.
           runbook: docs/operations.md#full-disk
       - alert: DiskFullWithinAWeek
-        expr: jonquil_disk_full_days < 7
+        expr: jonquil_disk_full_seconds < 7 * 86400
         for: 30m
         annotations:
           summary: At the rate of the last hour, the disk is full within 7 days.

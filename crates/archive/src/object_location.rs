@@ -80,6 +80,7 @@ fn open_bucket(address: &str) -> Result<(Box<dyn ObjectStore>, ObjectPath), Box<
         .filter(|_| url.scheme() == "s3")
         .ok_or("expected a directory or s3://BUCKET/PREFIX")?;
     // It fails if a provider is installed, which then serves as well.
+    #[expect(deprecated, reason = "the alternative is a second cryptographic library")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
     let mut builder =

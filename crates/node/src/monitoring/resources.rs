@@ -25,7 +25,7 @@ const SECONDS_PER_DAY: f64 = 86_400.0;
 #[derive(Clone, Default)]
 pub(super) struct ResourceMetrics {
     disk_free_bytes: Gauge<f64, AtomicU64>,
-    disk_full_days: Gauge<f64, AtomicU64>,
+    disk_full_seconds: Gauge<f64, AtomicU64>,
     memory_used_bytes: Gauge<f64, AtomicU64>,
     memory_limit_bytes: Gauge<f64, AtomicU64>,
 }
@@ -42,9 +42,9 @@ impl ResourceMetrics {
         for (name, help, gauge) in [
             ("disk_free_bytes", "Free space for the data directory", self.disk_free_bytes),
             (
-                "disk_full_days",
-                "Days until that space is used up, at the rate of the last hour",
-                self.disk_full_days,
+                "disk_full_seconds",
+                "Time until that space is used up, at the rate of the last hour",
+                self.disk_full_seconds,
             ),
             ("memory_used_bytes", "Memory that counts toward the limit", self.memory_used_bytes),
             (
@@ -59,7 +59,7 @@ impl ResourceMetrics {
 
     /// Starts a thread that samples until the result is dropped.
     pub(super) fn start_sampling(self, data_directory: PathBuf) -> io::Result<mpsc::Sender<()>> {
-        self.disk_full_days.set(f64::INFINITY);
+        self.disk_full_seconds.set(f64::INFINITY);
         let (stop_signal, receiver) = mpsc::channel();
         let mut sampler = ResourceSampler { metrics: self, disk_samples: VecDeque::new() };
         let (mut delay, mut next_warning_times) = (Duration::ZERO, [Instant::now(); 2]);
@@ -98,7 +98,7 @@ impl ResourceSampler {
         let bytes_per_second = older_bytes.saturating_sub(newer_bytes) as f64 / (window_seconds / 2.0);
         let remaining_seconds = free_bytes.max(1) as f64 / bytes_per_second;
         let days = remaining_seconds / SECONDS_PER_DAY;
-        self.metrics.disk_full_days.set(days);
+        self.metrics.disk_full_seconds.set(remaining_seconds);
         (remaining_seconds < WARNING_WINDOW_MULTIPLE * window_seconds).then(|| {
             format!(
                 "the disk is full in {days:.3} days: {} MB are free, and {:.1} MB/s are added; add space, or set \
@@ -134,7 +134,7 @@ mod tests {
             sampler.record_disk(start + Duration::from_secs(*second), free_bytes - used_bytes).is_some()
         };
         let first_warning_second = (0..7200).filter(has_warning).min();
-        (sampler.metrics.disk_full_days.get(), first_warning_second)
+        (sampler.metrics.disk_full_seconds.get() / SECONDS_PER_DAY, first_warning_second)
     }
 
     #[test]
