@@ -98,6 +98,12 @@ impl SyncConfig {
     }
 }
 
+/// Returns the number of `TransactionSource::Submission` jobs that may run at once. One of them is only for clients that
+/// have sent a forged signature.
+pub fn count_submission_threads(core_count: usize) -> usize {
+    core_count.clamp(2, 8)
+}
+
 impl EngineConfig {
     pub fn is_above_halt_height(&self, height: Height) -> bool {
         self.halt_height.is_some_and(|halt_height| height > halt_height)

@@ -252,8 +252,8 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionSource {
-    /// A client waits for it. There is one such job at a time.
-    Submission,
+    /// A client waits for it. A few of these jobs may run at once.
+    Submission { job_number: u64 },
     /// Background work. A few of these jobs may run at once.
     Gossip {
         job_number: u64,
@@ -307,8 +307,9 @@ pub enum Refusal {
 /// What the driver knows about the call behind an `Event::Submit`.
 #[derive(Clone, Debug, Default)]
 pub struct Submitter {
-    /// Submissions of different connections do not share a signer's turns or refusals.
-    pub connection_id: u64,
+    pub client: jonquil_mempool::ClientId,
+    /// Replaces `client` for each transaction that a follower has forwarded. The list may be empty.
+    pub forwarded_clients: Vec<jonquil_mempool::ClientId>,
     /// How long the call has waited in this node. It counts toward the wait for credit.
     pub wait_time: std::time::Duration,
     /// For each transaction, its signer's transaction that must execute first. The list may be empty.

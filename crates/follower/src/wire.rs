@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
 use jonquil_engine::{SyncRequest, SyncResponse};
+use jonquil_mempool::ClientId;
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Block, Certificate, ChainId, NodePhase, PredecessorId, Transaction, encode_value};
@@ -39,8 +40,8 @@ pub struct Hello {
     pub chain_id: ChainId,
 }
 
-/// A transaction, and its signer's transaction that must execute first.
-pub type OrderedTransaction = (Transaction, Option<PredecessorId>);
+/// A transaction, its signer's transaction that must execute first, and the client that has submitted it.
+pub type OrderedTransaction = (Transaction, Option<PredecessorId>, ClientId);
 
 /// A message from a follower to its upstream.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

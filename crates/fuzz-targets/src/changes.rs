@@ -82,6 +82,7 @@ pub fn build_feed_seeds() -> Vec<Vec<u8>> {
                     Some(PredecessorId::from_nonce(0)),
                     Some(PredecessorId::from_transaction(&TRANSACTIONS[1])),
                 ])
+                .map(|(transaction, predecessor)| (transaction, predecessor, Default::default()))
                 .collect(),
         ),
     ];

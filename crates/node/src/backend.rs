@@ -10,7 +10,7 @@ use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_follower::ReadBarrier;
 use jonquil_network::NetworkCounters;
 use jonquil_rpc::index::RunArchive;
-use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
+use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, QueuedCall, StoredBlock, SubmissionSource};
 use jonquil_state::{BlockProof, State};
 use jonquil_storage::EvidenceStore;
 use jonquil_types::metrics::{ArchiveMetrics, StateMetrics};
@@ -83,12 +83,15 @@ impl NodeBackend {
 impl SubmissionSink for Inbox {
     fn queue_submission(
         &self,
-        _: SubmissionSource,
+        source: SubmissionSource,
         arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.push_inputs([(Lane::Submission, Input::Submission { arrival, transactions, reply })]);
+        self.push_inputs([(
+            Lane::Submission,
+            Input::Submission(QueuedCall::new(source, arrival, transactions, reply)),
+        )]);
     }
 }
 

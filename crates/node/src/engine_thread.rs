@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jonquil_engine::{Action, Event, ExecutionJob, Message, Submitter, SyncRequest, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
 use jonquil_follower::{ReadBarrier, ReadProof};
 use jonquil_network::FrameSender;
-use jonquil_rpc::{Admission, Feed};
+use jonquil_rpc::{Admission, Feed, QueuedCall};
 use jonquil_types::metrics::ServingMetrics;
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_value};
 use parking_lot::RwLock;
@@ -123,16 +123,11 @@ impl<P: Protocol> EngineThread<P> {
             Input::Event(event, _permit) => {
                 self.ports.mesh.table.convert_event(event).map_or(Ok(()), |event| self.handle_event(event))
             }
-            Input::Submission { arrival, transactions, reply } => {
+            Input::Submission(QueuedCall { arrival, transactions, reply, .. }) => {
                 let token = self.next_token;
                 self.next_token += 1;
                 self.pending_submissions.insert(token, reply);
-                let wait_time = arrival.received_at.map(|time| time.elapsed()).unwrap_or_default();
-                let submitter = Submitter {
-                    connection_id: arrival.connection_id,
-                    wait_time,
-                    predecessors: arrival.predecessors,
-                };
+                let submitter = arrival.into_submitter();
                 self.handle_event(Event::Submit { token, submitter, transactions })
             }
         }
@@ -163,7 +158,7 @@ impl<P: Protocol> EngineThread<P> {
             Action::SetPeers(table) => self.ports.mesh.set_table(table),
             Action::VerifyTransactions { source, transactions } => {
                 let queue = match source {
-                    TransactionSource::Submission => &workers.submissions,
+                    TransactionSource::Submission { .. } => &workers.submissions,
                     TransactionSource::Gossip { is_urgent: true, .. } => &workers.urgent_gossip,
                     TransactionSource::Gossip { .. } => &workers.gossip,
                     TransactionSource::Repair { .. } => &workers.repairs,

@@ -36,7 +36,7 @@ impl SubmissionSink for SubmissionQueue {
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.queue_submission(source, transactions, arrival.predecessors, reply);
+        self.queue_submission(source, arrival, transactions, reply);
     }
 }
 

@@ -4,24 +4,21 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use jonquil_engine::{Event, MAX_PENDING_SYNC_REQUESTS, Message, Refusal};
+use jonquil_engine::{Event, MAX_PENDING_SYNC_REQUESTS, Message};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
-use jonquil_rpc::{Admission, CallArrival};
-use jonquil_types::{Channel, Transaction, ValidatorIndex};
+use jonquil_rpc::{CallQueue, QueuedCall};
+use jonquil_types::{Channel, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::oneshot;
 
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
 const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 256, 512, 2048];
-/// A submission that finds this many bytes of earlier ones in the inbox is refused.
-const MAX_SUBMISSION_BYTES: usize = 16 << 20;
 /// Bounds the credits that a peer saves by leaving requests unanswered.
 const MAX_RESPONSE_CREDITS: usize = 4 * MAX_PENDING_SYNC_REQUESTS;
 
-/// Peer messages are bounded by their permits, submissions by `MAX_SUBMISSION_BYTES`, and worker results by the
+/// Peer messages are bounded by their permits, submissions by their queue, and worker results by the
 /// jobs that the engine started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -40,11 +37,7 @@ pub enum Lane {
 pub enum Input {
     /// The permit of a peer message is released once the engine has handled it.
     Event(Event, Option<InboundPermit>),
-    Submission {
-        arrival: CallArrival,
-        transactions: Vec<Transaction>,
-        reply: oneshot::Sender<Admission>,
-    },
+    Submission(QueuedCall),
 }
 
 #[derive(Default)]
@@ -58,9 +51,9 @@ pub(crate) struct Inbox {
 /// The queues of the inbox, without its lock.
 #[derive(Default)]
 pub struct Lanes {
-    queues: [VecDeque<Input>; 5],
-    weights: [usize; 5],
-    submission_bytes: usize,
+    /// The lanes before `Lane::Submission`.
+    queues: [VecDeque<Input>; 4],
+    submissions: CallQueue,
     is_closed: bool,
 }
 
@@ -86,16 +79,9 @@ impl Lane {
 }
 
 impl Input {
-    fn count_submission_bytes(&self) -> usize {
-        match self {
-            Self::Submission { transactions, .. } => transactions.iter().map(Transaction::get_size).sum(),
-            Self::Event(..) => 0,
-        }
-    }
-
     fn get_weight(&self) -> usize {
         match self {
-            Self::Submission { transactions, .. } => transactions.len().max(MIN_INPUT_WEIGHT),
+            Self::Submission(call) => call.transactions.len().max(MIN_INPUT_WEIGHT),
             Self::Event(Event::TransactionsVerified { results, .. }, _) => {
                 results.len().max(MIN_INPUT_WEIGHT)
             }
@@ -110,21 +96,23 @@ impl Input {
 
 impl Lanes {
     pub fn is_empty(&self) -> bool {
-        self.weights == [0; 5]
+        self.queues.iter().all(VecDeque::is_empty) && self.submissions.is_empty()
     }
 
+    /// `Input::Submission` and `Lane::Submission` occur only together.
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
         for (lane, input) in inputs {
-            if self.submission_bytes >= MAX_SUBMISSION_BYTES
-                && let Input::Submission { transactions, reply, .. } = input
-            {
-                // A dropped reply would close the client's connection.
-                _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
-                continue;
+            match input {
+                Input::Submission(call) => self.submissions.push_call(call),
+                Input::Event(..) => self.queues[lane as usize].push_back(input),
             }
-            self.submission_bytes += input.count_submission_bytes();
-            self.weights[lane as usize] += input.get_weight();
-            self.queues[lane as usize].push_back(input);
+        }
+    }
+
+    fn pop_input(&mut self, lane: Lane) -> Option<Input> {
+        match lane {
+            Lane::Submission => self.submissions.pop_call(usize::MAX).map(Input::Submission),
+            _ => self.queues[lane as usize].pop_front(),
         }
     }
 
@@ -132,13 +120,11 @@ impl Lanes {
         for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission, Lane::Submission] {
             let mut taken_weight = 0;
             while taken_weight < BATCH_WEIGHTS[lane as usize]
-                && let Some(input) = self.queues[lane as usize].pop_front()
+                && let Some(input) = self.pop_input(lane)
             {
                 taken_weight += input.get_weight();
-                self.submission_bytes -= input.count_submission_bytes();
                 batch.push((lane, input));
             }
-            self.weights[lane as usize] -= taken_weight;
         }
     }
 }
@@ -196,46 +182,41 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use jonquil_engine::Refusal;
+    use jonquil_mempool::ClientId;
+    use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
     use jonquil_types::testing::sign_transaction;
     use jonquil_types::{ChainId, Timestamp};
+    use tokio::sync::oneshot::{self, error::TryRecvError};
 
     use super::*;
 
-    #[test]
-    fn full_inbox_refuses_a_submission_until_the_engine_takes_a_batch() {
-        let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b"");
-        let push_submission = |lanes: &mut Lanes, count| {
-            let ((reply, receiver), transactions) = (oneshot::channel(), vec![transaction.clone(); count]);
-            lanes.push_inputs([(
-                Lane::Submission,
-                Input::Submission { arrival: CallArrival::default(), transactions, reply },
-            )]);
-            receiver
-        };
-        let mut lanes = Lanes::default();
-        push_submission(&mut lanes, MAX_SUBMISSION_BYTES.div_ceil(transaction.get_size()));
-        let admission = push_submission(&mut lanes, 2).try_recv().unwrap();
-        assert_eq!(admission.results, [Err(Refusal::Overloaded); 2]);
-        lanes.take_batch(&mut Vec::new());
-        let error = push_submission(&mut lanes, 2).try_recv().unwrap_err();
-        assert_eq!(error, oneshot::error::TryRecvError::Empty);
+    fn push_submission(lanes: &mut Lanes, address_hash: u32, count: usize) -> oneshot::Receiver<Admission> {
+        let transactions = vec![sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""); count];
+        let arrival =
+            CallArrival { client: ClientId::from_address_hash(address_hash), ..CallArrival::default() };
+        let (reply, receiver) = oneshot::channel();
+        let call = QueuedCall::new(SubmissionSource::Client, arrival, transactions, reply);
+        lanes.push_inputs([(Lane::Submission, Input::Submission(call))]);
+        receiver
     }
 
     #[test]
-    #[ignore = "expected to fail; see the known issues in the README"]
-    #[should_panic(expected = "the other connection is refused")]
+    fn full_inbox_refuses_a_submission_until_the_engine_takes_a_batch() {
+        let mut lanes = Lanes::default();
+        let admission = (0..100).find_map(|_| push_submission(&mut lanes, 0, 1024).try_recv().ok());
+        assert_eq!(admission.unwrap().results, [Err(Refusal::Overloaded); 1024]);
+        lanes.take_batch(&mut Vec::new());
+        assert_eq!(push_submission(&mut lanes, 0, 1024).try_recv().unwrap_err(), TryRecvError::Empty);
+    }
+
+    #[test]
     fn connection_that_fills_the_inbox_leaves_space_to_another() {
-        let (transaction, mut lanes) =
-            (sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""), Lanes::default());
-        let mut is_refused = |connection_id, count| {
-            let ((reply, mut receiver), transactions) =
-                (oneshot::channel(), vec![transaction.clone(); count]);
-            let arrival = CallArrival { connection_id, ..CallArrival::default() };
-            lanes.push_inputs([(Lane::Submission, Input::Submission { arrival, transactions, reply })]);
-            receiver.try_recv().is_ok()
-        };
-        while !is_refused(1, 1024) {}
-        assert!(!is_refused(2, 1), "the other connection is refused");
+        let (mut lanes, mut batch) = (Lanes::default(), Vec::new());
+        while push_submission(&mut lanes, 1, 1024).try_recv().is_err() {}
+        assert_eq!(push_submission(&mut lanes, 2, 1025).try_recv().unwrap_err(), TryRecvError::Empty);
+        lanes.take_batch(&mut batch);
+        assert_eq!(Vec::from_iter(batch.iter().map(|(_, input)| input.get_weight())), [1024, 1025]);
     }
 
     #[test]

@@ -54,10 +54,12 @@ impl Node {
             },
             home.key.clone(),
         );
+        let submission_thread_count = jonquil_engine::count_submission_threads(config.core_count);
         let engine = Engine::new(config, &home.genesis, key, boot_state, rand::random(), clock.read_now());
         let protocol = wrap_engine(engine);
         let context = WorkerContext {
             transaction_verifier,
+            submission_thread_count,
             verification_thread_count,
             inbox: inbox.clone(),
             verifier,

@@ -83,6 +83,7 @@ pub(crate) struct ServingPort {
 pub(crate) struct WorkerContext {
     pub(crate) transaction_verifier: Arc<CachingVerifier>,
     pub(crate) verification_thread_count: usize,
+    pub(crate) submission_thread_count: usize,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) feed: Feed,
@@ -168,6 +169,7 @@ pub(crate) fn spawn_workers(
     let WorkerContext {
         transaction_verifier,
         verification_thread_count,
+        submission_thread_count,
         inbox: shared_inbox,
         verifier,
         feed,
@@ -204,7 +206,7 @@ pub(crate) fn spawn_workers(
     let mut spawn_queue = |name, priority, thread_count| {
         spawn_verification(threads, (name, priority, thread_count), &transaction_verifier, &shared_inbox)
     };
-    let submissions = spawn_queue("verify-submit", Normal, 1)?;
+    let submissions = spawn_queue("verify-submit", Normal, submission_thread_count)?;
     let urgent_gossip = spawn_queue("verify-proposal", Normal, verification_thread_count)?;
     let gossip = spawn_queue("verify-mempool", Background, verification_thread_count)?;
 

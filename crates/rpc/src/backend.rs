@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use jonquil_engine::Refusal;
-use jonquil_mempool::Inserted;
+use jonquil_engine::Submitter;
+use jonquil_mempool::{ClientId, Inserted};
 use jonquil_state::{BlockProof, State};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
@@ -131,13 +132,24 @@ pub enum SubmissionSource {
     Feed,
 }
 
-/// Where and when a call reached the RPC server, and its conditions. The default connection stands for the feed.
+/// Where and when a call reached the RPC server, and its conditions.
 #[derive(Clone, Debug, Default)]
 pub struct CallArrival {
-    pub connection_id: u64,
+    pub client: ClientId,
+    /// For each transaction from a follower, the client that has sent it there. The list is empty otherwise.
+    pub forwarded_clients: Vec<ClientId>,
     pub received_at: Option<Instant>,
     /// For each transaction, a version 1 transaction of its signer that the node must have. The list may be empty.
     pub predecessors: Vec<Option<PredecessorId>>,
+}
+
+impl CallArrival {
+    /// Reads the clock if `received_at` is set.
+    pub fn into_submitter(self) -> Submitter {
+        let Self { client, forwarded_clients, received_at, predecessors } = self;
+        let wait_time = received_at.map(|time| time.elapsed()).unwrap_or_default();
+        Submitter { client, forwarded_clients, wait_time, predecessors }
+    }
 }
 
 /// The answer to [`Backend::submit_transactions`].

@@ -7,6 +7,7 @@ mod backend;
 mod barrier;
 mod block_proofs;
 mod blocks;
+mod call_queue;
 mod connection;
 mod dispatch;
 mod events;
@@ -41,6 +42,7 @@ mod validators;
 mod windowed_json;
 
 pub use backend::*;
+pub use call_queue::{CallQueue, QueuedCall, SUBMISSION_OVERHEAD_BYTES};
 pub use feed::Feed;
 pub use jonquil_mempool::Inserted;
 pub use overload::build_runtime;

@@ -192,6 +192,12 @@ impl CountLimit {
 }
 
 impl ClientQuota {
+    /// An exempt address may be a proxy, so each of its connections has its own share of the submission queues.
+    pub fn identify_submitter(&self, connection_id: u64) -> jonquil_mempool::ClientId {
+        let connection_number = if self.buffered_bytes.is_none() { connection_id as u32 } else { 0 };
+        jonquil_mempool::ClientId { address_hash: self.id as u32, connection_number }
+    }
+
     fn count_refusal(&self) {
         self.counters.refusals.fetch_add(1, Ordering::Relaxed);
     }

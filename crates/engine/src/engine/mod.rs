@@ -172,10 +172,11 @@ impl Engine {
             Event::FeesChecked(report) => self.route_fee_report(report),
             Event::FeeChanged(fee) => self.ingress.get_mempool_mut().set_fee(fee),
             Event::SubmitChange(signed) => self.submit_change(signed),
-            Event::TransactionsVerified { source: TransactionSource::Submission, results } => self
-                .call_ingress(|it, conditions, context| {
-                    it.handle_verified_submissions(results, conditions, context)
-                }),
+            Event::TransactionsVerified { source: TransactionSource::Submission { job_number }, results } => {
+                self.call_ingress(|it, conditions, context| {
+                    it.handle_verified_submissions(job_number, results, conditions, context)
+                })
+            }
             Event::TransactionsVerified { source: TransactionSource::Gossip { job_number, .. }, results } => {
                 ingress.handle_verified_gossip(job_number, results, context)
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jonquil_mempool::Inserted;
 use jonquil_types::Height;
 
-use super::queue::Ticket;
+use super::ticket::Ticket;
 use crate::context::Context;
 use crate::{Action, Refusal};
 
@@ -21,12 +21,12 @@ pub(super) struct OpenCalls {
     /// The committed height at which the pool last decided on a submission.
     height: Height,
     call_count: u64,
-    undecided_count: usize,
 }
 
 impl OpenCalls {
+    #[cfg(test)]
     pub(super) fn get_undecided_count(&self) -> usize {
-        self.undecided_count
+        self.calls.values().map(|call| call.undecided_count).sum()
     }
 
     pub(super) fn set_height(&mut self, height: Height) {
@@ -36,7 +36,6 @@ impl OpenCalls {
     /// Returns the number of the call. `transaction_count` is not 0.
     pub(super) fn open_call(&mut self, token: u64, transaction_count: usize) -> u64 {
         self.call_count += 1;
-        self.undecided_count += transaction_count;
         let results = vec![Ok(Inserted::New); transaction_count];
         self.calls.insert(self.call_count, Call { token, results, undecided_count: transaction_count });
         self.call_count
@@ -51,7 +50,6 @@ impl OpenCalls {
         let call = self.calls.get_mut(&ticket.call_number).expect("a call is open until its last result");
         call.results[ticket.index] = result;
         call.undecided_count -= 1;
-        self.undecided_count -= 1;
         context.metrics.verification_refused_txs += u64::from(result == Err(Refusal::Overloaded));
         if call.undecided_count == 0
             && let Some(Call { token, results, .. }) = self.calls.remove(&ticket.call_number)

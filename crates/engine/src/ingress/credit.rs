@@ -3,16 +3,17 @@
 
 use std::time::Duration;
 
-use jonquil_mempool::{Charge, Mempool};
-use jonquil_types::{MonotonicTime, TransactionId, ValidatorIndex};
+use jonquil_mempool::Mempool;
+use jonquil_types::{MonotonicTime, Transaction, TransactionId, ValidatorIndex};
 
-use super::queue::Ticket;
+use super::Conditions;
+use super::holdings::{Allowance, CreditKind, Holding, Holdings};
+use super::ticket::Ticket;
 use crate::decaying_sum::DecayingSum;
 
 /// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
-const OVERDRAFT_FACTOR: f64 = 1.4;
 /// The reserve for removals, in shares of the unsaturated window. At the onset of an overload the other submissions take
 /// far more than a saturated chain allows, so no other credit returns for several windows.
 const RESERVE_FACTOR: f64 = 1.5;
@@ -24,8 +25,7 @@ type Demand = DecayingSum<1200>;
 
 struct Publication {
     id: TransactionId,
-    work: u64,
-    uses_reserve: bool,
+    holding: Holding,
     /// No commit returns the credit of a post-dated transaction, so it returns at this time.
     release_at: Option<MonotonicTime>,
 }
@@ -43,17 +43,19 @@ pub(super) struct Credit {
     /// The commits that have left the window full since the congestion began.
     full_commit_count: u32,
     publications: Vec<Publication>,
-    /// The work of `publications`, and of the submissions that are being verified.
-    outstanding_work: u64,
-    /// The part of `outstanding_work` that is being verified.
+    /// Has `publications`, and the submissions that are being verified.
+    holdings: Holdings,
+    /// The part of `holdings` that is being verified.
     unpublished_work: u64,
     unpublished_space: u64,
-    /// The part of `outstanding_work` that is from the reserve for removals.
-    reserved_work: u64,
+}
+
+fn build_holding(ticket: Ticket) -> Holding {
+    Holding { client: ticket.client, kind: ticket.credit_kind, work: ticket.charge.work, signer_index: None }
 }
 
 impl Credit {
-    pub(super) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
+    pub(super) fn new(own_index: ValidatorIndex, validator_count: usize, seed: u64) -> Self {
         let demands = vec![Demand::default(); validator_count];
         Self {
             own_index,
@@ -63,11 +65,14 @@ impl Credit {
             congested_until: MonotonicTime(0),
             full_commit_count: 0,
             publications: Vec::new(),
-            outstanding_work: 0,
+            holdings: Holdings::new(seed),
             unpublished_work: 0,
             unpublished_space: 0,
-            reserved_work: 0,
         }
+    }
+
+    pub(super) fn get_holdings(&self) -> &Holdings {
+        &self.holdings
     }
 
     pub(super) fn enter_epoch(&mut self, own_index: ValidatorIndex, validator_count: usize) {
@@ -116,7 +121,7 @@ impl Credit {
     /// been full recently. `pending_count` covers the transactions of all origins. `undecided_count` has those that an
     /// upcoming proposer has found in undecided blocks. They take room and prolong a congestion, but begin none: a failed
     /// round leaves as many.
-    pub(super) fn compute_available_work(
+    fn compute_available_work(
         &mut self,
         total_window: f64,
         pending_count: usize,
@@ -131,7 +136,8 @@ impl Credit {
         let mean_work = total_demand / self.transaction_count.get_rate(now).max(f64::MIN_POSITIVE);
         let compute_spare_work = |count: f64| {
             total_window
-                - (count * mean_work + self.unpublished_work as f64).max(self.outstanding_work as f64)
+                - (count * mean_work + self.unpublished_work as f64)
+                    .max(self.holdings.get_total_work() as f64)
         };
         let spare_work = compute_spare_work(pending_count as f64 + undecided_count as f64);
         if compute_spare_work(pending_count as f64) <= 0.0 {
@@ -141,20 +147,35 @@ impl Credit {
             // Otherwise every origin would take a whole window while the previous one still waits for its execution.
             self.congested_until = now + CONGESTION_DURATION;
         }
-        let own_work =
-            ((total_window * self.compute_share(now)).ceil() as u64).saturating_sub(self.outstanding_work);
+        let own_work = ((total_window * self.compute_share(now)).ceil() as u64)
+            .saturating_sub(self.holdings.get_total_work());
         if now < self.congested_until { own_work } else { own_work.max(spare_work as u64) }
     }
 
-    /// Returns the work that is available to the `High` transactions of small accounts, which may overdraw the share.
-    pub(super) fn compute_urgent_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
-        ((total_window * self.compute_share(now) * OVERDRAFT_FACTOR) as u64)
-            .saturating_sub(self.outstanding_work)
-    }
-
-    /// Returns what is left of the reserve for removals.
-    pub(super) fn compute_reserve_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
-        ((total_window * self.compute_share(now) * RESERVE_FACTOR) as u64).saturating_sub(self.reserved_work)
+    pub(super) fn compute_allowance(
+        &mut self,
+        has_committed: bool,
+        mempool: &Mempool,
+        conditions: &Conditions,
+        now: MonotonicTime,
+    ) -> Allowance {
+        let pending_count = mempool.get_selectable_count() + mempool.get_unverified_count();
+        let undecided_count = mempool.get_current_count() - mempool.get_selectable_count();
+        let total_window = self.limit_window(conditions.total_window, conditions.space_window, now);
+        let window =
+            if self.is_saturated() { total_window.min(conditions.saturated_window) } else { total_window };
+        let common_work =
+            self.compute_available_work(window, pending_count, undecided_count, has_committed, now);
+        let share = self.compute_share(now);
+        let share_work = (window * share).ceil() as u64;
+        let overdraft_work = (total_window.min(conditions.saturated_window) * share).ceil() as u64;
+        let reserve_work = (total_window * share * RESERVE_FACTOR) as u64;
+        let free_works = [
+            common_work,
+            overdraft_work.saturating_sub(self.holdings.get_kind_work(CreditKind::Overdraft)),
+            reserve_work.saturating_sub(self.holdings.get_kind_work(CreditKind::Reserve)),
+        ];
+        Allowance { free_works, share_work }
     }
 
     pub(super) fn is_saturated(&self) -> bool {
@@ -166,33 +187,32 @@ impl Credit {
         self.full_commit_count = SATURATION_COMMIT_COUNT;
     }
 
-    pub(super) fn charge_work(&mut self, Ticket { charge, uses_reserve, .. }: Ticket) {
-        self.reserved_work += charge.work * u64::from(uses_reserve);
-        self.outstanding_work += charge.work;
-        self.unpublished_work += charge.work;
-        self.unpublished_space += charge.space;
+    pub(super) fn charge_work(&mut self, ticket: Ticket) {
+        self.holdings.add_holding(build_holding(ticket));
+        self.unpublished_work += ticket.charge.work;
+        self.unpublished_space += ticket.charge.space;
     }
 
-    pub(super) fn refund_work(&mut self, Ticket { charge, uses_reserve, .. }: Ticket) {
-        self.reserved_work -= charge.work * u64::from(uses_reserve);
-        self.outstanding_work -= charge.work;
-        self.unpublished_work -= charge.work;
-        self.unpublished_space -= charge.space;
+    pub(super) fn refund_work(&mut self, ticket: Ticket) {
+        self.holdings.remove_holding(build_holding(ticket));
+        self.unpublished_work -= ticket.charge.work;
+        self.unpublished_space -= ticket.charge.space;
     }
 
-    /// Keeps charged `work` outstanding while `id` is pending, and at most until `release_at`.
+    /// Keeps the charge of `ticket` outstanding while `transaction` is pending, and at most until `release_at`.
     pub(super) fn record_publication(
         &mut self,
-        id: TransactionId,
-        Ticket { charge: Charge { work, space }, uses_reserve, .. }: Ticket,
+        transaction: &Transaction,
+        ticket: Ticket,
         release_at: Option<MonotonicTime>,
         now: MonotonicTime,
     ) {
-        self.unpublished_work -= work;
-        self.unpublished_space -= space;
-        self.record_space(space, now);
-        self.record_demand(self.own_index, work, 1, now);
-        self.publications.push(Publication { id, work, uses_reserve, release_at });
+        self.unpublished_work -= ticket.charge.work;
+        self.unpublished_space -= ticket.charge.space;
+        self.record_space(ticket.charge.space, now);
+        self.record_demand(self.own_index, ticket.charge.work, 1, now);
+        let holding = self.holdings.assign_signer(build_holding(ticket), transaction.get_signer());
+        self.publications.push(Publication { id: transaction.get_id(), holding, release_at });
     }
 
     /// Refunds each transaction that has left the pool, through a commit or because none can include it.
@@ -201,10 +221,7 @@ impl Credit {
             publication.release_at.is_some_and(|time| time <= now)
                 || mempool.get_arrival_time(&publication.id).is_none()
         };
-        for Publication { work, uses_reserve, .. } in self.publications.extract_if(.., is_finished) {
-            self.outstanding_work -= work;
-            self.reserved_work -= work * u64::from(uses_reserve);
-        }
+        self.publications.extract_if(.., is_finished).for_each(|it| self.holdings.remove_holding(it.holding));
     }
 }
 
@@ -213,7 +230,7 @@ mod tests {
     use super::*;
 
     fn compute_share(own_demand: u64, other_demands: impl IntoIterator<Item = u64>) -> u64 {
-        let (mut credit, now) = (Credit::new(ValidatorIndex(0), 100), MonotonicTime(0));
+        let (mut credit, now) = (Credit::new(ValidatorIndex(0), 100, 0), MonotonicTime(0));
         for (origin, demand) in (0..).zip([own_demand].into_iter().chain(other_demands)) {
             credit.record_demand(ValidatorIndex(origin), demand, 1, now);
         }

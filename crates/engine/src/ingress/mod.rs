@@ -2,28 +2,34 @@
 
 mod calls;
 mod credit;
-mod queue;
+mod holdings;
+mod refused_sessions;
 mod resends;
+mod signature_jobs;
 mod submissions;
 #[cfg(test)]
 mod tests;
+mod ticket;
 mod unverified;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership};
-use jonquil_mempool::Mempool;
+use jonquil_mempool::{FairQueue, Mempool, PostDatedShares};
 use jonquil_types::{
-    Counters, Height, MonotonicTime, Round, SigningKey, Transaction, TransactionId, ValidatorIndex,
+    Address, Counters, Height, MonotonicTime, Round, SigningKey, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 
 use self::calls::OpenCalls;
 use self::credit::Credit;
-use self::queue::{Submission, SubmissionQueue, Ticket};
+use self::refused_sessions::RefusedSessions;
 use self::resends::Resends;
+use self::signature_jobs::SignatureJobs;
+use self::ticket::{Submission, Ticket};
 use self::unverified::UnverifiedGossip;
+use crate::block_budget::TYPICAL_WORK;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::{Action, Message, Misbehavior, Refusal};
@@ -69,14 +75,16 @@ pub(crate) struct Ingress {
     unverified: UnverifiedGossip,
     credit: Credit,
     calls: OpenCalls,
-    queue: SubmissionQueue,
-    /// Whether the verifier, and not the credit, limited the last grant.
+    /// The submissions that wait for credit and a signature job, by signer and weighted by work.
+    queue: FairQueue<Address, Submission>,
+    /// Whether the next of them has credit, and lacks only the job.
     awaits_verifier: bool,
+    refused_sessions: RefusedSessions,
+    post_dated_shares: PostDatedShares,
     /// The last height whose commit has returned its credit.
     refunded_height: Height,
-    /// The submissions that have credit, then those in the signature job, then those in fee jobs.
-    granted: VecDeque<Submission>,
-    verifying: Vec<Ticket>,
+    signature_jobs: SignatureJobs,
+    /// The submissions in fee jobs.
     verified: VecDeque<Ticket>,
     resends: Resends,
 }
@@ -123,12 +131,17 @@ impl Ingress {
             mempool,
             key,
             unverified: UnverifiedGossip::default(),
-            credit: Credit::new(context.get_topology_index(), context.get_committee().validators.get_count()),
+            credit: Credit::new(
+                context.get_topology_index(),
+                context.get_committee().validators.get_count(),
+                context.get_seed(),
+            ),
             calls: OpenCalls::default(),
-            queue: SubmissionQueue::default(),
+            queue: FairQueue::new(TYPICAL_WORK),
             awaits_verifier: false,
-            granted: VecDeque::new(),
-            verifying: Vec::new(),
+            refused_sessions: RefusedSessions::default(),
+            post_dated_shares: PostDatedShares::default(),
+            signature_jobs: SignatureJobs::new(crate::count_submission_threads(context.config.core_count)),
             verified: VecDeque::new(),
             resends: Resends::default(),
         }
@@ -183,10 +196,15 @@ impl Ingress {
         let removal_deadline = (self.refunded_height != self.mempool.get_committed_height()
             || self.mempool.may_have_expired())
         .then_some(now);
-        [removal_deadline, self.gossip.get_next_deadline(), self.unverified.get_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            removal_deadline,
+            self.gossip.get_next_deadline(),
+            self.unverified.get_deadline(),
+            self.get_job_deadline(now),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, is_tick: bool, conditions: &Conditions, context: &mut Context) {
@@ -214,6 +232,8 @@ impl Ingress {
                 now,
             );
             self.serve_queue(has_committed, conditions, context);
+        } else if self.get_job_deadline(context.now.monotonic) == Some(context.now.monotonic) {
+            self.start_signature_jobs(conditions, context);
         }
         if self.gossip.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
             let mut actions = Vec::new();

@@ -1,47 +1,46 @@
 //! The path of a client's transaction: credit, signature, fee, then the pool and gossip. Each stage keeps the order.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted};
-use jonquil_types::{Priority, Transaction, TransactionId, VerifiedTransaction};
+use jonquil_types::{MonotonicTime, Transaction, VerifiedTransaction};
 
-use super::queue::{Submission, Ticket};
+use super::holdings::{Allowance, CreditKind};
+use super::signature_jobs::{JobDraft, Verdict};
+use super::ticket::{Submission, Ticket};
 use super::{Conditions, Ingress};
 use crate::block_budget::TYPICAL_WORK;
 use crate::context::Context;
-use crate::{Action, Refusal, Submitter, TransactionSource};
+use crate::{Action, Refusal, Submitter};
 
-/// The longest wait for credit, from the arrival of the call at the RPC server. It covers a failed round.
+/// The longest wait for a signature job, from the arrival of the call at the RPC server. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
-/// The same limit for the start of a signature job that follows another. It leaves time for a job to the last grants.
-const VERIFIER_TIMEOUT: Duration = Duration::from_millis(750);
-/// In a saturated queue, a commit refuses what has waited this long, because that delays its whole call.
-const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
-/// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
-/// or fee checks are then behind.
-const MAX_UNDECIDED_COUNT: usize = 65_536;
-const MAX_JOB_SIGNATURES: usize = 1024;
-/// A longer backlog of the verifier stays in the queue, where cancels go first and the timeouts apply.
-const MAX_GRANTED_COUNT: usize = 2 * MAX_JOB_SIGNATURES;
+/// The work of 32,768 typical transactions, and of at most 48 MiB.
+const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
+/// In a saturated chain, a commit leaves this origin's share divided by this without credit in the queue. More would
+/// absorb no burst, and only add latency.
+const SATURATED_QUEUE_DIVISOR: u64 = 3;
+/// A removal has priority if its signer has at most this much work waiting or admitted, so that a trailing cancel gives
+/// none to a flood. After refusals, a client resends up to 2 s of a signer's transactions at once.
+const MAX_REMOVING_SIGNER_WORK: u64 = 240 * TYPICAL_WORK;
+/// No job starts while so many transactions are in signature and fee jobs. A backlog thus stays in the fair queue.
+const MAX_CHECKED_COUNT: usize = 8192;
 
 impl Ingress {
     pub(crate) fn handle_submission(
         &mut self,
         token: u64,
-        Submitter { connection_id, wait_time, predecessors }: Submitter,
+        Submitter { client, forwarded_clients, wait_time, predecessors }: Submitter,
         transactions: Vec<Transaction>,
         conditions: &Conditions,
         context: &mut Context,
     ) {
-        let is_full = self.calls.get_undecided_count() >= MAX_UNDECIDED_COUNT;
-        if conditions.refusal.is_some() || is_full || transactions.is_empty() {
-            context.metrics.verification_refused_txs += if is_full { transactions.len() as u64 } else { 0 };
+        if conditions.refusal.is_some() || transactions.is_empty() {
             let results = vec![Err(conditions.refusal.unwrap_or(Refusal::Overloaded)); transactions.len()];
             return context.push_action(Action::Admitted { token, height: conditions.height, results });
         }
         let call_number = self.calls.open_call(token, transactions.len());
-        let is_waiting = !self.queue.is_empty();
+        let arrived_at = context.now.monotonic - wait_time;
         self.calls.set_height(conditions.height);
         let (mut items, mut skip) = (transactions.into_iter().enumerate().peekable(), None);
         while let Some((index, transaction)) = items.next() {
@@ -50,7 +49,8 @@ impl Ingress {
                 call_number,
                 index,
                 charge: self.mempool.compute_charge(&transaction),
-                uses_reserve: false,
+                client: forwarded_clients.get(index).copied().unwrap_or(client),
+                credit_kind: CreditKind::default(),
                 predecessor,
             };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
@@ -75,82 +75,122 @@ impl Ingress {
                     );
                 }
             } else {
-                let (priority, arrived_at) =
-                    (self.mempool.classify_transaction(&transaction), context.now.monotonic - wait_time);
-                self.queue.push_submission(Submission {
-                    ticket,
-                    connection_id,
-                    is_removal: priority == Priority::High && self.mempool.is_removal(&transaction),
-                    transaction,
-                    skip: skip.take(),
-                    priority,
-                    arrived_at,
-                });
+                self.queue_submission(
+                    Submission { ticket, transaction, skip: skip.take(), arrived_at },
+                    context,
+                );
             }
         }
-        // Otherwise the credit is used up until the next commit.
-        if !is_waiting {
+        self.start_signature_jobs(conditions, context);
+        // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
+        let can_wait = context.block_interval <= QUEUE_TIMEOUT
+            || self.awaits_verifier
+            || self.signature_jobs.has_isolated_job();
+        self.evict_excess(if can_wait { MAX_QUEUED_WORK } else { 0 }, context);
+    }
+
+    fn queue_submission(&mut self, submission: Submission, context: &mut Context) {
+        let Submission { ticket: Ticket { client, .. }, ref transaction, ref skip, .. } = submission;
+        if self.refused_sessions.check_gap(
+            client,
+            skip.as_ref().map_or(transaction, |it| &it.1),
+            &self.mempool,
+        ) {
+            return self.refuse_submission(submission, AdmissionError::PredecessorMissing.into(), context);
+        }
+        let (signer, work) = (transaction.get_signer(), submission.get_work());
+        if self.mempool.is_removal(transaction) {
+            let max_work =
+                MAX_REMOVING_SIGNER_WORK.saturating_sub(self.credit.get_holdings().get_signer_work(signer));
+            self.queue.push_urgent_item(client, signer, submission, work, max_work);
+        } else {
+            self.queue.push_item(client, signer, submission, work);
+        }
+    }
+
+    fn refuse_submission(&mut self, submission: Submission, refusal: Refusal, context: &mut Context) {
+        self.refused_sessions.record_refusal(submission.ticket.client, &submission.transaction);
+        for (ticket, _) in submission.into_items() {
+            self.calls.record_result(ticket, Err(refusal), context);
+        }
+    }
+
+    fn evict_excess(&mut self, max_work: u64, context: &mut Context) {
+        while let Some(submission) = self.queue.evict_excess(max_work) {
+            self.refuse_submission(submission, Refusal::Overloaded, context);
+        }
+    }
+
+    fn has_check_capacity(&self) -> bool {
+        self.signature_jobs.count_transactions() + self.verified.len() < MAX_CHECKED_COUNT
+    }
+
+    /// Returns when the submissions that are too few for a full job get one.
+    pub(super) fn get_job_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        (self.awaits_verifier && self.has_check_capacity())
+            .then(|| self.signature_jobs.get_small_job_time(now))?
+    }
+
+    pub(super) fn start_signature_jobs(&mut self, conditions: &Conditions, context: &mut Context) {
+        self.awaits_verifier = false;
+        if self.queue.peek_item().is_some() {
             self.grant_credit(false, conditions, context);
         }
-        // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
-        let refused_tickets = if context.block_interval > QUEUE_TIMEOUT && !self.awaits_verifier {
-            self.queue.remove_submissions(|_| true)
-        } else if wait_time >= QUEUE_TIMEOUT {
-            self.queue.remove_submissions(|it| it.ticket.call_number == call_number)
-        } else {
-            self.queue.remove_overflow()
-        };
-        for ticket in refused_tickets {
-            self.calls.record_result(ticket, Err(Refusal::Overloaded), context);
-        }
-        self.verify_granted(context);
     }
 
-    fn grant_credit(&mut self, has_committed: bool, conditions: &Conditions, context: &Context) {
-        let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
-        let undecided_count = self.mempool.get_current_count() - self.mempool.get_selectable_count();
-        let window =
-            if self.credit.is_saturated() { conditions.saturated_window } else { conditions.total_window };
-        let window = self.credit.limit_window(window, conditions.space_window, context.now.monotonic);
-        let available_work = self.credit.compute_available_work(
-            window,
-            pending_count,
-            undecided_count,
-            has_committed,
-            context.now.monotonic,
-        );
-        self.awaits_verifier = available_work > self.get_verifier_work();
-        let (now, mut urgent_work, mut removal_work) = (context.now.monotonic, 0, 0);
-        if available_work < self.queue.get_work() {
-            urgent_work = self.credit.compute_urgent_work(window, now);
-            let unsaturated_window =
-                self.credit.limit_window(conditions.total_window, conditions.space_window, now);
-            let free_work = urgent_work.max(available_work);
-            let max_work = free_work + self.credit.compute_reserve_work(unsaturated_window, now);
-            for submission in self.queue.take_removals(max_work.min(self.get_verifier_work())) {
-                let uses_reserve = removal_work >= free_work;
-                removal_work += submission.get_work();
-                self.grant_submission(submission, uses_reserve);
+    /// Moves submissions from the queue into new signature jobs, as far as credit and threads permit. Returns the
+    /// remaining credit.
+    fn grant_credit(
+        &mut self,
+        mut has_committed: bool,
+        conditions: &Conditions,
+        context: &mut Context,
+    ) -> Allowance {
+        let now = context.now.monotonic;
+        loop {
+            // Each job changes the mix of transactions, on which the window depends.
+            let mut allowance = self.credit.compute_allowance(
+                std::mem::take(&mut has_committed),
+                &self.mempool,
+                conditions,
+                now,
+            );
+            if !self.has_check_capacity() {
+                self.awaits_verifier = true;
+                return allowance;
+            }
+            let draft =
+                self.signature_jobs.draft_job(self.queue.get_weight().min(allowance.get_common_work()), now);
+            let is_blocked = draft.is_full();
+            let mut drafts = [draft, self.signature_jobs.draft_isolated_job()];
+            self.awaits_verifier = self.fill_drafts(&mut drafts, &mut allowance);
+            drafts.into_iter().for_each(|draft| self.signature_jobs.start_job(draft, context));
+            if is_blocked || !self.awaits_verifier {
+                return allowance;
             }
         }
-        let [available_work, urgent_work] = [available_work, urgent_work]
-            .map(|work| work.saturating_sub(removal_work).min(self.get_verifier_work()));
-        for submission in self.queue.take_submissions(available_work, urgent_work) {
-            self.grant_submission(submission, false);
-        }
     }
 
-    /// Returns the work that may still wait for the verifier.
-    fn get_verifier_work(&self) -> u64 {
-        MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK
-    }
-
-    fn grant_submission(&mut self, mut submission: Submission, uses_reserve: bool) {
-        for ticket in submission.skip.iter_mut().map(|skip| &mut skip.0).chain([&mut submission.ticket]) {
-            ticket.uses_reserve = uses_reserve;
-            self.credit.charge_work(*ticket);
+    /// The second of `drafts` is for isolated clients. Returns whether the first lacks space for the next submission.
+    fn fill_drafts(&mut self, drafts: &mut [JobDraft; 2], allowance: &mut Allowance) -> bool {
+        while let Some(next) = self.queue.peek_item() {
+            let is_isolated = self.signature_jobs.is_isolated(next.client);
+            let draft = &mut drafts[usize::from(is_isolated)];
+            match self.credit.get_holdings().select_credit(&next, allowance) {
+                Some(credit_kind) if !draft.is_full() => {
+                    allowance.subtract_work(credit_kind, next.item.get_work());
+                    let submission = self.queue.pop_item().expect("the queue has a next item");
+                    for (ticket, transaction) in submission.into_items() {
+                        let ticket = Ticket { credit_kind, ..ticket };
+                        self.credit.charge_work(ticket);
+                        draft.push_transaction(ticket, transaction);
+                    }
+                }
+                Some(_) if !is_isolated => return true,
+                _ => self.queue.suspend_next_client(),
+            }
         }
-        self.granted.push_back(submission);
+        false
     }
 
     /// Runs after each commit, and on each tick while none comes.
@@ -164,89 +204,67 @@ impl Ingress {
         if has_committed {
             self.credit.refund_finished(&self.mempool, now);
         }
-        self.grant_credit(has_committed, conditions, context);
-        self.verify_granted(context);
-        // The queue of a saturated chain absorbs no burst, and only adds latency.
-        let is_shedding = has_committed && self.credit.is_saturated();
-        let spared_accounts =
-            if is_shedding { self.queue.list_small_urgent_accounts() } else { BTreeSet::new() };
-        let tickets = self.queue.remove_submissions(|submission| {
-            let is_shed = is_shedding && !spared_accounts.contains(&submission.get_account_key());
-            let timeout = if is_shed { SATURATED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
-            conditions.refusal.is_some() || now - submission.arrived_at >= timeout
-        });
-        if !tickets.is_empty() && conditions.refusal.is_none() {
+        self.signature_jobs.end_isolations(now);
+        self.post_dated_shares.release_matured(context.now.wall);
+        self.queue.resume_clients();
+        let allowance = self.grant_credit(has_committed, conditions, context);
+        // The later submissions of a signer would overtake the overdue one, which may be resent to another node.
+        let overdue = self
+            .queue
+            .remove_flows(|it| conditions.refusal.is_some() || now - it.arrived_at >= QUEUE_TIMEOUT);
+        if !overdue.is_empty() && conditions.refusal.is_none() {
             self.credit.record_timeout();
         }
-        for ticket in tickets {
-            self.calls.record_result(ticket, Err(conditions.refusal.unwrap_or(Refusal::Overloaded)), context);
+        for submission in overdue {
+            self.refuse_submission(submission, conditions.refusal.unwrap_or(Refusal::Overloaded), context);
         }
-    }
-
-    /// Refuses what has credit and has waited too long for the verifier, and the later submissions of those accounts.
-    fn refuse_overdue_grants(&mut self, context: &mut Context) {
-        let (now, mut accounts) = (context.now.monotonic, BTreeSet::new());
-        for submission in std::mem::take(&mut self.granted) {
-            if now - submission.arrived_at >= VERIFIER_TIMEOUT
-                || accounts.contains(&submission.get_account_key())
-            {
-                accounts.insert(submission.get_account_key());
-                for (ticket, _) in submission.into_items() {
-                    self.finish_unpublished(ticket, Err(Refusal::Overloaded), context);
-                }
-            } else {
-                self.granted.push_back(submission);
-            }
-        }
-        if !accounts.is_empty() {
-            for ticket in self.queue.remove_submissions(|it| accounts.contains(&it.get_account_key())) {
-                self.calls.record_result(ticket, Err(Refusal::Overloaded), context);
-            }
-        }
-    }
-
-    /// One job at a time keeps the order, and the jobs grow with the load.
-    fn verify_granted(&mut self, context: &mut Context) {
-        if self.verifying.is_empty() && !self.granted.is_empty() {
-            let (tickets, transactions) = self
-                .granted
-                .drain(..self.granted.len().min(MAX_JOB_SIGNATURES))
-                .flat_map(Submission::into_items)
-                .unzip();
-            self.verifying = tickets;
-            context.metrics.verification_batches += 1;
-            context.push_action(Action::VerifyTransactions {
-                source: TransactionSource::Submission,
-                transactions,
-            });
+        if has_committed && self.credit.is_saturated() {
+            self.evict_excess(
+                allowance.get_common_work() + allowance.share_work / SATURATED_QUEUE_DIVISOR,
+                context,
+            );
         }
     }
 
     pub(crate) fn handle_verified_submissions(
         &mut self,
-        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        job_number: u64,
+        verdicts: Vec<Verdict>,
         conditions: &Conditions,
         context: &mut Context,
     ) {
-        let mut transactions = Vec::with_capacity(results.len());
-        for (ticket, result) in std::mem::take(&mut self.verifying).into_iter().zip(results) {
-            match result {
-                Ok(transaction) => {
-                    self.verified.push_back(ticket);
-                    transactions.push(transaction);
+        let mut transactions = Vec::with_capacity(verdicts.len());
+        self.signature_jobs.finish_job(job_number, verdicts, context.now.monotonic);
+        // Isolated clients may be waiting for this job.
+        if self.signature_jobs.has_isolated_job() {
+            self.queue.resume_clients();
+        }
+        while let Some(items) = self.signature_jobs.take_finished() {
+            for (ticket, verdict) in items {
+                match verdict {
+                    Ok(transaction) if !self.has_post_dated_share(ticket, &transaction, context) => {
+                        self.finish_unpublished(ticket, Err(AdmissionError::MempoolFull.into()), context)
+                    }
+                    Ok(transaction) => {
+                        self.verified.push_back(ticket);
+                        transactions.push(transaction);
+                    }
+                    Err(_) => self.finish_unpublished(ticket, Err(Refusal::InvalidSignature), context),
                 }
-                Err(_) => self.finish_unpublished(ticket, Err(Refusal::InvalidSignature), context),
             }
         }
-        self.refuse_overdue_grants(context);
-        if self.awaits_verifier && self.granted.is_empty() && !self.queue.is_empty() {
-            self.grant_credit(false, conditions, context);
-        }
-        self.verify_granted(context);
         if self.mempool.has_fee() && !transactions.is_empty() {
             context.push_action(Action::CheckFees(FeeJob::Submission(transactions)));
+            self.start_signature_jobs(conditions, context);
         } else {
             self.insert_submissions(transactions, None, conditions, context);
+        }
+    }
+
+    fn has_post_dated_share(&self, ticket: Ticket, transaction: &Transaction, context: &Context) -> bool {
+        self.mempool.get_post_dated_weight(transaction, context.now).is_none() || {
+            let (used_weight, free_weight) = self.mempool.get_local_post_dated_space();
+            self.post_dated_shares.has_share(ticket.client, used_weight, free_weight)
         }
     }
 
@@ -287,6 +305,7 @@ impl Ingress {
             }
             follows_new_skip = is_new_skip;
         }
+        self.start_signature_jobs(conditions, context);
     }
 
     fn record_resend(&mut self, transaction: &Transaction, context: &Context) {
@@ -304,6 +323,7 @@ impl Ingress {
         context: &mut Context,
     ) {
         self.credit.refund_work(ticket);
+        self.queue.resume_clients();
         self.calls.record_result(ticket, result, context);
     }
 
@@ -311,7 +331,10 @@ impl Ingress {
         // The successor of a skip may be post-dated.
         let is_post_dated = transaction.get_window().valid_from > context.now.wall || transaction.is_skip();
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(transaction.get_id(), ticket, release_at, context.now.monotonic);
+        self.credit.record_publication(&transaction, ticket, release_at, context.now.monotonic);
+        if let Some(weight) = self.mempool.get_post_dated_weight(&transaction, context.now) {
+            self.post_dated_shares.add_bytes(ticket.client, weight, transaction.get_window().valid_from);
+        }
         for resend in self.resends.take_unpublished(transaction.get_signer(), &self.mempool) {
             self.gossip.publish_transaction(resend, context.now);
         }

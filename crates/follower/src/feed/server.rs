@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use jonquil_dial::{CongestionControl, bind_listener, select_congestion_control};
 use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
+use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
@@ -342,7 +343,8 @@ async fn read_requests(
     admissions: mpsc::Sender<PendingAdmission>,
     request_proof: impl Fn(ReadProbe),
 ) -> Result<()> {
-    let mut budget = TokenBucket::new(Instant::now());
+    let (mut budget, client) =
+        (TokenBucket::new(Instant::now()), ClientId::from_address_hash(rand::random()));
     loop {
         match reader.read_message().await? {
             Request::Heartbeat => {}
@@ -359,7 +361,7 @@ async fn read_requests(
             Request::Submit(transactions) => {
                 let byte_count = transactions.iter().map(|item| item.0.get_size()).sum();
                 budget.add_bytes(byte_count, MAX_SUBMITTED_BYTES_PER_SECOND, Instant::now());
-                admissions.reserve().await?.send(submit_batch(backend, transactions)?);
+                admissions.reserve().await?.send(submit_batch(backend, client, transactions)?);
             }
         }
         budget.add_cost(Duration::from_secs(1) / MAX_REQUESTS_PER_SECOND, Instant::now());
@@ -370,8 +372,14 @@ async fn read_requests(
 }
 
 /// Applies the checks of the RPC server. An honest follower sends no malformed payload.
-fn submit_batch(backend: &dyn Backend, transactions: Vec<OrderedTransaction>) -> Result<PendingAdmission> {
-    let (transactions, predecessors): (Vec<Transaction>, _) = transactions.into_iter().unzip();
+/// `client` stands for the connection.
+fn submit_batch(
+    backend: &dyn Backend,
+    client: ClientId,
+    transactions: Vec<OrderedTransaction>,
+) -> Result<PendingAdmission> {
+    let (transactions, predecessors, forwarded_clients): (Vec<Transaction>, _, _) =
+        transactions.into_iter().collect();
     let count = transactions.len();
     ensure!(
         count <= MAX_BATCH_TRANSACTIONS,
@@ -382,7 +390,7 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<OrderedTransaction>) ->
     match Refusal::from_phase(backend.get_phase()) {
         None => backend.submit_with_source(
             SubmissionSource::Feed,
-            CallArrival { predecessors, ..CallArrival::default() },
+            CallArrival { client, forwarded_clients, received_at: None, predecessors },
             transactions,
             reply,
         ),

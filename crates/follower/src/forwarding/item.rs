@@ -1,17 +1,17 @@
 //! The unit of forwarding. A validator admits a skip only directly before its successor, so the two are sent, retried
 //! and resent together, and share the successor's result.
 
+use jonquil_mempool::ClientId;
+use jonquil_rpc::SUBMISSION_OVERHEAD_BYTES;
 use jonquil_types::{PredecessorId, Timestamp, Transaction, TransactionId};
 
 use crate::wire::OrderedTransaction;
-
-/// Charged on top of each transaction's size, so that the byte limits also bound the counts.
-pub(super) const TRANSACTION_OVERHEAD_BYTES: usize = 256;
 
 /// A transaction with what its submitter has attached. The signatures are verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Item {
     pub transaction: Transaction,
+    pub client: ClientId,
     pub predecessor: Option<PredecessorId>,
     pub skip: Option<Transaction>,
 }
@@ -20,13 +20,13 @@ pub(super) struct Item {
 /// one with other attachments.
 pub(super) type DeliveryKey = (TransactionId, Option<PredecessorId>, Option<TransactionId>);
 
-pub(super) fn get_charged_size(transaction: &Transaction) -> usize {
-    transaction.get_size() + TRANSACTION_OVERHEAD_BYTES
+fn get_charged_size(transaction: &Transaction) -> usize {
+    transaction.get_size() + SUBMISSION_OVERHEAD_BYTES
 }
 
 impl From<Transaction> for Item {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, predecessor: None, skip: None }
+        Self { transaction, client: ClientId::default(), predecessor: None, skip: None }
     }
 }
 
@@ -54,7 +54,7 @@ impl Item {
     }
 
     pub fn iter_wire_items(&self) -> impl Iterator<Item = OrderedTransaction> {
-        let skip = self.skip.clone().map(|skip| (skip, None));
-        skip.into_iter().chain([(self.transaction.clone(), self.predecessor)])
+        let skip = self.skip.clone().map(|skip| (skip, None, self.client));
+        skip.into_iter().chain([(self.transaction.clone(), self.predecessor, self.client)])
     }
 }

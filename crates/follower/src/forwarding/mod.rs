@@ -7,34 +7,33 @@
 mod delivery;
 mod item;
 mod known_nonces;
+mod queue;
 mod unconfirmed;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use jonquil_mempool::AdmissionError;
-use jonquil_rpc::{Admission, Inserted, Refusal, SubmissionSource};
-use jonquil_types::metrics::ForwardingMetrics;
-use jonquil_types::{
-    Block, CachingVerifier, Counters, Height, PredecessorId, Timestamp, Transaction, VerifiedTransaction,
-};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use jonquil_rpc::{Admission, Inserted, QueuedCall, Refusal, SubmissionSource};
+use jonquil_types::{Block, CachingVerifier, Height, Timestamp, VerifiedTransaction};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::delivery::{Delivery, Dispatcher};
-use self::item::{DeliveryKey, Item, TRANSACTION_OVERHEAD_BYTES, get_charged_size};
+use self::item::{DeliveryKey, Item};
+pub use self::queue::SubmissionQueue;
 use self::unconfirmed::{Tracking, UnconfirmedSet};
 use crate::feed::Subject;
 use crate::{Publisher, Upstreams};
 
-/// Limit on the size of the submissions that have no answer yet. Further ones are refused.
-const MAX_PENDING_BYTES: usize = 32 << 20;
+/// While the forwarded submissions without an answer have this size, further ones stay in the queue.
+const MAX_UNANSWERED_BYTES: usize = 32 << 20;
 /// Limit on a batch of several submissions. A single one is within the limits of the feed by itself.
 const BATCH_BYTES: usize = 256 << 10;
 /// The first submission after an idle period is sent at once.
@@ -44,24 +43,6 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// timeout, so that a cycle of followers still reaches a validator in time.
 const MAX_FEED_DUPLICATE_DELAY: Duration = Duration::from_millis(300);
 
-/// The end of the forwarder that the RPC server and the feed use.
-pub struct SubmissionQueue {
-    sender: mpsc::UnboundedSender<Submission>,
-    /// Bounds the channel.
-    byte_permits: Arc<Semaphore>,
-    forwarded_count: AtomicU64,
-    resent_count: AtomicU64,
-}
-
-struct Submission {
-    source: SubmissionSource,
-    transactions: Vec<Transaction>,
-    /// It is empty, or has one item for each of `transactions`.
-    predecessors: Vec<Option<PredecessorId>>,
-    reply: oneshot::Sender<Admission>,
-    permit: OwnedSemaphorePermit,
-}
-
 /// Transactions that are sent together, with the submissions that wait for their results.
 #[derive(Default)]
 struct Batch {
@@ -69,7 +50,7 @@ struct Batch {
     /// By index, the refusal after which an item goes to no further upstream.
     expected_refusals: HashMap<usize, Refusal>,
     first_attempt: Arc<FirstAttempt>,
-    submissions: Vec<(Submission, Vec<LocalResult>)>,
+    submissions: Vec<(QueuedCall, Vec<LocalResult>)>,
 }
 
 /// The result of a delivery for one transaction, with the height that the upstreams claimed.
@@ -109,7 +90,7 @@ struct OpenDelivery {
 
 pub struct Forwarder {
     queue: Arc<SubmissionQueue>,
-    submissions: mpsc::UnboundedReceiver<Submission>,
+    unanswered_bytes: usize,
     verifier: CachingVerifier,
     publisher: Publisher,
     dispatcher: Arc<Dispatcher>,
@@ -119,28 +100,15 @@ pub struct Forwarder {
     /// The batches of submissions that have no result yet, and the upstream to which they went first.
     open_batch_count: usize,
     first_upstream: Option<usize>,
-    replies: FuturesUnordered<BoxFuture<'static, ()>>,
+    /// Each yields the size of its submission.
+    replies: FuturesUnordered<BoxFuture<'static, usize>>,
     height: Height,
     block_time: Timestamp,
     read_clock: fn() -> Timestamp,
 }
 
-/// Returns `first` with the queued submissions that fit into its batch, and the next one as a batch of its own.
-fn take_batches(first: Submission, queue: &mut mpsc::UnboundedReceiver<Submission>) -> Vec<Vec<Submission>> {
-    let mut byte_count = first.permit.num_permits();
-    let mut submissions = vec![first];
-    while let Ok(submission) = queue.try_recv() {
-        byte_count += submission.permit.num_permits();
-        if byte_count > BATCH_BYTES {
-            return vec![submissions, vec![submission]];
-        }
-        submissions.push(submission);
-    }
-    vec![submissions]
-}
-
 /// `height` is that of this node.
-async fn send_reply(submission: Submission, results: Vec<LocalResult>, height: Height) {
+async fn send_reply(submission: QueuedCall, results: Vec<LocalResult>, height: Height) {
     let mut admission = Admission { height, results: Vec::with_capacity(results.len()) };
     for (index, result) in results.into_iter().enumerate() {
         let shared = match result {
@@ -179,47 +147,12 @@ fn open_delivery<'a>(
     deliveries.entry(key).or_insert_with(build_delivery)
 }
 
-impl SubmissionQueue {
-    /// Refuses all of `transactions` if the queue is full.
-    pub fn queue_submission(
-        &self,
-        source: SubmissionSource,
-        transactions: Vec<Transaction>,
-        predecessors: Vec<Option<PredecessorId>>,
-        reply: oneshot::Sender<Admission>,
-    ) {
-        let byte_count =
-            TRANSACTION_OVERHEAD_BYTES + transactions.iter().map(get_charged_size).sum::<usize>();
-        let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
-        if let Ok(permit) = self.byte_permits.clone().try_acquire_many_owned(byte_count) {
-            let _ = self.sender.send(Submission { source, transactions, predecessors, reply, permit });
-        } else {
-            let _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
-        }
-    }
-
-    pub fn add_counters(&self, counters: &mut Counters) {
-        ForwardingMetrics {
-            forwarded_txs: self.forwarded_count.load(Relaxed),
-            resent_txs: self.resent_count.load(Relaxed),
-        }
-        .add_counters(counters);
-    }
-}
-
 impl Forwarder {
     /// `publisher` tells it which transactions have committed.
     pub fn new(upstreams: Arc<Upstreams>, verifier: CachingVerifier, publisher: Publisher) -> Self {
-        let (sender, submissions) = mpsc::unbounded_channel();
-        let byte_permits = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
         Self {
-            queue: Arc::new(SubmissionQueue {
-                sender,
-                byte_permits,
-                forwarded_count: 0.into(),
-                resent_count: 0.into(),
-            }),
-            submissions,
+            queue: Arc::default(),
+            unanswered_bytes: 0,
             verifier,
             publisher,
             unconfirmed: UnconfirmedSet::new(upstreams.get_count()),
@@ -250,35 +183,34 @@ impl Forwarder {
         if let Some(tip) = tip {
             self.handle_commit(&tip.block);
         }
-        let (mut next_batch_at, mut batches) = (Instant::now(), Vec::new());
+        let (mut next_batch_at, mut calls) = (Instant::now(), Vec::new());
         loop {
-            if !batches.is_empty()
+            if !calls.is_empty()
                 && self.select_upstream(self.dispatcher.upstreams.list_preferred().first().copied())
             {
-                batches.drain(..).for_each(|submissions| self.forward_batch(submissions));
+                self.forward_batch(std::mem::take(&mut calls));
                 // A flood must not starve the other futures of this thread.
                 tokio::task::yield_now().await;
             }
-            let receive_submission = async {
+            let receive_calls = async {
                 if Instant::now() < next_batch_at {
                     sleep_until(next_batch_at).await;
                 }
-                self.submissions.recv().await
+                self.queue.take_batch(BATCH_BYTES).await
             };
             tokio::select! {
                 biased;
-                Some(()) = self.replies.next() => {}
+                Some(byte_count) = self.replies.next() => self.unanswered_bytes -= byte_count,
                 Some((batch, delivery)) = self.deliveries.next() => self.complete_batch(batch, delivery),
                 publication = publications.recv() => {
                     if let Ok(Subject::Commit(certified)) = publication.as_ref().map(|item| &item.subject) {
                         self.handle_commit(&certified.block);
                     }
                 }
-                Some(first) = receive_submission, if batches.is_empty() => {
-                    let started_at = Instant::now();
-                    batches = take_batches(first, &mut self.submissions);
-                    if self.submissions.is_empty() {
-                        next_batch_at = started_at + MIN_BATCH_INTERVAL;
+                batch = receive_calls, if calls.is_empty() && self.unanswered_bytes < MAX_UNANSWERED_BYTES => {
+                    calls = batch;
+                    if self.queue.is_empty() {
+                        next_batch_at = Instant::now() + MIN_BATCH_INTERVAL;
                     }
                 }
             }
@@ -298,12 +230,13 @@ impl Forwarder {
         self.first_upstream == preferred
     }
 
-    fn forward_batch(&mut self, submissions: Vec<Submission>) {
+    fn forward_batch(&mut self, submissions: Vec<QueuedCall>) {
         let transactions = submissions.iter().flat_map(|item| item.transactions.iter().cloned()).collect();
         let verdicts = self.verifier.verify_transactions(transactions).into_iter();
         let mut verdicts = verdicts.map(|verdict| verdict.ok().map(VerifiedTransaction::into_inner));
         let (mut batch, now) = (Batch::default(), (self.read_clock)());
         for submission in submissions {
+            self.unanswered_bytes += submission.byte_count;
             let mut verdicts = verdicts.by_ref().take(submission.transactions.len()).peekable();
             let (mut results, mut skip) = (Vec::with_capacity(submission.transactions.len()), None);
             while let Some(verdict) = verdicts.next() {
@@ -314,8 +247,10 @@ impl Forwarder {
                         LocalResult::Skip
                     }
                     (Some(transaction), _) => {
-                        let predecessor = submission.predecessors.get(results.len()).copied().flatten();
-                        let item = Item { transaction, predecessor, skip: skip.take() };
+                        let (arrival, index) = (&submission.arrival, results.len());
+                        let predecessor = arrival.predecessors.get(index).copied().flatten();
+                        let client = arrival.forwarded_clients.get(index).copied().unwrap_or(arrival.client);
+                        let item = Item { transaction, client, predecessor, skip: skip.take() };
                         self.forward_item(item, submission.source, &mut batch, now)
                     }
                 };
@@ -387,7 +322,9 @@ impl Forwarder {
         for (submission, mut results) in batch.submissions {
             let forwarded = results.iter_mut().filter(|it| matches!(it, LocalResult::Forwarded));
             forwarded.zip(&mut delivered).for_each(|(result, delivered)| *result = delivered);
-            self.replies.push(Box::pin(send_reply(submission, results, self.height)));
+            let byte_count = submission.byte_count;
+            self.replies
+                .push(Box::pin(send_reply(submission, results, self.height).map(move |()| byte_count)));
         }
     }
 

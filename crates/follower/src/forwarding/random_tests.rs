@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use jonquil_engine::ExecutionJob;
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
-    Ballot, BlockPosition, Certificate, CertifiedBlock, ChainId, NonceKey, Round, SigningKey, TransactionId,
-    ValidityWindow, Vote,
+    Ballot, BlockPosition, Certificate, CertifiedBlock, ChainId, NonceKey, Round, SigningKey, Transaction,
+    TransactionId, ValidityWindow, Vote,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -136,7 +136,7 @@ impl Model {
         let (count, (sender, receiver)) = (if self.rng.random_bool(0.1) { 6 } else { 1 }, oneshot::channel());
         self.replies.push((self.records.len(), receiver));
         let transactions = (0..count).map(|_| self.sign_transaction(account_index, kind)).collect();
-        self.queue.queue_submission(SubmissionSource::Client, transactions, Vec::new(), sender);
+        self.queue.queue_submission(SubmissionSource::Client, Default::default(), transactions, sender);
     }
 
     fn set_mode(&mut self, index: usize, mode: Mode) {

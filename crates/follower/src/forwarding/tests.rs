@@ -1,6 +1,9 @@
-use futures_util::FutureExt;
+use jonquil_mempool::ClientId;
+use jonquil_rpc::CallArrival;
 use jonquil_types::testing::{build_genesis, derive_account_key, sign_transaction};
-use jonquil_types::{BlockPosition, ChainId, Hash, SessionPosition, ValidityWindow};
+use jonquil_types::{
+    BlockPosition, ChainId, Hash, PredecessorId, SessionPosition, Transaction, ValidityWindow,
+};
 
 use super::*;
 
@@ -27,9 +30,13 @@ impl Forwarder {
         predecessors: Vec<Option<PredecessorId>>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.queue.queue_submission(source, transactions, predecessors, reply);
-        let submission = self.submissions.try_recv().unwrap();
-        self.forward_batch(vec![submission]);
+        self.queue.queue_submission(
+            source,
+            CallArrival { predecessors, ..CallArrival::default() },
+            transactions,
+            reply,
+        );
+        self.forward_batch(self.queue.take_batch(0).now_or_never().unwrap());
     }
 }
 
@@ -38,17 +45,37 @@ fn sign_current_transaction() -> Transaction {
 }
 
 #[tokio::test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "the client is refused")]
 async fn feed_that_fills_the_forwarding_queue_leaves_space_to_a_client() {
     let (forwarder, transaction) = (build_forwarder(), sign_current_transaction());
-    let is_refused = |source| {
+    let is_refused = |source: SubmissionSource| {
         let (reply, mut receiver) = oneshot::channel();
-        forwarder.queue.queue_submission(source, vec![transaction.clone()], Vec::new(), reply);
+        let arrival =
+            CallArrival { client: ClientId::from_address_hash(source as u32), ..CallArrival::default() };
+        forwarder.queue.queue_submission(source, arrival, vec![transaction.clone()], reply);
         receiver.try_recv().is_ok()
     };
     while !is_refused(SubmissionSource::Feed) {}
     assert!(!is_refused(SubmissionSource::Client), "the client is refused");
+    let batch = forwarder.queue.take_batch(BATCH_BYTES).await;
+    assert!(batch.iter().any(|call| call.source == SubmissionSource::Client));
+}
+
+#[tokio::test]
+async fn the_upstream_learns_the_client_of_each_transaction() {
+    let [client, distant_client] = [1, 2].map(ClientId::from_address_hash);
+    for (forwarded_clients, expected) in [(vec![], client), (vec![distant_client], distant_client)] {
+        let mut forwarder = build_connected_forwarder(1);
+        let mut session = forwarder.dispatcher.upstreams.connect_test_session(0);
+        let arrival = CallArrival { client, forwarded_clients, ..CallArrival::default() };
+        let transactions = vec![sign_current_transaction()];
+        forwarder.forward_batch(vec![QueuedCall::new(
+            SubmissionSource::Feed,
+            arrival,
+            transactions,
+            oneshot::channel().0,
+        )]);
+        assert_eq!(session.take_submission().unwrap().0[0].2, expected);
+    }
 }
 
 #[tokio::test]
@@ -68,7 +95,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         let (first_batch, _) = batches.remove(0);
         batches.into_iter().for_each(|(batch, delivery)| forwarder.complete_batch(batch, delivery));
         first_batch.first_attempt.retry_signal.cancel();
-        while let Some(Some(())) = forwarder.replies.next().now_or_never() {}
+        while let Some(Some(_)) = forwarder.replies.next().now_or_never() {}
         assert_eq!(replies[2].try_recv().unwrap().results, [Err(Refusal::NodeBehind)]);
         assert!(replies[1].try_recv().is_err());
 
@@ -98,21 +125,19 @@ async fn a_duplicate_from_the_feed_shares_the_result_of_a_first_attempt() {
 
 #[tokio::test]
 async fn a_batch_never_exceeds_its_largest_submission_or_the_batch_size() {
-    let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
+    let (forwarder, transaction) = (build_forwarder(), sign_current_transaction());
     for count in [300, 300, 2048, 1, 1] {
         let transactions = vec![transaction.clone(); count];
         forwarder.queue.queue_submission(
             SubmissionSource::Feed,
+            CallArrival::default(),
             transactions,
-            Vec::new(),
             oneshot::channel().0,
         );
     }
     let mut counts = Vec::new();
-    while let Ok(first) = forwarder.submissions.try_recv() {
-        let batches = take_batches(first, &mut forwarder.submissions);
-        counts
-            .extend(batches.iter().map(|batch| batch.iter().map(|it| it.transactions.len()).sum::<usize>()));
+    while let Some(batch) = forwarder.queue.take_batch(BATCH_BYTES).now_or_never() {
+        counts.push(batch.iter().map(|it| it.transactions.len()).sum::<usize>());
     }
     assert_eq!(counts, [600, 2048, 2]);
 }
@@ -152,7 +177,7 @@ async fn answer_batch(
     assert_eq!(items.len(), results.len(), "{items:?}");
     delivery.results = results.iter().map(|result| result.map(|inserted| (0, inserted))).collect();
     forwarder.complete_batch(batch, delivery);
-    while let Some(Some(())) = forwarder.replies.next().now_or_never() {}
+    while let Some(Some(_)) = forwarder.replies.next().now_or_never() {}
     items
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use jonquil_mempool::PostDatedShares;
 use jonquil_types::{Backoff, Block, Height, Timestamp, TransactionId};
 
 use super::item::{DeliveryKey, Item};
@@ -67,6 +68,7 @@ pub(super) struct UnconfirmedSet {
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
     byte_counts: [usize; 2],
+    post_dated_shares: PostDatedShares,
     height: Height,
     upstream_count: usize,
 }
@@ -84,6 +86,7 @@ impl UnconfirmedSet {
             known_nonces: KnownNonces::new(),
             next_number: 0,
             byte_counts: [0; 2],
+            post_dated_shares: PostDatedShares::default(),
             height: Height(0),
             upstream_count,
         }
@@ -105,7 +108,10 @@ impl UnconfirmedSet {
     fn try_insert_entry(&mut self, item: &Item, now: Timestamp) -> bool {
         let is_post_dated = item.transaction.get_window().valid_from > now;
         let byte_count = &mut self.byte_counts[usize::from(is_post_dated)];
-        if *byte_count >= MAX_UNCONFIRMED_BYTES {
+        let free_bytes = MAX_UNCONFIRMED_BYTES.saturating_sub(*byte_count);
+        if free_bytes == 0
+            || is_post_dated && !self.post_dated_shares.has_share(item.client, *byte_count, free_bytes)
+        {
             return false;
         }
         *byte_count += item.get_charged_size();
@@ -131,6 +137,13 @@ impl UnconfirmedSet {
         let (id, valid_from) = (item.transaction.get_id(), item.transaction.get_window().valid_from);
         self.deliveries.remove(&item.get_key());
         let Some(entry) = self.entries.get_mut(&id) else { return };
+        if entry.is_post_dated && entry.upstream.is_none() && upstream.is_some() {
+            self.post_dated_shares.add_bytes(
+                item.client,
+                item.get_charged_size(),
+                valid_from.min(now + MAX_RESEND_LEAD),
+            );
+        }
         let has_new_skip = upstream.is_some() && item.get_required_floor() < entry.item.get_required_floor();
         if entry.upstream.is_none() || has_new_skip {
             let byte_count = &mut self.byte_counts[usize::from(entry.is_post_dated)];
@@ -197,6 +210,7 @@ impl UnconfirmedSet {
     /// which it returns by upstream.
     pub fn record_block(&mut self, block: &Block, now: Timestamp) -> Vec<Overdue> {
         self.known_nonces.record_block(block);
+        self.post_dated_shares.release_matured(now);
         // A snapshot or a full queue skips blocks.
         if std::mem::replace(&mut self.height, block.get_height()) + 1 != block.get_height() {
             self.entries.values_mut().for_each(|entry| entry.may_be_committed = true);
@@ -244,6 +258,7 @@ impl UnconfirmedSet {
 
 #[cfg(test)]
 mod tests {
+    use jonquil_mempool::ClientId;
     use jonquil_types::testing::sign_transaction;
     use jonquil_types::{BlockPosition, ChainId};
     use rand::{RngExt, SeedableRng};
@@ -326,6 +341,21 @@ mod tests {
             overdue.items.iter().for_each(|item| set.end_delivery(item.clone(), None, Height(height), now));
         }
         assert_eq!(set.byte_counts[1], MAX_UNCONFIRMED_BYTES);
+    }
+
+    #[test]
+    fn post_dated_flood_leaves_space_to_another_client() {
+        let (mut set, now) = (UnconfirmedSet::new(1), Timestamp(0));
+        set.byte_counts[1] = MAX_UNCONFIRMED_BYTES - 100_000;
+        let mut is_accepted = |address_hash, account| {
+            let transaction = sign_transaction(ChainId::default(), account, 0, now + MAX_RESEND_LEAD, b"");
+            let item = Item { client: ClientId::from_address_hash(address_hash), ..transaction.into() };
+            let is_started = matches!(set.begin_delivery(&item, now), Tracking::Started);
+            set.end_delivery(item, Some(0), Height(0), now);
+            is_started
+        };
+        assert!((1..1000).any(|account| !is_accepted(1, account)));
+        assert!(is_accepted(2, 0));
     }
 
     #[test]

@@ -16,7 +16,7 @@ const EXPIRIES_PER_INSERTION: usize = 2;
 /// How far the clock of an origin may be ahead of the local clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// A transaction is post-dated if it arrives more than this long before its `valid_from`.
-const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
+pub(super) const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 
 /// The checks that differ between a client's submission and gossip.
 #[derive(Clone, Copy, Default)]

@@ -3,10 +3,11 @@
 //! An account or origin may hold a fixed multiple of the space that is still *free*. A flood therefore
 //! stops before the pool is full, however many senders take part, and a sender that holds less gets in.
 
-use jonquil_types::ValidatorIndex;
+use jonquil_types::{Now, Transaction, ValidatorIndex};
 
-use super::AdmissionError;
+use super::insertion::POST_DATING_MARGIN;
 use super::unverified::UNVERIFIED_SLOT_OFFSET;
+use super::{AdmissionError, Mempool};
 
 /// One account holds at most the free space divided by this: 1/9 of an otherwise empty pool.
 const ACCOUNT_DIVISOR: usize = 8;
@@ -74,15 +75,15 @@ impl Quota {
         origin_weight / ORIGIN_MULTIPLIER < self.capacity.saturating_sub(self.used_weight + weight)
     }
 
+    /// Returns the part of the free weight that local clients see.
+    fn get_local_weight(&self) -> usize {
+        let free_weight = self.capacity.saturating_sub(self.used_weight);
+        free_weight.saturating_sub(self.capacity / HEADROOM_DIVISOR).max(free_weight / LOCAL_RESERVE_DIVISOR)
+    }
+
     pub fn check_usage(&self, usage: Usage) -> Result<(), AdmissionError> {
         let free_weight = self.capacity.saturating_sub(self.used_weight);
-        let available_weight = if usage.is_local {
-            free_weight
-                .saturating_sub(self.capacity / HEADROOM_DIVISOR)
-                .max(free_weight / LOCAL_RESERVE_DIVISOR)
-        } else {
-            free_weight
-        };
+        let available_weight = if usage.is_local { self.get_local_weight() } else { free_weight };
         let origin_weight = self.origin_weights.get(usage.origin.to_usize()).unwrap_or(&0);
         if usage.transaction_weight > free_weight || origin_weight / ORIGIN_MULTIPLIER > available_weight {
             Err(AdmissionError::MempoolFull)
@@ -91,6 +92,23 @@ impl Quota {
         } else {
             Ok(())
         }
+    }
+}
+
+impl Mempool {
+    /// Returns what `transaction` takes of the capacity for post-dated transactions, or `None` if it is current.
+    pub fn get_post_dated_weight(&self, transaction: &Transaction, now: Now) -> Option<usize> {
+        let lead = transaction.get_window().valid_from - now.wall.max(self.replay_set.get_committed_time());
+        (lead > POST_DATING_MARGIN).then(|| self.post_dated_quota.get_weight(transaction.get_size()))
+    }
+
+    /// Returns the weight of the local clients' post-dated transactions, and how much they can add at least.
+    pub fn get_local_post_dated_space(&self) -> (usize, usize) {
+        let quota = &self.post_dated_quota;
+        let used_weight =
+            *self.own_index.and_then(|it| quota.origin_weights.get(it.to_usize())).unwrap_or(&0);
+        let max_weight = quota.get_local_weight().saturating_mul(ORIGIN_MULTIPLIER);
+        (used_weight, max_weight.saturating_sub(used_weight) / (ORIGIN_MULTIPLIER + 1))
     }
 }
 

@@ -85,7 +85,7 @@ impl Mempool {
     }
 
     /// Whether the `after` of `transaction` is neither committed nor pending.
-    pub(super) fn has_gap(&self, transaction: &Transaction) -> bool {
+    pub fn has_gap(&self, transaction: &Transaction) -> bool {
         self.find_predecessor(transaction).is_none()
             && !self.is_released(transaction, self.replay_set.get_committed_time())
     }

@@ -300,9 +300,9 @@ impl Submissions {
         }
         let mut hold = FeeHold::new(self, deadline);
         let build_arrival = |time: Instant| CallArrival {
-            connection_id: connection.id,
+            client: connection.get_quota().identify_submitter(connection.id),
             received_at: Some(time.into_std()),
-            predecessors: Vec::new(),
+            ..CallArrival::default()
         };
         let mut reply = self.request_admission(&candidates, hold.get_source(), build_arrival(received_at));
         if let Some(sequence) = sequence {

@@ -33,7 +33,7 @@ pub(super) enum StateSource {
 }
 
 pub(super) struct Submission {
-    pub connection_id: u64,
+    pub submitter: jonquil_engine::Submitter,
     pub transactions: Vec<Transaction>,
     pub reply: oneshot::Sender<Admission>,
 }
@@ -45,8 +45,6 @@ pub(super) struct Ports {
     pub wall: Timestamp,
     pub submissions: Vec<Submission>,
     pub read_barriers: Vec<oneshot::Sender<Height>>,
-    /// The server's IDs count the connections of all runs in the process, so the engine gets an index into this list.
-    connection_ids: Vec<u64>,
 }
 
 pub(super) struct SimulatedBackend {
@@ -92,14 +90,11 @@ impl Backend for SimulatedBackend {
         reply: oneshot::Sender<Admission>,
     ) {
         if let StateSource::Follower(_, queue) = &self.source {
-            return queue.queue_submission(source, transactions, arrival.predecessors, reply);
+            return queue.queue_submission(source, arrival, transactions, reply);
         }
-        let Ports { submissions, connection_ids, .. } = &mut *self.ports.lock();
-        let index = connection_ids.iter().position(|id| *id == arrival.connection_id).unwrap_or_else(|| {
-            connection_ids.push(arrival.connection_id);
-            connection_ids.len() - 1
-        });
-        submissions.push(Submission { connection_id: index as u64 + 1, transactions, reply });
+        // `received_at` is a real time.
+        let submitter = CallArrival { received_at: None, ..arrival }.into_submitter();
+        self.ports.lock().submissions.push(Submission { submitter, transactions, reply });
     }
 
     fn is_forwarding(&self) -> bool {

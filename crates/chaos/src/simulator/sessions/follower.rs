@@ -84,7 +84,7 @@ impl FeedConnection {
     /// Returns the highest height whose announcement has arrived in this step.
     fn run_follower_side(&mut self, node: NodeIndex, context: &mut Context<'_>) -> Height {
         while let Some((items, reply)) = self.session.take_submission() {
-            let transactions = Vec::from_iter(items.into_iter().map(|(transaction, _)| transaction));
+            let transactions = Vec::from_iter(items.into_iter().map(|(transaction, ..)| transaction));
             context.write_trace(format_args!("the follower forwards {transactions:?} to node {node}"));
             transactions
                 .iter()

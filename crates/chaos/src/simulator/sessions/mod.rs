@@ -21,7 +21,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use jonquil_engine::{Event, Submitter};
+use jonquil_engine::Event;
 use jonquil_exchange::Exchange;
 use jonquil_rpc::Admission;
 use jonquil_state::Application as _;
@@ -240,13 +240,12 @@ impl Sessions {
         for (node, endpoint) in self.endpoints.iter().enumerate() {
             let submissions =
                 endpoint.iter().flat_map(|it| std::mem::take(&mut it.backend.ports.lock().submissions));
-            for Submission { connection_id, transactions, reply } in submissions {
+            for Submission { submitter, transactions, reply } in submissions {
                 if matches!(simulation.nodes[node].role, Role::Liar(_)) {
                     self.history.record_byzantine_receiver(&transactions);
                 }
                 self.last_token += 1;
                 self.admissions.insert(self.last_token, (transactions.clone(), reply));
-                let submitter = Submitter { connection_id, ..Submitter::default() };
                 let event = Event::Submit { token: self.last_token, submitter, transactions };
                 simulation.schedule_input(node, simulation.scheduler.now, Input::Event(Box::new(event)));
             }

@@ -134,8 +134,9 @@ fn submissions_with_credit_wait_for_no_further_job_after_their_timeout() {
     submit_call(&mut fixture, 0, &transactions[..1]);
     submit_call(&mut fixture, 1, &transactions[1..2]);
     let slow_job = fixture.context.drain_actions().remove(0);
-    fixture.advance_time(Duration::from_millis(750));
+    fixture.advance_time(Duration::from_millis(550));
     submit_call(&mut fixture, 2, &[&transactions[2..], &others].concat());
+    fixture.advance_time(Duration::from_millis(50));
     fixture.perform_action(slow_job);
     fixture.run_jobs();
     let (accepted, refused) = (Ok(Inserted::New), Err(Refusal::Overloaded));
@@ -155,15 +156,19 @@ fn chain_with_slow_blocks_refuses_the_excess_at_once() {
 
 #[test]
 fn saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_early() {
-    let (mut fixture, flood) = (Fixture::new(1), sign_payloads(0, 0..50, CANCEL_PAYLOAD));
-    fixture.submit_transactions(&flood[..3]);
+    let (mut fixture, flood) = (Fixture::new(300), sign_payloads(0, 0..1000, CANCEL_PAYLOAD));
+    fixture.submit_transactions(&flood[..301]);
     fixture.advance_time(Duration::from_millis(600));
-    let flood_token = fixture.submit_transactions(&flood[3..]);
+    let flood_token = fixture.submit_transactions(&flood[300..]);
     let cancel_token = fixture.submit_transactions(&sign_payloads(1, 0..1, CANCEL_PAYLOAD));
-    fixture.advance_time(Duration::from_millis(100));
-    fixture.commit_block(&flood[..2]);
     assert_eq!(fixture.answers[&cancel_token], [Ok(Inserted::New)]);
-    assert_eq!(fixture.answers[&flood_token], [Err(Refusal::Overloaded); 47]);
+    // The first commit leaves a third of the share in the queue.
+    fixture.commit_block(&[]);
+    fixture.commit_block(&flood[..300]);
+    assert_eq!(
+        fixture.answers[&flood_token],
+        [&[Ok(Inserted::New); 100][..], &[Err(Refusal::Overloaded); 600]].concat()
+    );
 }
 
 /// On each of 40 ticks, submits `own_count` transactions and records `other_counts` as the gossip of the other
@@ -236,19 +241,19 @@ fn build_fixture_without_credit() -> Fixture {
 }
 
 #[test]
-fn only_the_cancels_of_a_small_account_overdraw_the_share() {
+fn only_the_cancels_of_a_small_account_use_the_reserve() {
     for (payload, count, expected_count) in
-        [(&b""[..], 1, 0), (CANCEL_PAYLOAD, 1, 1), (CANCEL_PAYLOAD, 40, 40), (CANCEL_PAYLOAD, 41, 0)]
+        [(&b""[..], 1, 0), (CANCEL_PAYLOAD, 1, 1), (CANCEL_PAYLOAD, 288, 288), (CANCEL_PAYLOAD, 400, 288)]
     {
-        let (mut fixture, transactions) =
-            (build_fixture_without_credit(), sign_payloads(1, 0..count, payload));
-        fixture.submit_transactions(&transactions);
+        let (mut fixture, transactions) = (Fixture::new(300), sign_payloads(1, 0..count, payload));
+        fixture.submit_transactions(&sign_payloads(0, 0..300, b""));
+        transactions.chunks(100).for_each(|call| _ = fixture.submit_transactions(call));
         assert_eq!(fixture.list_pending(&transactions).len(), expected_count, "{count} times {payload:?}");
     }
 }
 
 #[test]
-fn cancels_of_many_small_accounts_overdraw_the_share_by_at_most_40_percent() {
+fn cancels_of_many_small_accounts_take_at_most_the_reserve() {
     let mut fixture = build_fixture_without_credit();
     let cancels = Vec::from_iter((1..=200).flat_map(|account| sign_payloads(account, 0..1, CANCEL_PAYLOAD)));
     for chunk in cancels.chunks(25) {
@@ -256,9 +261,9 @@ fn cancels_of_many_small_accounts_overdraw_the_share_by_at_most_40_percent() {
         fixture.advance_time(Duration::from_millis(100));
     }
     fixture.advance_time(Duration::from_millis(600));
-    assert_eq!(fixture.list_pending(&cancels).len(), 40);
+    assert_eq!(fixture.list_pending(&cancels).len(), 150);
     let results = fixture.answers.values().flatten();
-    assert_eq!(results.filter(|result| **result == Err(Refusal::Overloaded)).count(), 160);
+    assert_eq!(results.filter(|result| **result == Err(Refusal::Overloaded)).count(), 50);
 }
 
 #[test]
@@ -271,16 +276,16 @@ fn removals_have_a_bounded_reserve_that_other_submissions_cannot_use_up() {
     fixture.submit_transactions(&sign_payloads(0, 0..100, b""));
     let quotes = Vec::from_iter((1..=60).flat_map(|account| sign_payloads(account, 0..1, b"quote")));
     fixture.submit_transactions(&quotes);
-    assert_eq!(fixture.list_pending(&quotes).len(), 40);
+    assert_eq!(fixture.list_pending(&quotes).len(), 0);
 
-    // The account is served up to its last removal, and the one with 121 waiting not at all.
+    // The account is served up to its last removal, and the one with 289 waiting not at all.
     let ordered = [
         sign_payloads(100, 0..2, b""),
         sign_payloads(100, 2..3, REMOVAL_PAYLOAD),
         sign_payloads(100, 3..4, b""),
     ]
     .concat();
-    let large = sign_payloads(101, 0..121, REMOVAL_PAYLOAD);
+    let large = [sign_payloads(101, 0..288, b""), sign_payloads(101, 288..289, REMOVAL_PAYLOAD)].concat();
     fixture.submit_transactions(&[&large[..], &ordered].concat());
     fixture.advance_time(TICK_INTERVAL);
     assert_eq!(
@@ -330,7 +335,7 @@ fn forged_submissions_of_another_connection_take_no_turn_of_their_signer() {
     fixture.submit_transactions(&transactions[..1]);
     fixture.submit_transactions(&forge_transactions(&transactions[0], 2..1000));
     fixture.advance_time(Duration::from_millis(550));
-    fixture.submitter.connection_id = 1;
+    fixture.submitter.client = OTHER_CLIENT;
     let token = fixture.submit_transactions(&transactions[1..]);
     fixture.advance_time(Duration::from_millis(50));
     fixture.commit_block(&transactions[..1]);
@@ -338,7 +343,7 @@ fn forged_submissions_of_another_connection_take_no_turn_of_their_signer() {
 
     let (mut fixture, cancels) = (build_fixture_without_credit(), sign_payloads(1, 0..1, CANCEL_PAYLOAD));
     fixture.submit_transactions(&forge_transactions(&cancels[0], 1..1000));
-    fixture.submitter.connection_id = 1;
+    fixture.submitter.client = OTHER_CLIENT;
     let token = fixture.submit_transactions(&cancels);
     fixture.advance_time(TICK_INTERVAL);
     assert_eq!(fixture.answers[&token], [Ok(Inserted::New)]);
@@ -346,12 +351,12 @@ fn forged_submissions_of_another_connection_take_no_turn_of_their_signer() {
 
 #[test]
 fn wait_before_the_engine_counts_toward_the_timeout() {
-    for (wait_ms, remaining_ms) in [(400, 200), (600, 0), (900, 0)] {
+    for (wait_ms, remaining_ms) in [(400, 200), (600, 50), (900, 50)] {
         let mut fixture = build_fixture_without_credit();
         fixture.advance_time(Duration::from_secs(1));
         fixture.submitter.wait_time = Duration::from_millis(wait_ms);
         let token = fixture.submit_transactions(&sign_payloads(1, 0..1, b""));
-        assert_eq!(fixture.answers.contains_key(&token), remaining_ms == 0);
+        assert!(!fixture.answers.contains_key(&token));
         fixture.advance_time(Duration::from_millis(remaining_ms));
         assert_eq!(fixture.answers[&token], [Err(Refusal::Overloaded)]);
     }
@@ -394,15 +399,13 @@ fn transactions_of_an_undecided_block_still_fill_the_window() {
 
 /// The flood of one signer is the control.
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "200 signers of one connection have taken the credit")]
 fn connection_with_many_signers_leaves_credit_to_another() {
     for signer_count in [1, 200] {
         let mut fixture = Fixture::new(10);
         let sign_flood = |nonce| sign_payloads(1 + nonce % signer_count, nonce..nonce + 1, b"");
         let flood = Vec::from_iter((0..200).flat_map(sign_flood));
         fixture.submit_transactions(&flood);
-        fixture.submitter.connection_id = 1;
+        fixture.submitter.client = OTHER_CLIENT;
         let token = fixture.submit_transactions(&sign_payloads(0, 0..1, b""));
         for _ in 0..20 {
             fixture.advance_time(Duration::from_millis(50));
@@ -418,8 +421,6 @@ fn connection_with_many_signers_leaves_credit_to_another() {
 
 /// No block can include the flood, whose windows last 1 µs. Draining its payers before `valid_from` has the same effect.
 #[test]
-#[ignore = "expected to fail; see the known issues in the README"]
-#[should_panic(expected = "a flood that pays no fee has taken the credit")]
 fn post_dated_flood_that_pays_no_fee_leaves_credit_to_a_payment() {
     let (mut fixture, valid_from) = (Fixture::new(10), Timestamp(0) + Duration::from_secs(60));
     fixture.ingress.mempool.set_fee(1);
@@ -429,7 +430,7 @@ fn post_dated_flood_that_pays_no_fee_leaves_credit_to_a_payment() {
         Transaction::sign_payload(&key, ChainId::default(), 0, window, b"").unwrap()
     };
     fixture.submit_transactions(&Vec::from_iter((1..=200).map(sign_for_account)));
-    fixture.submitter.connection_id = 1;
+    fixture.submitter.client = OTHER_CLIENT;
     let token = fixture.submit_transactions(&sign_payloads(0, 0..1, b""));
     for _ in 0..5 {
         fixture.advance_time(Duration::from_millis(200));

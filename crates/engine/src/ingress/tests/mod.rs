@@ -1,9 +1,11 @@
 //! One `Ingress` whose workers, peers and commits are scripted by the test.
 
 mod admission;
+mod fairness;
 mod gossip;
 mod order;
 mod sessions;
+mod signature_jobs;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_gossip::{Batch, Delivery, GossipMessage};
-use jonquil_mempool::{FeeJob, FundingList, Inserted, Mempool, MempoolConfig};
+use jonquil_mempool::{ClientId, FeeJob, FundingList, Inserted, Mempool, MempoolConfig};
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_transaction};
 use jonquil_types::*;
 
@@ -23,6 +25,7 @@ use crate::{Action, EngineConfig, Message, PeerTable, Refusal, Submitter, Transa
 const VALIDATOR_COUNT: u16 = 10;
 /// The work of each transaction with a short payload.
 const WORK: u64 = 5;
+const OTHER_CLIENT: ClientId = ClientId::from_address_hash(1);
 const CANCEL_PAYLOAD: &[u8] = b"cancel";
 
 fn sign_payloads(account: u64, nonces: Range<u64>, payload: &[u8]) -> Vec<Transaction> {
@@ -67,7 +70,14 @@ impl Fixture {
         let context = Context::new(EngineConfig::default(), &genesis, table, 0, Now::default());
         let classify =
             |payload: &[u8]| if payload == CANCEL_PAYLOAD { Priority::High } else { Priority::Normal };
-        let ingress = Ingress::new(Mempool::new(MempoolConfig::default(), classify, 0), key, &context);
+        let mut ingress = Ingress::new(
+            Mempool::new(MempoolConfig::default(), classify, 0)
+                .with_removal_function(|payload| payload == CANCEL_PAYLOAD),
+            key,
+            &context,
+        );
+        // Time stands still between the calls of most tests.
+        ingress.signature_jobs.small_job_interval = Duration::ZERO;
         let conditions = Conditions {
             height: Height(0),
             refusal: None,
@@ -151,10 +161,14 @@ impl Fixture {
         match action {
             Action::VerifyTransactions { source, transactions } => {
                 let results = verify_transactions(ChainId::default(), transactions);
-                if let TransactionSource::Gossip { job_number, .. } = source {
-                    ingress.handle_verified_gossip(job_number, results, context);
-                } else {
-                    ingress.handle_verified_submissions(results, conditions, context);
+                match source {
+                    TransactionSource::Gossip { job_number, .. } => {
+                        ingress.handle_verified_gossip(job_number, results, context)
+                    }
+                    TransactionSource::Submission { job_number } => {
+                        ingress.handle_verified_submissions(job_number, results, conditions, context)
+                    }
+                    TransactionSource::Repair { .. } => panic!("unexpected source {source:?}"),
                 }
             }
             Action::CheckFees(FeeJob::Submission(transactions)) => {

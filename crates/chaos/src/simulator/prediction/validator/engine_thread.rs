@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_engine::{Action, Event, ExecutionJob, Submitter, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, TransactionSource};
 use jonquil_node::Protocol;
 use jonquil_node::queues::{Input, Lane, STATUS_INTERVAL};
 use jonquil_rpc::Admission;
@@ -89,14 +89,10 @@ impl EngineThread {
     fn convert_input(&mut self, input: Input) -> Option<Event> {
         match input {
             Input::Event(event, _) => self.protocol.get_engine().get_peer_table().convert_event(event),
-            Input::Submission { arrival, transactions, reply } => {
+            Input::Submission(jonquil_rpc::QueuedCall { arrival, transactions, reply, .. }) => {
                 self.next_token += 1;
                 self.pending_submissions.insert(self.next_token, reply);
-                let submitter = Submitter {
-                    connection_id: arrival.connection_id,
-                    predecessors: arrival.predecessors,
-                    ..Submitter::default()
-                };
+                let submitter = arrival.into_submitter();
                 Some(Event::Submit { token: self.next_token, submitter, transactions })
             }
         }
@@ -184,7 +180,7 @@ impl Validator {
             }
             Action::VerifyTransactions { source, transactions } => {
                 let queue = match source {
-                    TransactionSource::Submission => &mut self.verification.submissions,
+                    TransactionSource::Submission { .. } => &mut self.verification.submissions,
                     TransactionSource::Gossip { is_urgent: true, .. } => &mut self.verification.urgent_gossip,
                     TransactionSource::Gossip { .. } => &mut self.verification.gossip,
                     TransactionSource::Repair { .. } => &mut self.verification.repairs,

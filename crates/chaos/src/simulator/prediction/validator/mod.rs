@@ -54,6 +54,7 @@ enum ThreadClass {
 /// The name, the class, and the function that returns the next step if the thread has work.
 type ThreadKind = (&'static str, ThreadClass, fn(&mut Validator, &Environment) -> Option<Step>);
 
+const SUBMISSION_THREAD: ThreadKind = ("verify-submit", ThreadClass::Normal, Validator::verify_submissions);
 const SINGLE_THREADS: &[ThreadKind] = &[
     ("tunnel", ThreadClass::System, Validator::receive_packet),
     ("tunnel", ThreadClass::System, Validator::transmit_packet),
@@ -64,7 +65,6 @@ const SINGLE_THREADS: &[ThreadKind] = &[
         validator.serve_channel(Channel::Bulk, environment)
     }),
     ("engine", ThreadClass::Normal, Validator::run_engine),
-    ("verify-submit", ThreadClass::Normal, Validator::verify_submissions),
     ("verify-block", ThreadClass::Normal, Validator::verify_block_data),
     ("fees", ThreadClass::Normal, Validator::check_fees),
     ("execution", ThreadClass::Background, Validator::run_execution_job),
@@ -167,7 +167,11 @@ impl Validator {
             None => Box::new(engine),
         };
         let verification_count = config.threads.get_verification_count(core_count);
-        let kinds = SINGLE_THREADS.iter().copied().chain(VERIFICATION_THREADS.repeat(verification_count));
+        let kinds = SINGLE_THREADS
+            .iter()
+            .copied()
+            .chain(VERIFICATION_THREADS.repeat(verification_count))
+            .chain(vec![SUBMISSION_THREAD; jonquil_engine::count_submission_threads(core_count)]);
         let mut validator = Self {
             index,
             is_honest: behavior.is_none(),

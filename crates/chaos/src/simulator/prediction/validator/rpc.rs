@@ -135,10 +135,19 @@ impl Validator {
                 .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        let arrival = CallArrival { connection_id: client as u64, predecessors, ..CallArrival::default() };
+        let arrival = CallArrival {
+            client: jonquil_mempool::ClientId::from_address_hash(client as u32),
+            predecessors,
+            ..CallArrival::default()
+        };
         self.inbox.push_inputs([(
             Lane::Submission,
-            Input::Submission { arrival, transactions: admitted, reply: sender },
+            Input::Submission(jonquil_rpc::QueuedCall::new(
+                jonquil_rpc::SubmissionSource::Client,
+                arrival,
+                admitted,
+                sender,
+            )),
         )]);
         self.rpc.pending_calls.push_back(PendingCall { client, id, results, reply });
     }
