@@ -18,8 +18,6 @@ use crate::slot_table::SlotTable;
 const SHARD_COUNT: usize = 256;
 /// One key in this many is sampled.
 const SAMPLE_INTERVAL: u8 = 8;
-/// `from_records` inserts this many keys together, so that their cache misses overlap.
-const INSERTION_BATCH_LENGTH: usize = 4096;
 
 /// One per process: an overlay carries key hashes, and applies to any state with its parent root.
 static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
@@ -68,13 +66,13 @@ impl KeyIndex {
     /// Indexes `records`. Returns `None` unless their links lead from the sentinel back to it through
     /// strictly ascending keys.
     pub fn from_records(records: &RecordArray) -> Option<Self> {
-        let shard_capacity = records.get_slot_count() as usize / SHARD_COUNT;
         let mut index = Self {
-            tables: KeyTables((0..SHARD_COUNT).map(|_| SlotTable::with_capacity(shard_capacity)).collect()),
+            tables: KeyTables(Default::default()),
             samples: KeySamples::default(),
             previous_slots: PagedArray::default(),
         };
-        let mut hashes = Vec::new();
+        let shard_capacity = records.get_slot_count() as usize / SHARD_COUNT * 17 / 16;
+        let mut shards = Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::with_capacity(shard_capacity)));
         let (mut slot, mut record) = (SENTINEL, records.get_record(SENTINEL));
         while record.next != SENTINEL {
             let next_record =
@@ -85,15 +83,19 @@ impl KeyIndex {
             *index.previous_slots.get_element_mut(record.next) = slot;
             (slot, record) = (record.next, next_record);
             let hash = hash_key(record.key);
-            hashes.push((hash, slot));
-            if hashes.len() == INSERTION_BATCH_LENGTH || record.next == SENTINEL {
-                index.tables.update_keys(&hashes, SlotTable::insert_slot);
-                hashes.clear();
-            }
+            shards[usize::from(hash.shard)].push((hash.fingerprint, slot));
             if hash.is_sampled {
                 index.samples.push_key(record.key, slot);
             }
         }
+        // One table at a time stays in the cache.
+        let build_table = |part: &[Vec<(u32, Slot)>]| {
+            let mut table = SlotTable::with_capacity(part[0].len());
+            part[0].iter().for_each(|(fingerprint, slot)| table.insert_slot(*fingerprint, *slot));
+            table
+        };
+        index.tables.0 =
+            crate::parallel::map_parts(&shards, 1, |_, _| false, build_table).into_iter().collect();
         Some(index)
     }
 
