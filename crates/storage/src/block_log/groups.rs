@@ -13,8 +13,8 @@ use super::BlockReader;
 use super::catalog::{SealedSegments, subtract_heights};
 use super::scan::scan_log;
 use super::segment::{
-    DIRECTORY, FIRST_BACKFILL_SEQUENCE, GroupId, LOG_FORMAT, SegmentRange, is_backfilled, open_log,
-    parse_log_name,
+    DIRECTORY, FIRST_BACKFILL_SEQUENCE, GroupId, LOG_FORMAT, SegmentRange, VERSION_MARKER_NAME,
+    format_log_path, is_backfilled, open_log, parse_log_name, write_version_marker,
 };
 use crate::disk::Disk;
 use crate::error::{IoContext, StorageResult, skip_file_fault};
@@ -71,27 +71,51 @@ fn list_group(disk: &dyn Disk, id: GroupId) -> StorageResult<GroupListing> {
     pair_files(disk, id, &prepare_directory(disk, &id.format_directory())?)
 }
 
-/// Moves each of the top-level `names` to the directory of its group, which earlier releases did not have. Returns every group.
+/// Moves the segments among the top-level `names` to the directories of their groups, which earlier releases did not have.
+/// Returns every group.
 fn move_into_groups(disk: &dyn Disk, names: &[String]) -> StorageResult<BTreeSet<GroupId>> {
-    let mut ids = BTreeSet::new();
-    for name in names {
-        let Some(id) = parse_sequence(name).map(GroupId::for_sequence).filter(|id| id.has_directory()) else {
-            continue;
-        };
-        let (path, directory) = (format!("{DIRECTORY}/{name}"), id.format_directory());
-        if ids.insert(id) {
-            remove_file(disk, CATALOG_PATH)?;
-            disk.create_directory(&directory).add_context("create", &directory)?;
+    let mut segments = BTreeMap::<GroupId, BTreeMap<u64, Vec<&String>>>::new();
+    for (sequence, name) in names.iter().filter_map(|name| Some((parse_sequence(name)?, name))) {
+        segments.entry(GroupId::for_sequence(sequence)).or_default().entry(sequence).or_default().push(name);
+    }
+    segments.retain(|id, _| id.has_directory());
+    let mut ids = BTreeSet::from_iter(names.iter().filter_map(|name| GroupId::parse_directory_name(name)));
+    if !ids.is_empty() && !names.iter().any(|name| name == VERSION_MARKER_NAME) {
+        write_version_marker(disk)?;
+    }
+    ids.extend(segments.keys().copied().chain([0, FIRST_BACKFILL_SEQUENCE].map(GroupId::for_sequence)));
+    let sync_directory = |directory: &str| disk.sync_directory(directory).add_context("sync", directory);
+    let move_file =
+        |name: &str, to: &str| disk.rename_file(&format!("{DIRECTORY}/{name}"), to).add_context("create", to);
+    for (id, segments) in segments {
+        remove_file(disk, CATALOG_PATH)?;
+        id.create_directory(disk)?;
+        let (directory, mut colliding_logs) = (id.format_directory(), Vec::new());
+        let existing_names = BTreeSet::from_iter(prepare_directory(disk, &directory)?);
+        for names in segments.into_values() {
+            let log_name = names.iter().copied().find(|name| parse_log_name(name).is_some());
+            if log_name.is_some_and(|name| !existing_names.contains(name)) {
+                names.iter().try_for_each(|name| move_file(name, &format!("{directory}/{name}")))?;
+                continue;
+            }
+            // These indexes may not be those of the log in the group. A scan rebuilds them.
+            let mut index_names = names.iter().filter(|name| Some(**name) != log_name);
+            index_names.try_for_each(|name| remove_file(disk, &format!("{DIRECTORY}/{name}")))?;
+            colliding_logs.extend(log_name);
         }
-        disk.rename_file(&path, &format!("{directory}/{name}")).add_context("rename", &path)?;
+        [&directory, DIRECTORY].into_iter().try_for_each(sync_directory)?;
+        // Either log of a sequence may have the only copy of a block, so the top-level one goes to a new group.
+        if !colliding_logs.is_empty() {
+            let new_id =
+                GroupId(ids.iter().rfind(|it| it.is_backfilled() == id.is_backfilled()).unwrap_or(&id).0 + 1);
+            ids.insert(new_id);
+            new_id.create_directory(disk)?;
+            for (sequence, name) in (new_id.get_first_sequence()..).zip(colliding_logs) {
+                move_file(name, &format_log_path(sequence))?;
+            }
+            [&new_id.format_directory(), DIRECTORY].into_iter().try_for_each(sync_directory)?;
+        }
     }
-    for directory in
-        ids.iter().map(|id| id.format_directory()).chain(ids.first().map(|_| DIRECTORY.to_owned()))
-    {
-        disk.sync_directory(&directory).add_context("sync", &directory)?;
-    }
-    ids.extend(names.iter().filter_map(|name| GroupId::parse_directory_name(name)));
-    ids.extend([0, FIRST_BACKFILL_SEQUENCE].map(GroupId::for_sequence));
     Ok(ids)
 }
 

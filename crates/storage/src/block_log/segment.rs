@@ -25,6 +25,8 @@ pub(super) const DIRECTORY: &str = "blocks";
 pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 4 };
 /// Segments from this sequence on are backfilled: their records are in descending order of height.
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
+/// An empty log without an index. A release that knows no groups opens it, and refuses its version before it writes.
+pub(super) const VERSION_MARKER_NAME: &str = "18446744073709551615.log";
 const GROUP_SEGMENT_COUNT: u64 = 1000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
 const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
@@ -106,9 +108,19 @@ impl GroupId {
         ![0, FIRST_BACKFILL_SEQUENCE].contains(&self.get_first_sequence())
     }
 
+    pub fn create_directory(self, disk: &dyn Disk) -> StorageResult<()> {
+        write_version_marker(disk)?;
+        disk.create_directory(&self.format_directory()).add_context("create", &self.format_directory())
+    }
+
     pub fn format_directory(self) -> String {
         if self.has_directory() { format!("{DIRECTORY}/{:07}", self.0) } else { DIRECTORY.to_owned() }
     }
+}
+
+pub(super) fn write_version_marker(disk: &dyn Disk) -> StorageResult<()> {
+    FrameWriter::create_temporary(disk, &format!("{DIRECTORY}/{VERSION_MARKER_NAME}"), LOG_FORMAT)?
+        .publish_file(disk)
 }
 
 pub(super) fn format_log_path(sequence: u64) -> String {
@@ -116,7 +128,7 @@ pub(super) fn format_log_path(sequence: u64) -> String {
 }
 
 pub(super) fn parse_log_name(name: &str) -> Option<u64> {
-    name.strip_suffix(".log")?.parse().ok()
+    name.strip_suffix(".log").filter(|_| name != VERSION_MARKER_NAME)?.parse().ok()
 }
 
 pub(super) fn open_log(disk: &dyn Disk, sequence: u64) -> StorageResult<FrameReader> {
@@ -209,7 +221,7 @@ impl UnsealedSegment {
     pub fn create_log(disk: &dyn Disk, sequence: u64) -> StorageResult<(FrameWriter, Self)> {
         let id = GroupId::for_sequence(sequence);
         if id.has_directory() && sequence == id.get_first_sequence() {
-            disk.create_directory(&id.format_directory()).add_context("create", &id.format_directory())?;
+            id.create_directory(disk)?;
         }
         let writer = FrameWriter::create_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
         Ok((writer, Self { tag: SegmentTag(disk.generate_secret()), ..Self::new(sequence) }))

@@ -4,9 +4,11 @@ use jonquil_storage::{BlockLog, Disk, ReadFault, SimulatedDisk, remove_segments_
 use jonquil_types::Height;
 
 use crate::block_log::{assert_commits, write_commits};
+use crate::fixtures::read_file;
 
 /// Segment `n` has height `n + 1`, so the groups 1 and 2 are closed.
 const LAST_HEIGHT: u64 = 3010;
+const VERSION_MARKER_PATH: &str = "blocks/18446744073709551615.log";
 
 fn open_log(disk: &SimulatedDisk) -> BlockLog {
     BlockLog::open_log(disk.to_shared(), 1).unwrap()
@@ -84,7 +86,7 @@ fn retention_and_prune_update_the_catalog() {
 #[test]
 fn flat_directory_of_an_earlier_release_survives_a_crash_during_its_conversion() {
     let disk = build_disk();
-    disk.remove_file("blocks/catalog").unwrap();
+    ["blocks/catalog", VERSION_MARKER_PATH].into_iter().for_each(|path| disk.remove_file(path).unwrap());
     for path in list_paths(&disk, "blocks/") {
         disk.rename_file(&path, &format!("blocks/{}", path.rsplit_once('/').unwrap().1)).unwrap();
     }
@@ -94,5 +96,40 @@ fn flat_directory_of_an_earlier_release_survives_a_crash_during_its_conversion()
         drop(BlockLog::open_log(disk.to_shared(), 1));
         disk.lose_power(operation_count);
         assert_heights(&disk, 1);
+    }
+}
+
+/// The last release without groups stops at a top-level log without an index if its version is above 3.
+#[test]
+fn log_with_groups_keeps_a_file_that_earlier_releases_refuse() {
+    let disk = build_disk();
+    assert_eq!(remove_segments_below(&disk, Height(2500)).unwrap(), 2499);
+    let marker = read_file(&disk, VERSION_MARKER_PATH);
+    assert!(marker.starts_with(b"JQBL") && marker[4] > 3);
+    disk.remove_file(VERSION_MARKER_PATH).unwrap();
+    (0..2).for_each(|_| assert_heights(&disk, 2500));
+    assert_eq!(read_file(&disk, VERSION_MARKER_PATH), marker);
+}
+
+#[test]
+fn top_level_segment_never_replaces_that_of_its_sequence_in_a_group() {
+    let (disk, other_disk) = (build_disk(), SimulatedDisk::new());
+    write_commits(&mut open_log(&other_disk), 5000..=5000);
+    for suffix in [".log", "-5000-5000.index"] {
+        let bytes = read_file(&other_disk, &format!("blocks/0000000000{suffix}"));
+        disk.create_file(&format!("blocks/0000001000{suffix}")).unwrap().append_bytes(&bytes).unwrap();
+    }
+    for operation_count in 0.. {
+        let disk = disk.take_snapshot();
+        disk.fail_after_operations(Some(operation_count));
+        let is_finished = BlockLog::open_log(disk.to_shared(), 1).is_ok();
+        disk.lose_power(operation_count);
+        let reader = open_log(&disk).get_reader().clone();
+        [1000..=1002, LAST_HEIGHT..=LAST_HEIGHT, 5000..=5000]
+            .into_iter()
+            .for_each(|it| assert_commits(&reader, it));
+        if is_finished {
+            return;
+        }
     }
 }
