@@ -92,7 +92,7 @@ struct Slot {
     router_count: u32,
     verdict: Verdict,
     is_removal: bool,
-    /// The floor at which a node has found it invalid without a pending predecessor. A higher floor voids that verdict.
+    /// The floor at which a node has found it invalid. A higher floor voids that verdict.
     invalid_floor: Option<Timestamp>,
 }
 

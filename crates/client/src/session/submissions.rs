@@ -57,12 +57,12 @@ impl Session {
         self.0.state.lock().retain_transaction(transaction).is_some_and(accept_slot)
     }
 
-    /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with `is_invalid`.
-    pub(crate) fn record_refusal(&self, valid_from: Timestamp, is_invalid: bool) {
+    /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with
+    /// `invalid_floor`, the floor at the send that a node found invalid.
+    pub(crate) fn record_refusal(&self, valid_from: Timestamp, invalid_floor: Option<Timestamp>) {
         // The node of one router cannot revoke the acceptance that another router has.
         let can_refuse = |slot: &&mut Slot| slot.router_count <= 1 || slot.verdict != Verdict::Accepted;
         let mut state = self.0.state.lock();
-        let invalid_floor = is_invalid.then(|| state.get_floor());
         if let Some(slot) = state.retained.get_mut(&valid_from).filter(can_refuse) {
             slot.verdict = Verdict::Refused;
             slot.invalid_floor = slot.invalid_floor.max(invalid_floor);
@@ -112,7 +112,8 @@ impl Session {
         can_refuse
     }
 
-    /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order.
+    /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order. It
+    /// passes a removal only if that is invalid and follows no retained order, because an order could otherwise stay open.
     pub(crate) fn abandon_predecessors(
         &self,
         valid_from: Timestamp,

@@ -499,19 +499,87 @@ fn order_stays_ahead_when_the_clock_steps_forward_and_back_again() {
 }
 
 #[test]
-fn stored_bytes_get_no_skip_and_wait_2_s_for_their_predecessor() {
+fn stored_bytes_get_no_skip_and_wait_for_their_predecessor_until_their_window_ends() {
     let mut fixture = Fixture::new(&[0]);
     (0..2).for_each(|_| _ = fixture.sign_operation(PAYMENT, fixture.build_window(0)));
-    fixture.submit_bytes(1);
+    let (_, mut last_send_time) = (fixture.submit_bytes(1), 0);
     while fixture.resolutions.is_empty() {
         let sends = if fixture.calls.is_empty() {
             fixture.advance_time(1)
         } else {
+            last_send_time = fixture.time;
             fixture.refuse_call(&[PredecessorMissing])
         };
-        assert!(["", "1"].contains(&sends.as_str()) && fixture.time < 4000, "{sends} at {} ms", fixture.time);
+        assert!(["", "1"].contains(&sends.as_str()), "{sends}");
+        assert!(fixture.time < last_send_time + 2100, "no send at {} ms", fixture.time);
     }
-    assert!(fixture.time >= 2000 && fixture.list_refused() == [1]);
+    assert_eq!((fixture.time / 1000, &fixture.resolutions[&1]), (25, &Resolution::WindowEnded));
+}
+
+#[test]
+fn cancel_passes_an_invalid_removal_within_400_ms_unless_an_order_before_that_can_execute() {
+    for (first_operation, passes_removal) in [(PAYMENT, true), (build_order(0, 1), false)] {
+        for kind in [RateLimited, InvalidTransaction] {
+            let mut fixture = Fixture::new(&[0]);
+            fixture.submit_operation(first_operation.clone());
+            fixture.accept_call();
+            fixture.submit_operation(CANCEL);
+            let (deadline, mut sends) = (fixture.time + 400, fixture.submit_operation(CANCEL));
+            while fixture.time < deadline && !sends.contains("skip") {
+                let replies = [ACCEPTANCE, build_refusal(kind), build_refusal(PredecessorMissing)];
+                let build_reply = |item: &Transaction| replies[fixture.find_index(item.get_id())].clone();
+                sends = match fixture
+                    .calls
+                    .first()
+                    .map(|(_, items)| Vec::from_iter(items.iter().map(build_reply)))
+                {
+                    Some(replies) => fixture.answer_call(&replies),
+                    None => fixture.advance_time(1),
+                };
+            }
+            assert_eq!(
+                sends.ends_with("skip(1>0) 2"),
+                passes_removal && kind == InvalidTransaction,
+                "{kind:?}: {sends}"
+            );
+        }
+    }
+}
+
+#[test]
+fn busy_session_skips_to_a_transaction_that_can_still_commit_when_its_first_one_expires() {
+    let mut fixture = Fixture::new(&[0]);
+    let mut sends = String::new();
+    while !sends.contains("skip") {
+        assert!(fixture.time < 5100);
+        sends = if let Some((_, items)) = fixture.calls.first() {
+            fixture.answer_call(&vec![Reply::Pending { was_pending: true }; items.len()])
+        } else if fixture.time >= 50 * fixture.transactions.len() as u64 {
+            let expires_at = build_now(fixture.time + 5000).wall;
+            fixture.submit_in_window(PAYMENT, ValidityWindow { expires_at, ..fixture.build_window(0) })
+        } else {
+            fixture.advance_time(1)
+        };
+    }
+    let skip = fixture.calls.iter().flat_map(|(_, items)| items).find(|item| item.is_skip()).unwrap();
+    assert_eq!(skip.get_after(), None);
+    assert!(skip.get_window().expires_at > build_now(fixture.time + 900).wall, "{sends}");
+}
+
+#[test]
+fn accepted_cancel_passes_a_run_of_unpaid_predecessors_after_two_resends() {
+    let mut fixture = Fixture::new(&[0]);
+    for operation in [PAYMENT, PAYMENT, PAYMENT, PAYMENT, CANCEL] {
+        fixture.submit_operation(operation);
+        fixture.accept_call();
+    }
+    assert_eq!(fixture.advance_time(390), "0 1 2 3");
+    assert_eq!(
+        fixture.answer_call(&[const { Reply::Pending { was_pending: true } }; 4])
+            + &fixture.advance_time(100),
+        "0 1 2 3"
+    );
+    assert_eq!(fixture.refuse_call(&[InvalidTransaction; 4]), "skip(3) 4");
 }
 
 #[test]

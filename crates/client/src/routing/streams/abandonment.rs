@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, TransactionId};
+use jonquil_types::{Backoff, MonotonicTime, TransactionId};
 
 use super::entry::{Cause, Entry, Position, Refusal, State};
 use super::{Attempt, Stream, StreamKey, Streams};
@@ -17,7 +17,10 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK
 /// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
 /// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
 const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
-const FEE_CHECKS_PER_TIMEOUT: u32 = 5;
+/// The first resend makes a node read the balances, which takes up to 50 ms, and the next one gets its verdict.
+pub(super) const FEE_CHECK_DELAY: Backoff =
+    Backoff::new(Duration::from_millis(75), Duration::from_millis(300));
+const MAX_FEE_CHECK_COUNT: usize = 64;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// Replaces it while only payments wait. Their callers store each one first, and can wait long for a database.
@@ -61,7 +64,7 @@ impl<C> Streams<C> {
     }
 
     /// Abandons `id` in its session. A successor that a node has accepted already is resent, for its skip.
-    pub(super) fn leave_session(&mut self, id: TransactionId, now: MonotonicTime) {
+    fn leave_session(&mut self, id: TransactionId, now: MonotonicTime) {
         let entry = &self.entries[&id];
         let stream = &self.streams[&entry.get_stream_key()];
         let Some(session) = stream.session.as_ref().filter(|_| entry.state != State::Abandoned) else {
@@ -79,6 +82,25 @@ impl<C> Streams<C> {
         {
             self.queue_entry(successor_id, now);
         }
+    }
+
+    /// Abandons `id`, whose window has ended, with the successors that would expire before a block could include its skip.
+    /// In a busy session each of them would otherwise block the next one until that expires too, without end.
+    pub(super) fn end_window(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+        let entry = &self.entries[&id];
+        let stream = &self.streams[&entry.get_stream_key()];
+        let is_expiring = |id: &TransactionId| {
+            let later = &self.entries[id];
+            later.get_window_end() - now < self.config.resend_timeout.min(now - later.submitted_at.monotonic)
+        };
+        let later_ids = || stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| *id);
+        let blocks_session = stream.session.is_some()
+            && entry.state != State::Abandoned
+            && later_ids().next_back().is_some_and(|id| !is_expiring(&id));
+        for later_id in Vec::from_iter(later_ids().take_while(|id| blocks_session && is_expiring(id))) {
+            self.abandon_entry(later_id, routes, now);
+        }
+        self.leave_session(id, now);
     }
 
     /// Stops sending `id`, and reports it as refused unless a node may have it.
@@ -127,11 +149,11 @@ impl<C> Streams<C> {
             } else if entry.state == State::Held && self.is_stale(entry, routes, now) {
                 self.refuse_entry(id, routes, now);
             } else if entry.get_window_end() <= now {
-                self.leave_session(id, now);
+                self.end_window(id, routes, now);
             } else if entry.get_removal_deadline().is_none_or(|deadline| deadline > now) {
                 continue;
             } else if entry.state == State::Pending {
-                self.check_first_fee(id, routes, now);
+                self.check_fees(id, routes, now);
             } else if !self.is_invalid_without_predecessor(entry) {
                 let passes_accepted =
                     entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
@@ -150,10 +172,10 @@ impl<C> Streams<C> {
             && self.get_session(entry).is_some_and(|it| !it.has_pending_predecessor(entry.get_valid_from()))
     }
 
-    /// Resends the transaction that the accepted, overdue removal `id` waits for. If it has become unpaid, only the refusal
+    /// Resends the transactions that the accepted, overdue removal `id` waits for. If they have become unpaid, only the refusal
     /// of a resend says so.
-    fn check_first_fee(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
-        let (removal, interval) = (&self.entries[&id], self.config.resend_timeout / FEE_CHECKS_PER_TIMEOUT);
+    fn check_fees(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
+        let removal = &self.entries[&id];
         let is_waiting = |session: &&Session| removal.transaction.get_after() > Some(session.get_floor());
         let Some(session) = self.get_session(removal).filter(is_waiting) else { return };
         let first = self.iter_predecessors(removal).next().unwrap_or(removal);
@@ -165,20 +187,29 @@ impl<C> Streams<C> {
         {
             return;
         }
-        let (attempt, is_pending) =
-            (Attempt::new(first.transaction.get_id(), first.attempt_number), first.state == State::Pending);
-        self.timers.set_timer(id, now + interval);
-        let stream = self.get_stream(removal.get_stream_key());
-        if !is_pending || stream.next_fee_check_at > now {
+        let key = removal.get_stream_key();
+        let due_at = self.streams[&key].next_fee_check_at;
+        if due_at > now {
+            return self.timers.set_timer(id, due_at);
+        }
+        let entries = std::iter::once(first).chain(self.iter_predecessors(removal).skip(1));
+        let pending = entries.take_while(|entry| entry.state == State::Pending).take(MAX_FEE_CHECK_COUNT);
+        let attempts =
+            Vec::from_iter(pending.map(|it| Attempt::new(it.transaction.get_id(), it.attempt_number)));
+        let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
+        let endpoint = stream.endpoint;
+        stream.next_fee_check_at = now + stream.fee_check_delay.record_failure();
+        stream.sends_predecessors |= follows_other_router;
+        self.timers.set_timer(id, stream.next_fee_check_at);
+        if attempts.is_empty() {
             return;
         }
-        let endpoint = stream.endpoint;
-        stream.next_fee_check_at = now + interval;
-        stream.sends_predecessors |= follows_other_router;
         let mut call = self.fee_checks.remove(&endpoint).unwrap_or_else(|| Call::new(endpoint));
-        if call.has_space() {
-            self.add_to_call(attempt, &mut call, now);
-            self.get_entry(attempt.id).history.fee_check_count += 1;
+        for attempt in attempts {
+            if call.has_space() {
+                self.add_to_call(attempt, &mut call, now);
+                self.get_entry(attempt.id).history.fee_check_count += 1;
+            }
         }
         self.fee_checks.insert(endpoint, Call { purpose: CallPurpose::FeeCheck, ..call });
     }
@@ -212,7 +243,7 @@ impl<C> Streams<C> {
         if self.count_acceptance_timeouts(entry, now) >= 3
             && !session.has_pending_predecessor(entry.get_valid_from())
         {
-            session.record_refusal(entry.get_valid_from(), true);
+            session.record_refusal(entry.get_valid_from(), Some(session.get_floor()));
         }
         self.release_removal(key, position, true, routes, now);
     }

@@ -18,7 +18,7 @@ use jonquil_types::{
     Address, Backoff, MonotonicTime, NonceKey, Now, Timestamp, TokenBucket, Transaction, TransactionId,
 };
 
-use self::abandonment::UNSUBMITTED_TIMEOUT;
+use self::abandonment::{FEE_CHECK_DELAY, UNSUBMITTED_TIMEOUT};
 use self::entry::{Entry, Position, State};
 pub(super) use self::sending::{Attempt, CallItem};
 use self::timers::Timers;
@@ -56,6 +56,7 @@ struct Stream {
     /// The entries up to this `valid_from` wait for no unsubmitted predecessor, because one of them has waited long enough.
     last_released: Timestamp,
     next_fee_check_at: MonotonicTime,
+    fee_check_delay: Backoff,
     endpoint: EndpointIndex,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -101,6 +102,7 @@ impl Stream {
             sends_predecessors: false,
             last_released: Timestamp(0),
             next_fee_check_at: now,
+            fee_check_delay: FEE_CHECK_DELAY,
             endpoint,
             tried: Vec::new(),
             moved_at: now,
@@ -316,6 +318,7 @@ impl<C> Streams<C> {
             self.outboxes[stream.endpoint].record_held_answer(now);
         }
         stream.resume_delay.reset_delay();
+        stream.fee_check_delay.reset_delay();
         let is_waiting = stream.resume_at.is_some();
         self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
         // A refused transaction may have waited for its last predecessor.
@@ -358,7 +361,7 @@ impl<C> Streams<C> {
             match self.entries.get(&id).map(|entry| self.get_expiry_time(entry)) {
                 Some(time) if time > now => self.expiry_timers.set_timer(id, time),
                 Some(_) => {
-                    self.leave_session(id, now);
+                    self.end_window(id, routes, now);
                     self.resolve_entry(id, Resolution::WindowEnded, routes, now);
                 }
                 None => {}

@@ -102,8 +102,7 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) -> Decision {
         let is_shed = routes.is_overloaded(entry.route, now) && !entry.is_priority_removal();
-        let has_timed_out = must_wait && !entry.is_removal && now >= self.get_predecessor_deadline(entry);
-        if (is_shed || has_timed_out) && entry.history.is_unaccepted() {
+        if is_shed && entry.history.is_unaccepted() {
             Decision::Refuse
         } else if must_wait {
             Decision::Wait

@@ -1,7 +1,5 @@
 //! Applies a node's replies to the entries.
 
-use std::time::Duration;
-
 use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_types::{MonotonicTime, Timestamp, Transaction, TransactionId};
 
@@ -11,10 +9,6 @@ use crate::ClientError;
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, CallPurpose, EndpointIndex, Fault, Reply, RouteId};
 use crate::session::Session;
-
-/// For this long after its submission, a transaction is resent while nodes lack its predecessor. Another process may be
-/// submitting that one.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn get_kind(error: &ClientError) -> Option<ErrorKind> {
     error.get_rpc_error().map(|error| error.kind)
@@ -72,13 +66,13 @@ fn record_predecessor_reply<C>(
                 if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>
             {
                 if is_removal(transaction) && session.has_abandoned_order(valid_from, valid_from) {
-                    session.record_refusal(valid_from, true);
+                    session.record_refusal(valid_from, Some(sent_floor));
                     return false;
                 }
                 session.abandon_transaction(valid_from);
             }
-            Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
-                session.record_refusal(valid_from, false);
+            cause @ (Cause::Invalid | Cause::Unavailable) if is_verdict(&error) => {
+                session.record_refusal(valid_from, (cause == Cause::Invalid).then_some(sent_floor));
                 return false;
             }
             _ => return false,
@@ -274,7 +268,7 @@ impl<C> Streams<C> {
                 session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
             });
         if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
-            session.record_refusal(entry.get_valid_from(), cause == Cause::Invalid && !awaits_predecessor);
+            session.record_refusal(entry.get_valid_from(), attempt.floor.filter(|_| cause == Cause::Invalid));
         }
         // A failover helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are. Nodes serve
         // removals first, so one with fewer of them may accept it even then.
@@ -290,12 +284,6 @@ impl<C> Streams<C> {
             can_fail_over,
             is_provisional: !is_shed && (awaits_predecessor || self.is_provisional(entry, cause, now)),
         }
-    }
-
-    /// A session first waits for its own unsubmitted predecessors.
-    pub(super) fn get_predecessor_deadline(&self, entry: &Entry) -> MonotonicTime {
-        let own_timeout = self.get_session(entry).map_or(Duration::ZERO, |_| entry.get_unsubmitted_timeout());
-        entry.submitted_at.monotonic + own_timeout + PREDECESSOR_TIMEOUT
     }
 
     fn is_provisional(&self, entry: &Entry, cause: Cause, now: MonotonicTime) -> bool {
@@ -314,9 +302,9 @@ impl<C> Streams<C> {
             // Its timeouts abandon the predecessor.
             Cause::MissingPredecessor if entry.is_removal && self.get_session(entry).is_some() => true,
             Cause::MissingPredecessor => {
-                let awaits_other_sender = previous.map(Entry::get_valid_from)
-                    != entry.transaction.get_after()
-                    && now < self.get_predecessor_deadline(entry);
+                // Another process may submit that predecessor at any time in the window.
+                let awaits_other_sender =
+                    previous.map(Entry::get_valid_from) != entry.transaction.get_after();
                 awaits_other_sender || entry.history.refusal_count < self.config.max_refusal_count
             }
         }
