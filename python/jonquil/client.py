@@ -19,6 +19,10 @@ class ClientOptions(TypedDict, total=False):
 
     trusted_checkpoint: str | PathLike[str] | None
     """A file with the validator set to start from, instead of that of the genesis file."""
+    ca_file: str | PathLike[str] | None
+    """PEM certificates of the authorities for TLS, instead of those of the system."""
+    authorization: str | None
+    """The `Authorization` header for the endpoints with TLS."""
     connect_timeout: float
     request_timeout: float
     coalescing_interval: float
@@ -37,7 +41,7 @@ class BaseClient:
     ) -> None:
         """Trust only the `genesis` file. Each endpoint is connected when it is first needed.
 
-        `endpoints` are `host:port` in order of preference, as a sequence or separated by commas.
+        `endpoints` are `host:port` or URLs, in order of preference, as a sequence or separated by commas.
         """
         endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._native = NativeClient(genesis, endpoint_list, options)

@@ -196,5 +196,6 @@ async fn write_chunk(
         () = std::future::ready(()) => {}
     }
     socket.write_all(&chunk).await?;
+    socket.flush().await?;
     Ok(chunk.len())
 }

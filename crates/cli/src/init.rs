@@ -47,7 +47,7 @@ pub struct InitArguments {
     #[arg(long, requires = "upstreams")]
     #[arg(conflicts_with_all = ["name", "region", "peer_address", "import_key", "peer_listen"])]
     follower: bool,
-    /// Feeds of the nodes to follow, in order of preference, separated by commas
+    /// Feeds of the nodes to follow, in order of preference, separated by commas; with the prefix tls:// for a TLS proxy
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "name")]
     upstreams: Vec<String>,
     /// Local address at which followers can follow this node [default: none]

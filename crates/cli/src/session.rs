@@ -12,6 +12,7 @@ use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, build_next_wi
 use jonquil_exchange::MarketId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
+use jonquil_workload::TlsOptions;
 use serde_json::Value;
 
 use crate::change_store::{load_changes, remove_orphaned_changes, store_changes};
@@ -33,6 +34,8 @@ pub struct SessionOptions {
     #[arg(long, alias = "endpoint", value_name = "URL", env = "JONQUIL_ENDPOINTS")]
     #[arg(value_delimiter = ',', default_value = DEFAULT_ENDPOINT)]
     pub endpoints: Vec<String>,
+    #[command(flatten)]
+    tls: TlsOptions,
     /// Directory of each chain's verified height, validator changes and recent orders [default: ~/.local/state/jonquil]
     #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
     state_dir: Option<PathBuf>,
@@ -74,7 +77,7 @@ impl Session {
     pub fn new(options: &SessionOptions) -> Result<Self> {
         let genesis = Genesis::read_file(&options.genesis)?;
         let trusted_checkpoint = options.checkpoint.as_deref().map(read_json_file).transpose()?;
-        let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+        let config = ClientConfig { trusted_checkpoint, ..options.tls.build_config() };
         let client = Client::new(&genesis, &options.endpoints, config)?;
         let get_default_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("jonquil"));
         let directory = options.state_dir.clone().or_else(get_default_directory);

@@ -20,7 +20,7 @@ use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
 use crate::session::registry::ClientRegistration;
 use crate::unsent::get_signing_count;
-use crate::{ClientConfig, ClientError, Verifier};
+use crate::{ClientConfig, ClientError, EndpointAddress, Verifier};
 
 /// Clones and views share connections, endpoint health and the highest verified height. Every
 /// method that contacts a node must be called inside a Tokio runtime.
@@ -129,7 +129,7 @@ impl Context {
 }
 
 impl Client {
-    /// `endpoints` are `host:port`, `ws://host:port` or `http://host:port`, in order of preference.
+    /// `endpoints` are `host:port`, or URLs with the scheme `ws`, `wss`, `http` or `https`, in order of preference.
     /// A connection is opened when it is first needed.
     pub fn new(genesis: &Genesis, endpoints: &[String], config: ClientConfig) -> Result<Self, ClientError> {
         if endpoints.is_empty() {
@@ -139,9 +139,10 @@ impl Client {
         if trusted.chain_id != genesis.compute_chain_id() {
             return Err(ClientError::ForeignCheckpoint);
         }
-        let names: Vec<_> = endpoints.iter().map(|text| text.trim().to_owned()).collect();
+        let addresses = EndpointAddress::parse_list(endpoints, &config)?;
+        let names = Vec::from_iter(addresses.iter().map(|address| address.name.clone()));
         let context = Arc::new(Context {
-            endpoints: names.iter().map(|name| EndpointState::new(name)).collect::<Result<_, _>>()?,
+            endpoints: addresses.into_iter().map(EndpointState::new).collect(),
             driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
             config,
             genesis_interval: genesis.block_interval,

@@ -1,5 +1,6 @@
-//! Timeouts and retry limits.
+//! Timeouts, retry limits and roots of trust.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use jonquil_types::Committee;
@@ -37,6 +38,10 @@ pub struct ClientConfig {
     pub change_timeout: Duration,
     /// Replaces the validators of the genesis file as the root of trust. Earlier heights cannot be read.
     pub trusted_checkpoint: Option<Committee>,
+    /// PEM certificates of the authorities that endpoints with TLS are checked against, instead of those of the system.
+    pub ca_file: Option<PathBuf>,
+    /// The value of the `Authorization` header, such as `Bearer TOKEN`. Every endpoint with TLS gets it, and no other.
+    pub authorization: Option<String>,
 }
 
 impl ClientConfig {
@@ -61,6 +66,8 @@ impl Default for ClientConfig {
             stream_timeout: Duration::from_secs(30),
             change_timeout: Duration::from_secs(30),
             trusted_checkpoint: None,
+            ca_file: None,
+            authorization: None,
         }
     }
 }

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use jonquil_api::coalescing::{FlushHandle, wrap_stream};
+use jonquil_api::coalescing::{CoalescingWriter, FlushHandle};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, RpcError};
-use jsonrpsee::client_transport::ws::{Url, WsHandshakeError, WsTransportClientBuilder};
+use jsonrpsee::client_transport::ws::{WsHandshakeError, WsTransportClientBuilder};
 use jsonrpsee::core::client::{
     self as json_rpc, ClientT, Subscription, SubscriptionClientT, TransportSenderT,
 };
@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
 use crate::notification_queue::NotificationQueue;
-use crate::{ClientConfig, ClientError};
+use crate::{ClientConfig, ClientError, EndpointAddress};
 
 /// Further calls wait for the socket.
 const MAX_QUEUED_CALLS: usize = 4096;
@@ -99,15 +99,14 @@ impl<S: TransportSenderT + Send> TransportSenderT for FlushingSender<S> {
 }
 
 impl Connection {
-    /// Performs the WebSocket handshake for `url` on `stream`, and subscribes to confirmations.
+    /// Performs the TLS and WebSocket handshakes for `address` on `stream`, and subscribes to confirmations.
     pub async fn connect_to(
         stream: TcpStream,
-        url: &Url,
-        endpoint_name: &str,
+        address: &EndpointAddress,
         purpose: Purpose,
         config: &ClientConfig,
     ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
-        stream.set_nodelay(true)?;
+        let (reader, writer) = address.secure_stream(stream).await?;
         let received_bytes = Arc::new(AtomicU64::new(0));
         // The transport reports only the status code of a refusal.
         let first_bytes = Arc::new(OnceLock::new());
@@ -116,16 +115,16 @@ impl Connection {
             counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             recorder.get_or_init(|| bytes[..bytes.len().min(MAX_REFUSAL_BYTES)].to_vec());
         };
-        let stream = wrap_stream(stream);
-        let flush_handle = stream.writer().get_flush_handle();
-        let stream = InspectReader::new(stream, count_bytes);
-        let mut url = url.clone();
-        url.query_pairs_mut().extend_pairs(jonquil_api::ConnectionOptions::LIBRARY_QUERY);
+        let writer = CoalescingWriter::new(writer);
+        let flush_handle = writer.get_flush_handle();
+        let stream = InspectReader::new(tokio::io::join(reader, writer), count_bytes);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
-            .build_with_stream(url, stream)
+            .max_frame_size(MAX_RESPONSE_BYTES)
+            .set_headers(address.headers.clone())
+            .build_with_stream(address.url.clone(), stream)
             .await
             .map_err(|error| match error {
                 WsHandshakeError::Rejected { status_code: 429 } => {
@@ -147,7 +146,7 @@ impl Connection {
             client,
             purpose,
             request_timeout,
-            endpoint_name: endpoint_name.to_owned(),
+            endpoint_name: address.name.clone(),
             next_sequence: 0.into(),
             received_bytes,
             is_replaced: false.into(),

@@ -10,13 +10,12 @@ use jonquil_api::locks::Mutex;
 use jonquil_api::{ConfirmationBatch, RpcError};
 use jonquil_dial::HostDialer;
 use jonquil_types::Backoff;
-use jsonrpsee::client_transport::ws::Url;
 use jsonrpsee::core::client::Subscription;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ClientError;
 use crate::connection::{ConnectError, Connection, GatewayError, Purpose};
 use crate::endpoint::Endpoint;
+use crate::{ClientError, EndpointAddress};
 
 /// The pause before a handshake is repeated.
 const HANDSHAKE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(800));
@@ -26,8 +25,7 @@ const SLOW_HANDSHAKE_DELAY: Duration = Duration::from_millis(250);
 pub(crate) type Confirmations = Subscription<ConfirmationBatch>;
 
 pub(crate) struct Connector {
-    name: String,
-    url: Url,
+    address: EndpointAddress,
     dialer: HostDialer,
     /// The slots are indexed by `Purpose`.
     slots: [Slot; 2],
@@ -42,26 +40,14 @@ struct Slot {
     last_failure: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
 }
 
-fn parse_url(text: &str) -> Result<Url, String> {
-    let address = match text.split_once("://") {
-        None => text,
-        Some((scheme, address)) if ["ws", "http"].contains(&&*scheme.to_ascii_lowercase()) => address,
-        Some((scheme, _)) => return Err(format!("expected the scheme ws or http, found {scheme}")),
-    };
-    Url::parse(&format!("ws://{address}")).map_err(|error| error.to_string())
-}
-
 impl Connector {
-    pub fn new(name: &str) -> Result<Self, ClientError> {
-        let url = parse_url(name)
-            .map_err(|reason| ClientError::InvalidEndpoint { endpoint: name.to_owned(), reason })?;
-        let port = url.port_or_known_default().unwrap_or_default();
-        let dialer = HostDialer::new(format!("{}:{port}", url.host_str().unwrap_or_default()));
-        Ok(Self { name: name.to_owned(), url, dialer, slots: Default::default(), closed_count: 0.into() })
+    pub fn new(address: EndpointAddress) -> Self {
+        let dialer = HostDialer::new(address.authority.clone());
+        Self { address, dialer, slots: Default::default(), closed_count: 0.into() }
     }
 
     pub fn get_name(&self) -> &str {
-        &self.name
+        &self.address.name
     }
 
     pub fn get_closed_count(&self) -> u64 {
@@ -144,10 +130,13 @@ impl Connector {
     ) -> Result<(Arc<Connection>, Confirmations), ClientError> {
         self.dial_with_retries(purpose, endpoint).await.map_err(|reason| {
             match reason.downcast::<RpcError>() {
-                Ok(error) => ClientError::ConnectionRefused { endpoint: self.name.clone(), error: *error },
-                Err(reason) => {
-                    ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() }
+                Ok(error) => {
+                    ClientError::ConnectionRefused { endpoint: self.address.name.clone(), error: *error }
                 }
+                Err(reason) => ClientError::Unreachable {
+                    endpoint: self.address.name.clone(),
+                    reason: reason.to_string(),
+                },
             }
         })
     }
@@ -193,7 +182,7 @@ impl Connector {
         let handshake = |stream| async {
             timeout(
                 connect_timeout,
-                Connection::connect_to(stream, &self.url, &self.name, purpose, &endpoint.context.config),
+                Connection::connect_to(stream, &self.address, purpose, &endpoint.context.config),
             )
             .await
             .unwrap_or_else(|_| Err(format!("no handshake within {:?}", connect_timeout).into()))

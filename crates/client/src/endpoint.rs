@@ -26,7 +26,7 @@ use crate::connector::{Confirmations, Connector};
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, LINGER_FACTOR, Reply};
 use crate::verification::HeaderMap;
-use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
+use crate::{ClientError, EndpointAddress, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
@@ -61,17 +61,17 @@ fn is_omitted_confirmation(result: &SubmissionResult) -> bool {
 }
 
 impl EndpointState {
-    pub fn new(name: &str) -> Result<Self, ClientError> {
+    pub fn new(address: EndpointAddress) -> Self {
         let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
-        Ok(Self {
-            connector: Connector::new(name)?,
+        Self {
+            connector: Connector::new(address),
             backend_search: BackendSearch::new(),
             failed_at: locks::Mutex::default(),
             watch_lock: Arc::default(),
             pauses: MethodPauses::default(),
             read_permits,
             linking_lock: Mutex::default(),
-        })
+        }
     }
 }
 

@@ -10,6 +10,9 @@ use crate::VerificationError;
 pub enum ClientError {
     #[error("invalid endpoint {endpoint:?}: {reason}")]
     InvalidEndpoint { endpoint: String, reason: String },
+    /// `name` is a field of `ClientConfig`.
+    #[error("invalid {name}: {reason}")]
+    InvalidOption { name: &'static str, reason: String },
     #[error("at least one endpoint is required")]
     NoEndpoints,
     /// The request was not sent.

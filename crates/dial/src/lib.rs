@@ -4,6 +4,7 @@
 mod sockets;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -17,6 +18,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 pub use crate::sockets::{CongestionControl, bind_listener, bind_socket, select_congestion_control};
+
+pub use self::tls::{ReadHalf, TlsClient, WriteHalf, split_stream};
 
 /// How long an attempt or a repeated lookup runs alone before the next address is tried.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);

@@ -2,15 +2,17 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU64};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use jonquil_dial::TlsClient;
 use jonquil_types::check_peer_address;
 use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
 
 /// Each upstream costs a connection, and an attempt for a refused transaction.
 const MAX_UPSTREAM_COUNT: usize = 8;
+pub(crate) const TLS_PREFIX: &str = "tls://";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,8 +31,11 @@ pub struct FeedConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FollowerConfig {
-    /// `host:port` of the feeds of validators or followers, in order of preference.
+    /// `host:port` or `tls://host:port` of the feeds of validators or followers, in order of preference.
     pub upstreams: Vec<String>,
+    /// PEM certificates of the authorities for `tls://`, instead of those of the system. A relative path starts at the
+    /// home directory.
+    pub ca_file: Option<PathBuf>,
     /// Executes every block from genesis instead of restoring a snapshot, so that all receipts can be served.
     /// Off by default, because catching up then takes time in proportion to the chain's length; set it on
     /// nodes that serve the whole history. See `journal/followers.md`.
@@ -54,6 +59,13 @@ impl Default for FeedConfig {
 }
 
 impl FollowerConfig {
+    /// Returns `None` if no upstream has TLS.
+    pub fn build_tls_client(&self, home_directory: &Path) -> Result<Option<TlsClient>> {
+        let ca_file = self.ca_file.as_ref().map(|path| home_directory.join(path));
+        let has_tls = self.upstreams.iter().any(|address| address.starts_with(TLS_PREFIX));
+        has_tls.then(|| TlsClient::new(ca_file.as_deref())).transpose().context("follower.ca_file")
+    }
+
     pub fn check_values(&self, storage: &StorageConfig) -> Result<()> {
         let count = self.upstreams.len();
         ensure!(
@@ -61,7 +73,8 @@ impl FollowerConfig {
             "follower.upstreams: expected 1 to {MAX_UPSTREAM_COUNT} addresses, found {count}"
         );
         for address in &self.upstreams {
-            check_peer_address(address).map_err(|error| anyhow!("follower.upstreams: {error}"))?;
+            check_peer_address(address.strip_prefix(TLS_PREFIX).unwrap_or(address))
+                .map_err(|error| anyhow!("follower.upstreams: {error}"))?;
         }
         ensure!(
             !self.archive || storage.retained_blocks.is_none(),

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
+use jonquil_dial::{ReadHalf, WriteHalf, split_stream};
 use jonquil_engine::{SyncRequest, SyncResponse};
 use jonquil_mempool::ClientId;
 use jonquil_rpc::Admission;
@@ -14,7 +15,6 @@ use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Block, Certificate, ChainId, NodePhase, PredecessorId, Transaction, encode_value};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
@@ -87,10 +87,10 @@ pub(crate) fn is_page_request(request: &SyncRequest) -> bool {
     matches!(request, SyncRequest::Page { .. } | SyncRequest::BlockPage { .. })
 }
 
-pub struct FrameReader<Stream = OwnedReadHalf>(FramedRead<Stream, LengthDelimitedCodec>);
+pub struct FrameReader<Stream = ReadHalf>(FramedRead<Stream, LengthDelimitedCodec>);
 
 /// It has no buffer, so that all connections share one copy of a block.
-pub struct FrameWriter<Stream = OwnedWriteHalf>(Stream);
+pub struct FrameWriter<Stream = WriteHalf>(Stream);
 
 /// Exchanges `Hello` frames. The reader refuses frames above `max_read_bytes`.
 pub async fn open_connection(
@@ -98,11 +98,22 @@ pub async fn open_connection(
     chain_id: ChainId,
     max_read_bytes: usize,
 ) -> Result<(FrameReader, FrameWriter)> {
-    stream.set_nodelay(true)?;
+    configure_socket(&stream)?;
+    exchange_greetings(split_stream(stream), chain_id, max_read_bytes).await
+}
+
+pub(crate) fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
     // A writer otherwise sees no progress until a third of the socket's buffer is free. Sandboxed kernels lack the option.
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * MIN_PROGRESS_BYTES as u32);
-    let (read_half, write_half) = stream.into_split();
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(2 * MIN_PROGRESS_BYTES as u32);
+    stream.set_nodelay(true)
+}
+
+pub(crate) async fn exchange_greetings(
+    (read_half, write_half): (ReadHalf, WriteHalf),
+    chain_id: ChainId,
+    max_read_bytes: usize,
+) -> Result<(FrameReader, FrameWriter)> {
     let codec = LengthDelimitedCodec::builder().max_frame_length(max_read_bytes).new_codec();
     let mut reader = FrameReader(FramedRead::new(read_half, codec));
     let mut writer = FrameWriter(write_half);
@@ -162,7 +173,11 @@ impl<Stream: AsyncWrite + Unpin> FrameWriter<Stream> {
         let mut unsent = prefix.chain(frame);
         loop {
             let initial_bytes = unsent.remaining();
-            if let Ok(result) = timeout(PROGRESS_TIMEOUT, self.0.write_all_buf(&mut unsent)).await {
+            let write = async {
+                self.0.write_all_buf(&mut unsent).await?;
+                self.0.flush().await
+            };
+            if let Ok(result) = timeout(PROGRESS_TIMEOUT, write).await {
                 return Ok(result?);
             }
             anyhow::ensure!(

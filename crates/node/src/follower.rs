@@ -52,6 +52,7 @@ impl Node {
         let (handle, verifier) = (base.follower_feed.runtime.handle().clone(), base.verifier.clone());
         let (upstreams, upstream_events) = Upstreams::start_sessions(
             &config.upstreams,
+            config.build_tls_client(&home.directory)?,
             trusted,
             verifier.clone(),
             home.genesis.block_interval,

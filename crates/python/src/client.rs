@@ -70,6 +70,8 @@ fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
             "max_send_count" => config.max_send_count = get_count()?,
             "max_refusal_count" => config.max_refusal_count = get_count()?,
             "max_read_attempt_count" => config.max_read_attempt_count = get_count()?,
+            "ca_file" => config.ca_file = value.extract()?,
+            "authorization" => config.authorization = value.extract()?,
             "trusted_checkpoint" => {
                 let path: Option<PathBuf> = value.extract()?;
                 config.trusted_checkpoint = path.as_deref().map(read_checkpoint).transpose()?;

@@ -41,6 +41,7 @@ impl ToPython for ClientError {
         let message = self.to_string();
         let (class_name, endpoint) = match self {
             Self::InvalidEndpoint { .. }
+            | Self::InvalidOption { .. }
             | Self::NoEndpoints
             | Self::ForeignCheckpoint
             | Self::UnknownMarket { .. } => {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
+use jonquil_client::ClientConfig;
 use jonquil_types::Timestamp;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,24 @@ use crate::{Allocations, Surge, SurgeKind};
 const MIN_VALIDITY_WINDOW: Duration = Duration::from_secs(10);
 /// The multiple of both rates during `--crash`.
 const CRASH_RATE_FACTOR: u32 = 5;
+
+// Not a doc comment, which would replace the description of a command.
+#[derive(Clone, Debug, Default, Args)]
+pub struct TlsOptions {
+    /// PEM certificates of the authorities for https and wss endpoints [default: those of the system]
+    #[arg(long, value_name = "FILE", env = "JONQUIL_CA_FILE")]
+    pub ca_file: Option<PathBuf>,
+    /// Authorization header for https and wss endpoints, such as "Bearer TOKEN"
+    #[arg(long, value_name = "VALUE", env = "JONQUIL_AUTHORIZATION", hide_env_values = true)]
+    pub authorization: Option<String>,
+}
+
+impl TlsOptions {
+    pub fn build_config(&self) -> ClientConfig {
+        let Self { ca_file, authorization } = self.clone();
+        ClientConfig { ca_file, authorization, ..ClientConfig::default() }
+    }
+}
 
 /// The options of a load run, which `load` and `localnet` share.
 #[derive(Clone, Debug, Args)]
@@ -148,6 +167,9 @@ pub struct LoadOptions {
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
+    /// Set from [`LoadArguments::tls`]. A local network has no TLS.
+    #[arg(skip)]
+    pub client_config: ClientConfig,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -159,6 +181,8 @@ pub struct LoadArguments {
     #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
     #[arg(env = "JONQUIL_ENDPOINTS", required_unless_present = "merge")]
     pub endpoints: Vec<String>,
+    #[command(flatten)]
+    pub tls: TlsOptions,
     /// Send nothing; merge these reports of the shards of one run
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["duration", "trace", "history"])]
     pub merge: Vec<PathBuf>,
@@ -178,6 +202,8 @@ pub struct CheckArguments {
     #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
     #[arg(env = "JONQUIL_ENDPOINTS", required_unless_present = "homes")]
     pub endpoints: Vec<String>,
+    #[command(flatten)]
+    pub tls: TlsOptions,
     /// Home directories of stopped nodes; these also allow a replay from genesis
     #[arg(long = "home", value_name = "DIR", num_args = 1..)]
     pub homes: Vec<PathBuf>,

@@ -14,7 +14,7 @@ pub mod trace;
 mod violation;
 
 pub use allocations::{Allocations, FILLER_ACCOUNTS};
-pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard};
+pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard, TlsOptions};
 pub use check::{CheckReport, check_records, run_check};
 pub use driver::{
     Request, RequestContent, Schedule, ScheduledRecord, Signer, build_failover_order, list_regions, run_load,

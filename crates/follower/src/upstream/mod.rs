@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Error;
+use jonquil_dial::TlsClient;
 use jonquil_engine::{FollowerEvent, SyncRequest, SyncResponse, Verifier, compute_max_active_lag};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
@@ -95,6 +96,7 @@ impl Upstreams {
     /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns their events.
     pub fn start_sessions(
         addresses: &[String],
+        tls_client: Option<TlsClient>,
         trusted: Committee,
         verifier: Arc<Verifier>,
         genesis_interval: Duration,
@@ -115,7 +117,9 @@ impl Upstreams {
             invalid_message_count: 0.into(),
             suspension_count: 0.into(),
         });
-        (0..addresses.len()).for_each(|index| drop(runtime.spawn(upstreams.clone().maintain_session(index))));
+        (0..addresses.len()).for_each(|index| {
+            drop(runtime.spawn(upstreams.clone().maintain_session(index, tls_client.clone())))
+        });
         (upstreams, receiver)
     }
 

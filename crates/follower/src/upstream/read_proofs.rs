@@ -80,7 +80,7 @@ mod tests {
     fn build_upstreams() -> Arc<Upstreams> {
         let (verifier, runtime) =
             (Arc::new(Verifier::new(build_committee())), tokio::runtime::Handle::current());
-        Upstreams::start_sessions(&[], build_committee(), verifier, Duration::ZERO, &runtime).0
+        Upstreams::start_sessions(&[], None, build_committee(), verifier, Duration::ZERO, &runtime).0
     }
 
     /// Returns `None` while the session waits for the height of `proof`.

@@ -107,6 +107,7 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (upstreams, _) = Upstreams::start_sessions(
             &addresses,
+            None,
             committee,
             verifier,
             genesis.block_interval,

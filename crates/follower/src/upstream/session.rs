@@ -6,22 +6,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use jonquil_dial::HostDialer;
+use jonquil_dial::{HostDialer, TlsClient, split_stream};
 use jonquil_engine::{Event, FollowerEvent, Message, SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::ValidatorIndex;
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_MESSAGE_BYTES};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::pushes::{Push, PushQueue};
 use super::read_proofs::{MAX_QUEUED_PROOFS, queue_read_proof};
 use super::routes::RouteSet;
 use super::{Command, UpstreamState, Upstreams};
 use crate::ReadProof;
+use crate::config::TLS_PREFIX;
 use crate::wire::{
-    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, is_page_request, open_connection,
+    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, configure_socket, exchange_greetings,
+    is_page_request,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,12 +60,15 @@ impl std::fmt::Display for Rejection {
 }
 
 impl Upstreams {
-    pub(super) async fn maintain_session(self: Arc<Self>, index: usize) {
+    pub(super) async fn maintain_session(self: Arc<Self>, index: usize, tls_client: Option<TlsClient>) {
         let member = &self.members[index];
-        let dialer = HostDialer::new(member.address.clone());
+        let tls_address = member.address.strip_prefix(TLS_PREFIX);
+        let tls_client =
+            tls_address.map(|_| tls_client.expect("an address with TLS_PREFIX needs tls_client"));
+        let dialer = HostDialer::new(tls_address.unwrap_or(&member.address).to_owned());
         let mut last_message = String::new();
         loop {
-            let Err(error) = self.run_session(index, &dialer).await else { return };
+            let Err(error) = self.run_session(index, &dialer, tls_client.as_ref()).await else { return };
             let was_connected = {
                 let mut state = member.state.lock();
                 let disconnected =
@@ -91,9 +97,24 @@ impl Upstreams {
     }
 
     /// Returns `Ok` once the node has stopped.
-    async fn run_session(&self, index: usize, dialer: &HostDialer) -> Result<()> {
+    async fn run_session(
+        &self,
+        index: usize,
+        dialer: &HostDialer,
+        tls_client: Option<&TlsClient>,
+    ) -> Result<()> {
         let member = &self.members[index];
-        let handshake = |stream| open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES);
+        let (host, _) = dialer.get_address().rsplit_once(':').unwrap_or_default();
+        let handshake = |stream: TcpStream| async move {
+            configure_socket(&stream)?;
+            let halves = match tls_client {
+                Some(client) => timeout(CONNECT_TIMEOUT, client.secure_stream(host, stream))
+                    .await
+                    .with_context(|| format!("no TLS handshake within {CONNECT_TIMEOUT:?}"))??,
+                None => split_stream(stream),
+            };
+            exchange_greetings(halves, self.trusted.chain_id, MAX_MESSAGE_BYTES).await
+        };
         let (reader, writer) = dialer.dial_host(CONNECT_TIMEOUT, handshake).await?;
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let pushes = PushQueue::default();

@@ -13,8 +13,14 @@ impl Upstreams {
         let verifier = Arc::new(Verifier::new(committee.clone()));
         let runtime =
             tokio::runtime::Builder::new_current_thread().build().expect("the runtime needs no resource");
-        let (upstreams, _) =
-            Self::start_sessions(&addresses, committee, verifier, genesis.block_interval, runtime.handle());
+        let (upstreams, _) = Self::start_sessions(
+            &addresses,
+            None,
+            committee,
+            verifier,
+            genesis.block_interval,
+            runtime.handle(),
+        );
         runtime.shutdown_background();
         upstreams
     }

@@ -96,7 +96,7 @@ mod tests {
         let change = ValidatorChange::new(&old, Vec::new(), vec![build_added_validator(0, 4, "a:1".into())]);
         let (verifier, runtime) = (Arc::new(Verifier::new(old.clone())), tokio::runtime::Handle::current());
         let (upstreams, _pushes) =
-            Upstreams::start_sessions(&[], old.clone(), verifier, Duration::ZERO, &runtime);
+            Upstreams::start_sessions(&[], None, old.clone(), verifier, Duration::ZERO, &runtime);
         let is_valid_block = |height, change| {
             let certified = certify_empty_block(0, &old, Height(height), change);
             upstreams.check_message(0, Message::SyncResponse(SyncResponse::Block(certified))).is_some()

@@ -311,7 +311,7 @@ fn two_resends_reveal_that_the_first_transaction_of_a_session_cannot_pay() {
     let (signer, ids) = (transactions[0].get_signer(), [0, 1].map(|index| transactions[index].get_id()));
     fixture.balances.insert(signer, 2 * FEE);
     assert_eq!(fixture.submit_call(transactions.clone()), [ACCEPTED; 2]);
-    for (balance, expected) in [(2 * FEE, [false; 2]), (0, [false; 2]), (0, [true, false])] {
+    for (balance, expected) in [(2 * FEE, [false; 2]), (0, [false; 2]), (0, [true; 2])] {
         fixture.balances.insert(signer, balance);
         assert_eq!(ids.map(|id| fixture.pool.mempool.review_resent_fee(&id)), expected);
         fixture.run_audits_until(fixture.pool.time_ms + 100);

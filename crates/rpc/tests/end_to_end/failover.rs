@@ -110,7 +110,7 @@ fn invalid_endpoints_are_named() {
     let genesis = &Chain::new(4).genesis;
     let build = |endpoints: &[String]| Client::new(genesis, endpoints, ClientConfig::default()).err();
     assert_eq!(build(&[]), Some(ClientError::NoEndpoints));
-    for text in ["", "https://127.0.0.1:1", "127.0.0.1:port"] {
+    for text in ["", "ftp://127.0.0.1:1", "127.0.0.1:port"] {
         assert!(matches!(build(&[text.into()]), Some(ClientError::InvalidEndpoint { .. })), "{text}");
     }
 }

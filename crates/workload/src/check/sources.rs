@@ -28,7 +28,7 @@ pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
     let genesis = Genesis::read_file(&genesis_path)?;
     let mut records = Records::new(genesis.to_committee());
     read_changes(&arguments.homes, &genesis, &mut records)?;
-    let config = ClientConfig { request_timeout: REQUEST_TIMEOUT, ..ClientConfig::default() };
+    let config = ClientConfig { request_timeout: REQUEST_TIMEOUT, ..arguments.tls.build_config() };
     let client = (!arguments.endpoints.is_empty())
         .then(|| Client::new(&genesis, &arguments.endpoints, config))
         .transpose()?;

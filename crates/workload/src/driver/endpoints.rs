@@ -72,9 +72,10 @@ impl Endpoints {
     pub async fn discover_nodes(
         genesis: &Genesis,
         addresses: &[String],
+        config: &ClientConfig,
         warnings: &mut Vec<String>,
     ) -> Result<Self> {
-        let client = Client::new(genesis, addresses, ClientConfig::default())?;
+        let client = Client::new(genesis, addresses, config.clone())?;
         let nodes = Self::from_orders(|| Ok(client.clone()), addresses.len(), Vec::new())?.nodes;
         let answers = join_all(nodes.iter().map(wait_until_active)).await;
         if let Some(Err(error)) = answers.first().filter(|_| answers.iter().all(Result::is_err)) {
@@ -144,8 +145,13 @@ impl Endpoints {
 
     /// Returns a copy that opens its own connections. So does each region, which would otherwise get its certificates
     /// from another region without the delay between them.
-    pub fn create_copy(&self, genesis: &Genesis, addresses: &[String]) -> Result<Self> {
-        let create_client = || Client::new(genesis, addresses, ClientConfig::default());
+    pub fn create_copy(
+        &self,
+        genesis: &Genesis,
+        addresses: &[String],
+        config: &ClientConfig,
+    ) -> Result<Self> {
+        let create_client = || Client::new(genesis, addresses, config.clone());
         Self::from_orders(create_client, addresses.len(), self.orders.clone())?
             .with_submission_node(self.submission_node)
     }

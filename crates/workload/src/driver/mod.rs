@@ -89,7 +89,9 @@ impl RunClock {
 pub async fn run_load_command(arguments: &LoadArguments) -> Result<Report> {
     if arguments.merge.is_empty() {
         let genesis = Genesis::read_file(arguments.genesis.as_ref().context("--genesis is required")?)?;
-        return run_load(&arguments.options, &genesis, &arguments.endpoints).await;
+        let options =
+            LoadOptions { client_config: arguments.tls.build_config(), ..arguments.options.clone() };
+        return run_load(&options, &genesis, &arguments.endpoints).await;
     }
     let report = Report::merge_files(&arguments.merge)?;
     report.write_files(&arguments.options)?;
@@ -134,13 +136,13 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
         options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
     let mut warnings = Vec::new();
     let endpoints = Arc::new(
-        Endpoints::discover_nodes(genesis, addresses, &mut warnings)
+        Endpoints::discover_nodes(genesis, addresses, &options.client_config, &mut warnings)
             .await?
             .with_submission_node(options.submit_to)?,
     );
     check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
     if options.flood_rate.is_some() {
-        check_flood_source(options.flood_source, addresses).await?;
+        check_flood_source(options, addresses).await?;
     }
 
     let mut signer = Signer::new(
@@ -165,7 +167,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let unresolved_counts = schedule.session_tails.unresolved_counts.clone();
     let batches = schedule.start_signing(&signer, signatures, clock)?;
     let (dispatch, events, stop_signal) = Dispatch::new(account_count, clock, signer, unresolved_counts);
-    let create_dispatcher = || Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses)?));
+    let create_dispatcher = || {
+        Ok(dispatch.create_dispatcher(endpoints.create_copy(genesis, addresses, &options.client_config)?))
+    };
     let start_senders = || DirectSenders::start_senders(create_dispatcher()?, addresses, options);
     let direct_senders = options.presign.then(start_senders).transpose()?;
     let dispatchers = (0..(2 * count_cores()).min(MAX_CLIENT_THREADS)).map(|_| create_dispatcher());

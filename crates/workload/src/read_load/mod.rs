@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use jonquil_client::{Client, ClientConfig, ClientError, Stream};
+use jonquil_client::{Client, ClientError, Stream};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Address, Genesis, Height, Timestamp};
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub struct ReadLoadArguments {
     #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
     #[arg(env = "JONQUIL_ENDPOINTS", required = true)]
     endpoints: Vec<String>,
+    #[command(flatten)]
+    tls: crate::TlsOptions,
     /// WebSocket connections. The streams and the reads are spread over them
     #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     connections: u32,
@@ -152,7 +154,7 @@ async fn open_connections(
         let client = Client::new(
             genesis,
             &arguments.endpoints[endpoint_index..=endpoint_index],
-            ClientConfig::default(),
+            arguments.tls.build_config(),
         )?;
         client.get_status().await.map(|_| User { client, endpoint_index })
     };
@@ -273,7 +275,7 @@ fn choose_subjects(arguments: &ReadLoadArguments, genesis: &Genesis) -> Result<(
 pub async fn run_read_load(arguments: &ReadLoadArguments) -> Result<ReadLoadReport> {
     let genesis = Genesis::read_file(&arguments.genesis)?;
     let (subjects, addresses) = choose_subjects(arguments, &genesis)?;
-    let monitor = Client::new(&genesis, &arguments.endpoints, ClientConfig::default())?;
+    let monitor = Client::new(&genesis, &arguments.endpoints, arguments.tls.build_config())?;
     let nodes: Vec<_> =
         (0..arguments.endpoints.len()).map(|index| monitor.with_endpoint_order(&[index])).collect();
     let fetch_statuses = || join_all(nodes.iter().map(fetch_status));

@@ -84,18 +84,21 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Abandons `id`, whose window has ended, with the successors that would expire before a block could include its skip.
+    /// Abandons `id`, whose window has ended, with the overdue successors that would expire before a block has its skip.
     /// In a busy session each of them would otherwise block the next one until that expires too, without end.
     pub(super) fn end_window(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
         let entry = &self.entries[&id];
         let stream = &self.streams[&entry.get_stream_key()];
         let is_expiring = |id: &TransactionId| {
             let later = &self.entries[id];
-            later.get_window_end() - now < self.config.resend_timeout.min(now - later.submitted_at.monotonic)
+            let timeout = self.config.resend_timeout;
+            later.get_window_end() - now < timeout
+                && now - later.submitted_at.monotonic > timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)
         };
         let later_ids = || stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| *id);
         let blocks_session = stream.session.is_some()
             && entry.state != State::Abandoned
+            && is_expiring(&id)
             && later_ids().next_back().is_some_and(|id| !is_expiring(&id));
         for later_id in Vec::from_iter(later_ids().take_while(|id| blocks_session && is_expiring(id))) {
             self.abandon_entry(later_id, routes, now);

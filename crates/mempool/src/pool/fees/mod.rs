@@ -190,16 +190,18 @@ impl Mempool {
         }
     }
 
-    /// Takes a client's resend of the pending transaction `id`. The first of a session blocks the others, so its client
-    /// must learn before `AUDIT_AGE` that it cannot pay: it is audited, or evicted if it has failed an audit. Returns
-    /// whether it was evicted, and so needs a new admission.
+    /// Takes a client's resend of the pending transaction `id`. In a session it blocks the later ones, so its client
+    /// must learn before `AUDIT_AGE` that it cannot pay: it is audited, or evicted if it has failed an audit and has no
+    /// pending predecessor. Returns whether it was evicted, and so needs a new admission.
     pub fn review_resent_fee(&mut self, id: &TransactionId) -> bool {
         let Some(slot) = self.find_by_id(id).filter(|_| self.has_fee()) else { return false };
         let entry = &self.queues.entries[slot];
-        let is_first = entry.transaction.is_in_session()
-            && self.is_released(&entry.transaction, self.replay_set.get_committed_time());
-        let Some(fees) = self.fees.as_mut().filter(|_| is_first) else { return false };
-        let is_unpaid = entry.location == Location::Suspended;
+        let is_first = self.is_released(&entry.transaction, self.replay_set.get_committed_time())
+            || self.find_predecessor(&entry.transaction).is_none();
+        let Some(fees) = self.fees.as_mut().filter(|_| entry.transaction.is_in_session()) else {
+            return false;
+        };
+        let is_unpaid = is_first && entry.location == Location::Suspended;
         if is_unpaid {
             fees.removed_count += 1;
             self.remove_slot(slot);

@@ -79,7 +79,7 @@ impl Connection {
                     self.abandon_transactions(&error);
                 }
                 Err(reason) => {
-                    let (endpoint, reason) = (self.target.authority.clone(), format!("{reason:#}"));
+                    let (endpoint, reason) = (self.target.address.name.clone(), format!("{reason:#}"));
                     let error = ClientError::Unreachable { endpoint, reason };
                     self.refuse_submissions(submissions, &error);
                     // The calls that have waited for this attempt share its failure.
@@ -124,11 +124,11 @@ impl Connection {
     }
 
     fn build_transport_error(&self, reason: impl ToString) -> ClientError {
-        ClientError::NoResponse { endpoint: self.target.authority.clone(), reason: reason.to_string() }
+        ClientError::NoResponse { endpoint: self.target.address.name.clone(), reason: reason.to_string() }
     }
 
     fn build_verification_error(&self, error: VerificationError) -> ClientError {
-        ClientError::Verification { endpoint: self.target.authority.clone(), error }
+        ClientError::Verification { endpoint: self.target.address.name.clone(), error }
     }
 
     /// Returns the submissions of `command`, which count as offered from now on.
@@ -167,7 +167,7 @@ impl Connection {
         if self.state.pending.len() >= MAX_PENDING_TRANSACTIONS {
             return self.refuse_submissions(
                 submissions,
-                &ClientError::QueueFull { endpoint: self.target.authority.clone() },
+                &ClientError::QueueFull { endpoint: self.target.address.name.clone() },
             );
         }
         self.register_submissions(&submissions);
@@ -223,7 +223,7 @@ impl Connection {
                     }
                 }
                 SubmissionResult::Error(error) => {
-                    let endpoint = self.target.authority.clone();
+                    let endpoint = self.target.address.name.clone();
                     self.refuse_transaction(transaction, ClientError::Rpc { endpoint, error });
                 }
             }

@@ -7,7 +7,6 @@ mod connection;
 mod gaps;
 mod socket;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::thread;
 
@@ -15,6 +14,7 @@ use anyhow::{Context, Result};
 use futures_util::future::select_ok;
 use jonquil_api::coalescing::FLUSH_INTERVAL;
 use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
+use jonquil_client::EndpointAddress;
 use jonquil_types::Transaction;
 use tokio::sync::{mpsc, oneshot};
 
@@ -58,11 +58,15 @@ pub(super) struct DirectSenders {
     interval_index: u64,
 }
 
-/// Fails unless `source` can connect to one of `addresses`.
-pub(super) async fn check_flood_source(source: IpAddr, addresses: &[String]) -> Result<()> {
-    let attempts = addresses
-        .iter()
-        .map(|address| Box::pin(async move { Target::new(0, address, Some(source))?.open_socket().await }));
+/// Fails unless `options.flood_source` can connect to one of `addresses`.
+pub(super) async fn check_flood_source(options: &LoadOptions, addresses: &[String]) -> Result<()> {
+    let source = options.flood_source;
+    let attempts =
+        EndpointAddress::parse_list(addresses, &options.client_config)?.into_iter().map(|address| {
+            Box::pin(
+                async move { Target { node_index: 0, address, source: Some(source) }.open_socket().await },
+            )
+        });
     select_ok(attempts)
         .await
         .map(drop)
@@ -93,11 +97,13 @@ impl DirectSenders {
     ) -> Result<Self> {
         let (dispatcher, connection_count) = (Arc::new(dispatcher), usize::from(options.connections.get()));
         let (mut buffers, mut connections) = (Vec::new(), Vec::new());
-        for (node_index, address) in addresses.iter().enumerate() {
+        for (node_index, address) in
+            EndpointAddress::parse_list(addresses, &options.client_config)?.iter().enumerate()
+        {
             let sources = [None, Some(options.flood_source)];
             for source in sources.into_iter().flat_map(|source| std::iter::repeat_n(source, connection_count))
             {
-                let target = Target::new(node_index, address, source)?;
+                let target = Target { node_index, address: address.clone(), source };
                 let (commands, queue) = mpsc::channel(MAX_QUEUED_CALLS);
                 connections.push(Connection::new(target, dispatcher.clone()).serve_commands(queue));
                 buffers.push(CallBuffer { submissions: Vec::new(), byte_count: 0, commands });

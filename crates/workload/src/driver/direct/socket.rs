@@ -6,28 +6,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{SinkExt, StreamExt};
 use jonquil_api::limits::MAX_RESPONSE_BYTES;
-use jonquil_api::{ConfirmationBatch, ConnectionOptions, RpcError, SubmissionResult, methods};
+use jonquil_api::{ConfirmationBatch, RpcError, SubmissionResult, methods};
+use jonquil_client::EndpointAddress;
+use jonquil_dial::{ReadHalf, WriteHalf};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::http::Uri;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
-/// Covers both handshakes and the subscription.
+/// Covers all handshakes and the subscription.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const DEFAULT_PORT: u16 = 80;
 
-pub(super) type Socket = WebSocketStream<TcpStream>;
+pub(super) type Socket = WebSocketStream<tokio::io::Join<ReadHalf, WriteHalf>>;
 
 #[derive(Clone)]
 pub(super) struct Target {
     pub node_index: usize,
-    /// `host:port`.
-    pub authority: String,
-    path: String,
+    pub address: EndpointAddress,
     /// The local address. A node tells its clients apart by it.
-    source: Option<IpAddr>,
+    pub source: Option<IpAddr>,
 }
 
 /// The response to a `sendTransactions` call, or a notification.
@@ -58,19 +57,10 @@ pub(super) fn encode_call(id: u64, method: &str, params: impl Serialize) -> Mess
 }
 
 impl Target {
-    pub fn new(node_index: usize, endpoint: &str, source: Option<IpAddr>) -> Result<Self> {
-        let parse_endpoint = || {
-            let uri: Uri = endpoint.trim().parse().ok()?;
-            let authority = format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(DEFAULT_PORT));
-            Some(Self { node_index, authority, path: uri.path().trim_start_matches('/').into(), source })
-        };
-        parse_endpoint().with_context(|| format!("endpoint {endpoint:?} is neither host:port nor a URL"))
-    }
-
     async fn open_stream(&self) -> Result<TcpStream> {
-        let Some(source) = self.source else { return Ok(TcpStream::connect(&self.authority).await?) };
+        let Some(source) = self.source else { return Ok(TcpStream::connect(&self.address.authority).await?) };
         let address =
-            lookup_host(&self.authority).await?.find(|address| address.is_ipv4() == source.is_ipv4());
+            lookup_host(&self.address.authority).await?.find(|address| address.is_ipv4() == source.is_ipv4());
         let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.bind(SocketAddr::new(source, 0))?;
         Ok(socket
@@ -81,14 +71,13 @@ impl Target {
     /// Returns a socket that is subscribed to confirmations.
     pub async fn open_socket(&self) -> Result<Socket> {
         let handshake = async {
-            let stream = self.open_stream().await?;
-            stream.set_nodelay(true)?;
-            let query =
-                ConnectionOptions::LIBRARY_QUERY.map(|(name, value)| format!("{name}={value}")).join("&");
+            let (reader, writer) = self.address.secure_stream(self.open_stream().await?).await?;
             let max_size = Some(MAX_RESPONSE_BYTES as usize);
             let config = WebSocketConfig::default().max_message_size(max_size).max_frame_size(max_size);
-            let url = format!("ws://{}/{}?{query}", self.authority, self.path);
-            let (mut socket, _) = client_async_with_config(url, stream, Some(config)).await?;
+            let mut request = self.address.url.as_str().into_client_request()?;
+            request.headers_mut().extend(self.address.headers.clone());
+            let (mut socket, _) =
+                client_async_with_config(request, tokio::io::join(reader, writer), Some(config)).await?;
             socket.send(encode_call(0, methods::CONFIRMATIONS.subscribe, [(); 0])).await?;
             let response = socket.next().await.context("the node closed the connection")??;
             let response: serde_json::Value = serde_json::from_slice(&response.into_data())?;
