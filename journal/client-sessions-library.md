@@ -92,7 +92,19 @@ A skipped replacement stores no alias, so a cancel of its new ID was confirmed w
 | A skip with a payload | It ties with the unpaid renaming in every pool that still holds that |
 | A *leading cancel* in the microsecond before the skipped position, or before the caller's cancel if that is signed later | Chosen. The chain orders it, and it is sent like any predecessor that another client submitted. Default windows are now at least 2 µs apart |
 
+## A session that never recovered
+
+After a delay of 5 to 10 s, a load with 10 s windows lost 44 to 86% of all transactions, although the pools were empty. By a reading of the router, the expiry of a session's
+first transaction sends a skip for the second, which in a busy session expires before the next block, and so on. The skip now also passes successors that are 2 s old and have
+under 1 s left. A router test shows both behaviours; that load has not been repeated. Two eager versions (any age, and an age of 1 s) passed valid short-lived transactions in the random tests.
+
 ## Open
 
+- **Workers.** Payments that are signed in a row are either ordered by the chain or independent, and the signature is made before the library can know who will submit them. Signing them as
+  version 1 would reopen the reordering bugs for every batch of payments; signing at the first use would need a guard against two forms of one payment after a `fork`, and cannot tell storing
+  bytes from exporting them. Foreign bytes now wait for their predecessor throughout their window instead of 2 s. With a lifetime of 100 s, all 200 payments of four workers confirm, but in series.
+- **A cancel behind a removal.** It passes an unpaid removal after 400 ms, now also behind a pending payment. Passing every refused one dropped valid cancels in the random tests (seeds 15 and 45),
+  which leaves their orders open. So it still waits for a removal that nodes refuse for capacity, or whose order is pending.
+- **CPU time.** In a profile of `AsyncClient` on a busy machine, the interpreter has 33% (a quarter of it garbage collection), the library with signing 36%, the kernel 19% and `libc` 9%. Nothing has been changed.
 - A pool checks only the first transaction of a session, so unpaid ones are found one after another. A cancel behind 12 takes 2 s (`unpaid-run-delays-cancel`), and in random
   pipelines through a follower up to 7.5 s. A node that reports every unpaid transaction of a session at once would remove that.

@@ -569,11 +569,11 @@ fn busy_session_skips_to_a_transaction_that_can_still_commit_when_its_first_one_
 #[test]
 fn accepted_cancel_passes_a_run_of_unpaid_predecessors_after_two_resends() {
     let mut fixture = Fixture::new(&[0]);
-    for operation in [PAYMENT, PAYMENT, PAYMENT, PAYMENT, CANCEL] {
+    for operation in [PAYMENT, CANCEL, CANCEL, CANCEL, CANCEL] {
         fixture.submit_operation(operation);
         fixture.accept_call();
     }
-    assert_eq!(fixture.advance_time(390), "0 1 2 3");
+    assert_eq!(fixture.advance_time(380), "0 1 2 3");
     assert_eq!(
         fixture.answer_call(&[const { Reply::Pending { was_pending: true } }; 4])
             + &fixture.advance_time(100),

@@ -175,8 +175,8 @@ impl<C> Streams<C> {
             && self.get_session(entry).is_some_and(|it| !it.has_pending_predecessor(entry.get_valid_from()))
     }
 
-    /// Resends the transactions that the accepted, overdue removal `id` waits for. If they have become unpaid, only the refusal
-    /// of a resend says so.
+    /// Resends the transactions that the accepted, overdue removal `id` and any later one wait for.
+    /// If they have become unpaid, only the refusal of a resend says so.
     fn check_fees(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
         let removal = &self.entries[&id];
         let is_waiting = |session: &&Session| removal.transaction.get_after() > Some(session.get_floor());
@@ -195,7 +195,10 @@ impl<C> Streams<C> {
         if due_at > now {
             return self.timers.set_timer(id, due_at);
         }
-        let entries = std::iter::once(first).chain(self.iter_predecessors(removal).skip(1));
+        let last_removal =
+            self.streams[&key].ids.values().map(|id| &self.entries[id]).rfind(|it| it.is_removal);
+        let entries =
+            std::iter::once(first).chain(self.iter_predecessors(last_removal.unwrap_or(removal)).skip(1));
         let pending = entries.take_while(|entry| entry.state == State::Pending).take(MAX_FEE_CHECK_COUNT);
         let attempts =
             Vec::from_iter(pending.map(|it| Attempt::new(it.transaction.get_id(), it.attempt_number)));
