@@ -96,7 +96,7 @@ A skipped replacement stores no alias, so a cancel of its new ID was confirmed w
 
 After a delay of 5 to 10 s, a load with 10 s windows lost 44 to 86% of all transactions, although the pools were empty. By a reading of the router, the expiry of a session's
 first transaction sends a skip for the second, which in a busy session expires before the next block, and so on. The skip now also passes successors that are 2 s old and have
-under 1 s left. A router test shows both behaviours; that load has not been repeated. Two eager versions (any age, and an age of 1 s) passed valid short-lived transactions in the random tests.
+under 1 s left. One run of that load on a busy machine, with other changes to gossip too, then lost 10%. Two eager versions (any age, and an age of 1 s) passed valid short-lived transactions in the random tests.
 
 ## Open
 
@@ -106,5 +106,6 @@ under 1 s left. A router test shows both behaviours; that load has not been repe
 - **A cancel behind a removal.** It passes an unpaid removal after 400 ms, now also behind a pending payment. Passing every refused one dropped valid cancels in the random tests (seeds 15 and 45),
   which leaves their orders open. So it still waits for a removal that nodes refuse for capacity, or whose order is pending.
 - **CPU time.** In a profile of `AsyncClient` on a busy machine, the interpreter has 33% (a quarter of it garbage collection), the library with signing 36%, the kernel 19% and `libc` 9%. Nothing has been changed.
-- A pool checks only the first transaction of a session, so unpaid ones are found one after another. A cancel behind 12 takes 2 s (`unpaid-run-delays-cancel`), and in random
-  pipelines through a follower up to 7.5 s. A node that reports every unpaid transaction of a session at once would remove that.
+- **Unpaid runs.** They were found one after another, and a cancel behind 12 took 2 s (`unpaid-run-delays-cancel`). One resend now carries all predecessors of the last removal, and the pool
+  evicts the whole run: 1.03 to 1.19 s in three runs on a busy machine, against a limit of 1 s. Checking only each removal's own predecessors gained nothing. The client still polls, from 400 ms on;
+  a notification needs an audit at each commit, and a path from the pool through RPC and the feed.

@@ -40,7 +40,7 @@ class Proxy:
 
 
 def create_certificate(path: Path, *options: str) -> None:
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split()
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
     command += ["-subj", f"/CN={path.stem}", "-out", str(path), "-keyout", f"{path}.key", *options]
     subprocess.run(command, check=True)
 

@@ -409,8 +409,11 @@ fn cancel_passes_unanswered_transactions_within_400_ms_but_no_accepted_one_or_re
         let mut replies = vec![ACCEPTANCE; 6];
         replies[2..].fill(build_refusal(PredecessorMissing));
         fixture.answer_call(&replies);
-        // A tick may add the fee check of transaction 0.
-        assert!(["6", "0 6", "6 0"].contains(&fixture.accept_call().as_str()));
+        // A tick may add the fee check of transaction 0, and of 2 once that is accepted.
+        assert!(
+            ["6", "0 6", "6 0", "0 skip(1>0) 2 6", "6 0 skip(1>0) 2"]
+                .contains(&fixture.accept_call().as_str())
+        );
         assert_eq!(fixture.list_refused(), [3, 4]);
     }
 }
