@@ -17,8 +17,6 @@ the default MTU, the longest gap was 131 ms, so the gap of 10 s was not reproduc
 **Cause.** Not isolated. Loss alone suffices for the failed rounds, probably because it shrinks TCP's congestion window until
 proposals miss their timeout.
 
-**Why it stays open.** No fix was tried. One is not ruled out, and `predict` can test it; only separate machines can confirm it.
+**Fix.** [Datagrams with parity](datagram-transport.md). With real packets, no round failed in 17 runs with up to 1% loss, or 5% at one site.
 
-**Test.** `checks/known_issues/commit-gap-on-lossy-links`.
-
-**Cost.** None, since nothing was changed.
+**Test.** The tests of `crates/network/src/datagram`, and `scripts/benchmark-links reference:0.5`. The script above was deleted, because `predict` models only TCP.

@@ -68,3 +68,26 @@ Times are p50 / p99 in ms. *Late* is the share of packets that the emulator deli
 | Datagrams, fallback to BBR | The same | 367 / 573 | 0 | 1.06 | 1.25 | 4% |
 
 With datagrams, the p99 follows the machine's lateness and no longer the loss.
+
+**With two relays per group.** Every transaction was confirmed, and no round failed. The control has datagrams too. The runs of one line followed each other; *withheld* is
+the CPU time for which the machine waited for its host during them.
+
+| Topology | Control | Other runs | Late | Withheld |
+|---|---|---|---|---|
+| Reference | 412 / 651 | No loss: 342 / 498. 1%: 346 / 512 | 7-21% | 106 s |
+| Reference | 367 / 586 | 0.1%: 344 / 532. 1% in bursts: 377 / 598 | 7-13% | 104 s |
+| Uneven | 326 / 504 | No loss: 317 / 485. 1%: 326 / 475 | 5-6% | 57 s |
+| Uneven | 338 / 502 | 0.1%: 336 / 532. 1% in bursts: 342 / 553 | 8-9% | 117 s |
+| Reference; uneven | 326 / 451; 303 / 446 | | 4-5% | 4 s |
+| Reference | | 5% at one site: 514 / 971. UDP blocked at five: 430 / 766. 200 Mbit/s: 428 / 688, and a CUBIC download kept 100 Mbit/s | 10-30% | 194 s |
+
+Each p99 is at most 1.10 times the control of its line, but 1.07 to 1.33 times the best control, which had the only quiet minute. The target of 1.15 is therefore
+not shown, and needs a quiet host. Bursts are the worst case: 1.5 to 1.9% of the frames were sent again over TCP, against 0.1 to 0.3% at random loss, probably because each link
+must first meet a burst, and because a burst takes both copies of an acknowledgement. The upload was 1.63 to 1.85.
+
+**Inside a region.** With datagrams, the control differs from the run without loss mainly by TCP's window inside a region. It was not faster in either adjacent pair, so the idle restart there
+is below this machine's noise. By calculation it costs two round trips of 3 ms for a relay's frame of 50 kB. Datagrams would add parity to 97% of the gossip of 100 validators, so TCP stays.
+The one run with datagrams inside regions met the panic above, and was not repeated.
+
+**CPU time.** On the uneven topology at 0.1% loss, a validator used 1.01 cores with TCP alone and one relay, and 1.05 with datagrams and two relays, in different hours. The noise is as large.
+More validators were not measured. A validator's frames between regions grow with the number of groups, and an idle link costs one probe in 10 s, which is 60 a second with 400 validators.
