@@ -48,6 +48,7 @@ pub struct Request {
     _charge: Charge,
 }
 
+#[derive(Clone)]
 struct Call {
     id: Option<Box<RawValue>>,
     /// The method and the text of its parameters.
@@ -71,7 +72,7 @@ struct Sequenced {
     sequence: u64,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 #[serde(untagged)]
 pub enum CallError {
     /// An error of the envelope, which has no `data`.
@@ -235,6 +236,27 @@ impl Call {
     }
 }
 
+/// Runs `calls` concurrently. A refusal for a predecessor or a fee may be due to an earlier call that had not finished,
+/// so those calls then run again in sequence.
+async fn run_group(
+    calls: Vec<Call>,
+    response_bytes: usize,
+    service: &Arc<Service>,
+    connection: &Arc<Connection>,
+) -> Vec<Answer> {
+    let later_calls = calls[1..].to_vec();
+    let run_call = |call: Call| call.run_method(response_bytes, service, connection);
+    let mut answers = join_all(calls.into_iter().map(run_call)).await;
+    for (answer, call) in answers[1..].iter_mut().zip(later_calls) {
+        if let Err(CallError::Method(error)) = &answer.result
+            && matches!(error.kind, ErrorKind::PredecessorMissing | ErrorKind::InvalidTransaction)
+        {
+            *answer = run_call(call).await;
+        }
+    }
+    answers
+}
+
 impl Answer {
     /// Appends the response object without its closing brace.
     fn append_to(self, response: &mut Message, separator: &str) -> Option<StreamTask> {
@@ -299,12 +321,11 @@ impl Request {
         let (mut separator, suffix) = if self.is_batch { ("[", "}]") } else { ("", "}") };
         let (mut calls, mut time_slice) = (self.calls.into_iter().peekable(), TimeSlice::new());
         while let Some(first) = calls.next() {
-            let (is_concurrent, response_bytes) = (first.is_concurrent(), response.get_size());
-            let mut group = vec![first.run_method(response_bytes, service, connection)];
-            while let Some(call) = calls.next_if(|call| is_concurrent && call.is_concurrent()) {
-                group.push(call.run_method(response_bytes, service, connection));
+            let mut group = vec![first];
+            while let Some(call) = calls.next_if(|call| group[0].is_concurrent() && call.is_concurrent()) {
+                group.push(call);
             }
-            for answer in join_all(group).await {
+            for answer in run_group(group, response.get_size(), service, connection).await {
                 streams.extend(answer.append_to(&mut response, separator));
                 separator = "},";
             }

@@ -149,3 +149,16 @@ async fn payments_of_a_batch_wait_together_and_a_half_closed_caller_gets_the_res
     }
     assert_eq!(answers[100]["result"]["transactionCount"], 100);
 }
+
+#[tokio::test]
+async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_in_order() {
+    let chain = Chain::new(1);
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+    let transfers = [1, 2, 3].map(|amount| chain.sign_transfer(amount));
+    let build_call = |transfer| json!({"jsonrpc": "2.0", "method": "sendTransaction", "params": {"transaction": encode_transaction(transfer)}});
+    let body = Value::from_iter(transfers.iter().map(build_call)).to_string();
+    let response = post_request(&node.get_endpoint(), &body, body.len()).await;
+    assert_eq!(response.matches("PredecessorMissing").count(), 3, "{response}");
+    assert_eq!(*node.backend.submitted_ids.lock(), [0, 1, 2, 1, 2].map(|index| transfers[index].get_id()));
+}
