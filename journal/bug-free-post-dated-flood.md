@@ -1,6 +1,6 @@
 # Transactions that no block includes take credit for free
 
-**Found by** a model's reading of the fee code, and reproduced in a unit test. **Open.**
+**Found by** a model's reading of the fee code, and reproduced in a unit test. The [fair queue](fair-queue.md) has ended the refusals of other clients, and the test passes. The flood is still free. The rest describes the earlier state.
 
 **Symptom.** On a chain with a fee, 200 funded signers send post-dated transactions whose windows no block can hit. Another client's payment at that node is refused with `RateLimited`.
 The flood pays nothing, and every validator verifies and stores it. A payer that moves its balance away before `valid_from` does the same, and can reuse that balance.

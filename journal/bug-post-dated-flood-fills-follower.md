@@ -6,7 +6,7 @@
 
 **Cause:** A follower keeps 256 MiB of post-dated transactions for all clients together. Current transactions have their own space.
 
-**Why it stays open:** A reserve at the follower was considered and not built. By reading, the validator's pool admits about as many bytes from its own clients, and has shares only per origin and signer.
-It would refuse what the reserve admits. The feed does not tell it the client.
+**Fix:** The follower and the validator each leave [the last part of that space](fair-queue.md) to addresses that hold little. A reserve at the follower alone would not do, because the validator's pool admits
+about as many bytes, so the feed now names the client.
 
-**Test:** `checks/known_issues/post-dated-flood-fills-follower`.
+**Tests:** `post_dated_flood_leaves_space_to_another_client`, `post_dated_flood_of_many_signers_leaves_space_to_another_client`, and `checks/reproductions/post-dated-flood-fills-follower`.

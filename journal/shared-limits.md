@@ -79,6 +79,8 @@ The shares of unverified bytes and of the pool belong to the origin's key, and s
 
 ## Resources without a share
 
+The [fair queue](fair-queue.md) has since given each of these a share. This section and the bold rows of clients describe the state before it.
+
 Each bold row has a bound, and beyond it a refusal that allows a retry. A validator's default rates are far above those bounds, because its clients
 are meant to be followers and load generators. One client of a validator can therefore get the calls of others refused there.
 
