@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
 use crate::location::build_damage_error;
+use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
 
 /// One has 1.2 MB with 100 validators. The oldest is evicted.
@@ -132,6 +133,24 @@ impl Archive {
         let decode = |bytes: Bytes| entry.decode_commit(&bytes);
         self.find_copy(&path, |location| self.read_copy(location, &path, Some(entry.range.clone()), decode))
             .map(Some)
+    }
+
+    /// Fails unless every location returns the blocks and the receipts of `heights` intact.
+    pub fn verify_copies(&self, heights: Range<Height>) -> io::Result<()> {
+        let missing_height = self.catalog.find_excluded_height(heights.end - 1);
+        let build_error = |height| build_damage_error(format!("height {height} is not archived"));
+        if missing_height >= heights.start {
+            return Err(build_error(missing_height));
+        }
+        for id in
+            (BundleId::for_height(heights.start).0..=BundleId::for_height(heights.end - 1).0).map(BundleId)
+        {
+            let (digest, _) = self.read_manifest(id)?.ok_or_else(|| build_error(id.get_heights().start))?;
+            for location in self.locations.iter().map(|location| &**location) {
+                verify_data_objects(location, id, &read_listed_manifest(location, id, digest)?, |_| Ok(()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Stores a run of the transaction index, whose content `digest` identifies.

@@ -55,11 +55,6 @@ impl Archiver {
         Self { archive, blocks, check_headers, import_queue: Vec::new(), audit_height, audit_count: 0 }
     }
 
-    /// Returns the height below which the archive has every block.
-    pub fn get_archived_height(&self) -> Height {
-        self.archive.catalog.get_heights().get(&Height(1)).map_or(Height(1), |heights| heights.end)
-    }
-
     /// Uploads the lowest bundle that the block log completes. Returns whether there was one.
     pub fn upload_next_bundle(&self) -> io::Result<bool> {
         let (archived_heights, synced_height) =
@@ -75,11 +70,12 @@ impl Archiver {
             (BundleId::for_height(gap.start).0..=BundleId::for_height(gap.end - 1).0).map(BundleId)
         };
         let id = archived_heights.gaps(&local_heights).flat_map(iter_ids).find(is_complete);
-        id.map_or(Ok(false), |id| self.upload_bundle(id).map(|()| true))
+        id.map_or(Ok(false), |id| self.upload_bundle(id, false).map(|()| true))
     }
 
-    /// Stores each height of the bundle that the block log or the archive has with its receipts.
-    fn upload_bundle(&self, id: BundleId) -> io::Result<()> {
+    /// Stores each height of the bundle that the block log or the archive has with its receipts. An archived height without any
+    /// intact copy is an error, unless `omits_lost_heights`. An import finds it again if its objects are restored.
+    fn upload_bundle(&self, id: BundleId, omits_lost_heights: bool) -> io::Result<()> {
         let (mut manifest, mut object, archived_heights) =
             (Manifest::default(), Vec::new(), self.archive.catalog.get_heights());
         let store_object = |bytes: Vec<u8>, extension| {
@@ -89,7 +85,12 @@ impl Archiver {
         for height in iter_heights(id.get_heights()) {
             let commit = match self.blocks.read_encoded_commit(height) {
                 Ok(None) | Err(_) if archived_heights.contains(&height) => {
-                    self.read_archived_commit(height)?
+                    match self.read_archived_commit(height) {
+                        Err(error) if omits_lost_heights && error.kind() == io::ErrorKind::InvalidData => {
+                            None
+                        }
+                        result => result?,
+                    }
                 }
                 // It has no intact copy, so its deletion loses nothing.
                 Err(jonquil_storage::StorageError::Damaged { .. }) => None,
@@ -125,7 +126,10 @@ impl Archiver {
     }
 
     fn record_bundle(&self, id: BundleId, digest: Hash, manifest: &Manifest) -> io::Result<()> {
-        self.archive.catalog.insert_bundle(id.0, digest, manifest.get_heights()).map_err(io::Error::other)
+        self.archive
+            .catalog
+            .insert_bundle((id.0, id.get_heights()), digest, manifest.get_heights())
+            .map_err(io::Error::other)
     }
 
     /// Deletes the lowest segment of the block log, if its bundles end below `first_kept_height`, once every location has
@@ -140,10 +144,14 @@ impl Archiver {
             return Ok(false);
         }
         for id in (first_id.0..=last_id.0).map(BundleId) {
-            if self.archive.catalog.get_heights().gaps(&id.get_heights()).next().is_some() {
-                self.upload_bundle(id)?;
+            if self.archive.catalog.get_heights().overlaps(&id.get_heights())
+                && let Err(error) = self.repair_copies(id)
+                && is_unreachable(&error)
+            {
+                return Err(error);
             }
-            self.repair_bundle(id)?;
+            // This compares each copy with the block log. The digests of an imported manifest prove nothing.
+            self.upload_bundle(id, true)?;
         }
         self.blocks
             .remove_blocks_within(first_id.get_heights().start..end_height)
@@ -154,7 +162,7 @@ impl Archiver {
     /// Reads every copy of the bundle, and replaces each lost one from another location or from the block log.
     fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
         match self.repair_copies(id) {
-            Err(error) if !is_unreachable(&error) => self.upload_bundle(id),
+            Err(error) if !is_unreachable(&error) => self.upload_bundle(id, false),
             result => result,
         }
     }
@@ -251,10 +259,8 @@ impl Archiver {
                     && (self.check_headers)(&Vec::from_iter(
                         manifest.entries.iter().map(|entry| &entry.certified),
                     ));
-                // A deletion trusts the digests in the manifest, so they must be proven if it replaces any other copy.
-                let has_other_copy =
-                    !known_heights.is_empty() || self.blocks.get_lowest_height() < Some(id.get_heights().end);
-                if is_accepted && has_other_copy {
+                // It must not replace a readable manifest with one whose data is lost.
+                if is_accepted && !known_heights.is_empty() {
                     verify_data_objects(location, id, &manifest, |_| Ok(()))?;
                 }
                 Ok(is_accepted.then_some(manifest))

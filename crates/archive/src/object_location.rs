@@ -204,15 +204,25 @@ impl Location for ObjectLocation {
         };
         let started_at = Instant::now();
         let result = self.run_request(timeout, async {
-            let response =
-                self.store.get_opts(&self.resolve_path(path), GetOptions::new().with_range(range)).await?;
-            if response.meta.size > MAX_OBJECT_BYTES { Ok(None) } else { response.bytes().await.map(Some) }
+            let (path, end_offset) = (self.resolve_path(path), range.as_ref().map_or(0, |range| range.end));
+            match self.store.get_opts(&path, GetOptions::new().with_range(range)).await {
+                Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
+                Ok(response) => response.bytes().await.map(Some),
+                // The error for a range beyond a truncated object has no kind of its own.
+                Err(object_store::Error::Generic { .. })
+                    if end_offset > 0 && self.store.head(&path).await?.size < end_offset =>
+                {
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            }
         });
         if let Some(error) = result.as_ref().err().filter(|_| started_at.elapsed() >= timeout) {
             *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
         }
-        result?
-            .ok_or_else(|| build_damage_error(format!("{path} in {self} exceeds {MAX_OBJECT_BYTES} bytes")))
+        result?.ok_or_else(|| {
+            build_damage_error(format!("{path} in {self} is truncated, or exceeds {MAX_OBJECT_BYTES} bytes"))
+        })
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {

@@ -333,6 +333,8 @@ fn new_node_imports_a_shared_directory() {
     };
     assert_eq!(read_range(true).unwrap(), run[range.clone()]);
     assert!(read_range(false).is_err());
+    let error = archive.read_index_run(Hash::default(), 18 << 20..19 << 20, &|_| true).unwrap_err();
+    assert!(!is_unreachable(&error), "a truncated object is damage: {error}");
 }
 
 #[test]
@@ -346,4 +348,23 @@ fn invalid_address_is_named_without_its_credentials() {
         let message = result.err().unwrap().to_string();
         assert!(message.contains(expected) && !message.contains("secret"), "{message}");
     }
+}
+
+#[test]
+fn lost_object_of_a_partly_deleted_bundle_stops_no_deletion_and_can_be_restored() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let mut node = chain.start_node(&chain.build_disk(1), &locations);
+    assert!(node.archiver.delete_next_segment(Height(LAST_HEIGHT)).unwrap());
+    let (local_height, archive) = (node.get_local_height(), node.history.archive.clone().unwrap());
+    archive.verify_copies(Height(1)..Height(257)).unwrap();
+    assert!(archive.verify_copies(Height(1)..Height(258)).is_err());
+    let backup = std::mem::take(&mut *locations[0].objects.lock());
+    assert!(archive.verify_copies(Height(1)..Height(257)).is_err());
+    node.delete_segments().unwrap();
+    assert!(node.get_local_height() > 400 && node.count_lost_copies() > 0);
+    assert_eq!(node.history.get_earliest_height(), Some(Height(local_height)));
+    chain.assert_commits(&node, local_height..=LAST_HEIGHT);
+    locations[0].objects.lock().extend(backup);
+    node.import_bundles();
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
 }

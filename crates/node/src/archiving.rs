@@ -12,7 +12,8 @@ use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
 use jonquil_types::{Hash, Height};
-use jonquil_workers::{ArchiveHeights, Workers};
+use jonquil_workers::Workers;
+use parking_lot::Mutex;
 
 use crate::Home;
 use crate::threads::{ThreadPriority, ThreadSet};
@@ -25,8 +26,8 @@ const MAX_IMPORT_INTERVAL: Duration = Duration::from_secs(60);
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Dropping it ends the archiver's thread, also during a request.
-pub(crate) struct ArchiveService {
-    pub(crate) archive: Arc<Archive>,
+pub struct ArchiveService {
+    pub archive: Arc<Archive>,
     runtime: Arc<LocationRuntime>,
     stop_channel: (Sender<()>, Receiver<()>),
 }
@@ -36,7 +37,7 @@ pub(crate) struct IndexArchive(pub(crate) Arc<Archive>, pub(crate) BlockReader);
 
 impl ArchiveService {
     /// Returns `None` without archives. Performs no request, so that an unreachable archive cannot delay a start.
-    pub(crate) fn open_archive<Key>(home: &Home<Key>, disk: Arc<dyn Disk>) -> Result<Option<Self>> {
+    pub fn open_archive<Key>(home: &Home<Key>, disk: Arc<dyn Disk>) -> Result<Option<Self>> {
         let (addresses, chain_id) = (&home.config.storage.archives, home.genesis.compute_chain_id());
         if addresses.is_empty() {
             return Ok(None);
@@ -59,9 +60,9 @@ impl ArchiveService {
         let check_headers = Box::new(workers.backfill.create_header_check());
         let archiver =
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
-        let (heights, stop_signal) = (workers.archive_heights.clone(), self.stop_channel.1.clone());
+        let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(archiver, &heights, &stop_signal);
+            run_archiver(archiver, &deletion_height, &stop_signal);
             Ok(())
         })
     }
@@ -74,14 +75,14 @@ impl Drop for ArchiveService {
 }
 
 /// The tasks take turns, and each has its own delay, so that a failing one holds up no other.
-fn run_archiver(mut archiver: Archiver, heights: &ArchiveHeights, stop_signal: &Receiver<()>) {
+fn run_archiver(mut archiver: Archiver, deletion_height: &Mutex<Height>, stop_signal: &Receiver<()>) {
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
     let started_at = Instant::now();
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     let tasks: [(&str, Task); 5] = [
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
         ("delete archived blocks", &|it| {
-            let first_kept_height = *heights.first_kept_height.lock();
+            let first_kept_height = *deletion_height.lock();
             Ok(select_delay(it.delete_next_segment(first_kept_height)?, POLL_INTERVAL))
         }),
         ("list the archive", &|it| {
@@ -99,7 +100,6 @@ fn run_archiver(mut archiver: Archiver, heights: &ArchiveHeights, stop_signal: &
         }
         let result = task(&mut archiver).inspect_err(|error| tracing::warn!("cannot {description}: {error}"));
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
-        *heights.first_unarchived_height.lock() = archiver.get_archived_height();
     }
 }
 

@@ -45,6 +45,7 @@ pub mod queues {
     pub use crate::workers::MAX_EXECUTION_HELPERS;
 }
 
+pub use archiving::ArchiveService;
 pub use config::*;
 pub use follower::load_trusted_checkpoint;
 pub use home::*;

@@ -97,17 +97,19 @@ impl BundleCatalog {
             .remove(&bundle_index))
     }
 
-    /// Durably sets the digest of a bundle. `heights` includes those that it had before.
+    /// Durably sets the digest of a bundle, and which of the heights in its `span` it has.
     pub fn insert_bundle(
         &self,
-        bundle_index: u64,
+        (bundle_index, span): (u64, Range<Height>),
         digest: Hash,
         mut heights: RangeSet<Height>,
     ) -> StorageResult<()> {
         let (file_index, mut file_heights) = (bundle_index / FILE_BUNDLE_COUNT, self.file_heights.lock());
         let mut digests = self.read_digests(file_index, &mut file_heights)?;
         digests.insert(bundle_index, digest);
+        let lost_heights = Vec::from_iter(heights.gaps(&span));
         heights.extend(file_heights.get(&file_index).into_iter().flatten().cloned());
+        lost_heights.iter().for_each(|lost| heights.remove(lost.clone()));
         let (heights, mut writer) = (
             Vec::from_iter(heights),
             FrameWriter::create_temporary(&*self.disk, &format_path(file_index), FORMAT)?,
@@ -115,6 +117,7 @@ impl BundleCatalog {
         writer.append_value(&heights)?;
         writer.append_value(&digests)?;
         writer.publish_file(&*self.disk)?;
+        lost_heights.into_iter().for_each(|lost| self.heights.write().remove(lost));
         self.heights.write().extend(heights.iter().cloned());
         file_heights.insert(file_index, heights);
         Ok(())

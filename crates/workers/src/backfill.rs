@@ -5,7 +5,6 @@
 //! peers must confirm it instead. The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
-use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
@@ -22,7 +21,7 @@ use crate::included_results::IncludedResults;
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::tile_scan::TileScan;
-use crate::{ArchiveHeights, StorageConfig, WorkerError};
+use crate::{StorageConfig, WorkerError};
 
 type PageEntry = (CertifiedBlock, Option<ExecutionOutput>);
 
@@ -54,7 +53,6 @@ pub struct BackfillWorker {
     tile_scan: TileScan,
     scrubber: Scrubber,
     retained_blocks: Option<u64>,
-    archive_heights: Arc<ArchiveHeights>,
     /// Whether heights below the lowest stored one count as missing.
     extends_history: bool,
     /// Below it, a certificate alone proves nothing.
@@ -111,7 +109,6 @@ impl BackfillWorker {
             tile_scan: TileScan::default(),
             scrubber: Scrubber::new(log.get_reader(), seed),
             retained_blocks: config.retained_blocks,
-            archive_heights: Arc::default(),
             extends_history: true,
             trusted_height: Height(0),
             retired_height: Height(0),
@@ -122,10 +119,6 @@ impl BackfillWorker {
             logged_missing_count: 0,
             has_logged_skip: false,
         }
-    }
-
-    pub(crate) fn with_archive(self, archive_heights: Arc<ArchiveHeights>) -> Self {
-        Self { archive_heights, ..self }
     }
 
     /// Returns a test of whether untrusted headers are of this chain. Each needs a valid certificate, and its leaf in the
@@ -235,11 +228,10 @@ impl BackfillWorker {
     fn get_first_height(&self) -> Height {
         let retained_height =
             self.retained_blocks.map_or(Height(0), |block_count| self.get_last_height() - block_count) + 1;
-        let lowest_height = self.blocks.get_lowest_height().unwrap_or_default();
-        retained_height.max(match self.extends_history {
-            true => lowest_height.min(*self.archive_heights.first_unarchived_height.lock()),
-            false => lowest_height,
-        })
+        match self.extends_history {
+            true => retained_height,
+            false => retained_height.max(self.blocks.get_lowest_height().unwrap_or_default()),
+        }
     }
 
     /// Makes the stored commits available, and selects the highest missing height up to `limit`.

@@ -23,11 +23,12 @@ use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
 };
+use parking_lot::Mutex;
 
 use crate::checkpoint::CheckpointSchedule;
 use crate::headers::HeaderReader;
 use crate::open_checkpoints::OpenCheckpointRegistry;
-use crate::retention::{ArchiveHeights, Retention};
+use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
     BackfillWorker, BlockLogWorker, BlockProver, CheckpointWorker, CommittedState, ExecutionWorker,
@@ -68,7 +69,8 @@ pub struct Workers<A> {
     pub committed_state: SharedState,
     pub block_reader: BlockReader,
     pub block_prover: BlockProver,
-    pub archive_heights: Arc<ArchiveHeights>,
+    /// With an archive, retention only sets this height. The archiver deletes below it what every archive has.
+    pub deletion_height: Arc<Mutex<Height>>,
 }
 
 /// Consecutive blocks of the log, streamed into the replay set. It holds only the last window.
@@ -243,8 +245,8 @@ pub fn boot_workers<A: Application>(
     let mut retention =
         Retention::new(block_reader.clone(), archive, change_proofs.clone(), accumulator.clone());
     let block_prover = BlockProver { committed: committed_state.clone(), accumulator: accumulator.clone() };
-    let archive_heights = Arc::<ArchiveHeights>::default();
-    retention.archive_heights = (!config.archives.is_empty()).then(|| archive_heights.clone());
+    let deletion_height = Arc::<Mutex<Height>>::default();
+    retention.deletion_height = (!config.archives.is_empty()).then(|| deletion_height.clone());
     let needed_height = retention.get_needed_height().clone();
     let open_checkpoints = OpenCheckpointRegistry::default();
     let workers = Workers {
@@ -255,8 +257,7 @@ pub fn boot_workers<A: Application>(
             accumulator,
             config,
             parameters.seed,
-        )
-        .with_archive(archive_heights.clone()),
+        ),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),
@@ -282,7 +283,7 @@ pub fn boot_workers<A: Application>(
         committed_state,
         block_reader,
         block_prover,
-        archive_heights,
+        deletion_height,
     };
     Ok((
         BootState { history, signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool },

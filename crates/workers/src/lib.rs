@@ -34,6 +34,5 @@ pub use fees::FeeWorker;
 pub use import::{ImportReport, import_blocks};
 pub use logs::{BlockLogWorker, VoteLogWorker};
 pub use prover::BlockProver;
-pub use retention::ArchiveHeights;
 pub use serving::ServingWorker;
 pub use state_file::{read_genesis_state, write_genesis_state};

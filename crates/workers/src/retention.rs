@@ -25,18 +25,9 @@ const LEASED_BYTES_PER_CHECKPOINT_BYTE: u64 = 2;
 #[derive(Clone)]
 pub(crate) struct NeededHeight(Arc<AtomicU64>);
 
-/// What the workers and the archiver tell each other.
-#[derive(Default)]
-pub struct ArchiveHeights {
-    /// The retention sets it. The archiver deletes the blocks below it, once every archive has them.
-    pub first_kept_height: Mutex<Height>,
-    /// The archiver sets it. The archive has every lower block, so the backfill does not extend the log below it.
-    pub first_unarchived_height: Mutex<Height>,
-}
-
 pub(crate) struct Retention {
-    /// `None` without an archive.
-    pub(crate) archive_heights: Option<Arc<ArchiveHeights>>,
+    /// `Workers::deletion_height`, or `None` without an archive.
+    pub(crate) deletion_height: Option<Arc<Mutex<Height>>>,
     blocks: BlockReader,
     headers: HeaderArchive,
     change_proofs: ChangeProofStore,
@@ -72,7 +63,7 @@ impl Retention {
         accumulator: AccumulatorStore,
     ) -> Self {
         Self {
-            archive_heights: None,
+            deletion_height: None,
             blocks,
             headers,
             change_proofs,
@@ -143,10 +134,10 @@ impl Retention {
             (first_height, leased_bytes) = (first_height.min(*run_start), leased_bytes + run_bytes);
         }
         self.archived_runs.retain(|(run_start, _)| *run_start >= first_height);
-        let Some(heights) = &self.archive_heights else {
+        let Some(height) = &self.deletion_height else {
             return self.blocks.remove_blocks_below(first_height);
         };
-        *heights.first_kept_height.lock() = first_height;
+        *height.lock() = first_height;
         Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! Frees space without writing, so that it works on a full disk.
 
+use std::cell::OnceCell;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_node::{DATA_DIRECTORY_NAME, load_config};
+use jonquil_node::{ArchiveService, DATA_DIRECTORY_NAME, load_config, load_keyless_home};
 use jonquil_storage::{
-    BundleCatalog, CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments,
+    CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments,
 };
 use serde_json::json;
 
@@ -35,16 +36,22 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
         .zip(checkpoints.list_heights().first().copied())
         .context("there is no checkpoint, so a start needs every block")?;
     let first_kept_height = history_start.min(newest_height + 1 - kept_block_count);
-    let catalog = has_archive.then(|| BundleCatalog::open_catalog(disk.clone())).transpose()?;
-    let keeps_unarchived = std::cell::Cell::new(false);
+    let service = if has_archive {
+        ArchiveService::open_archive(&load_keyless_home(home)?, disk.clone())?
+    } else {
+        None
+    };
+    let archive_error = OnceCell::new();
     let segment_count = remove_segments(&*disk, |heights| {
         let is_old = heights.end <= first_kept_height;
-        let is_unarchived =
-            catalog.as_ref().is_some_and(|it| it.find_excluded_height(heights.end - 1) >= heights.start);
-        keeps_unarchived.update(|keeps| keeps || is_old && is_unarchived);
-        is_old && !is_unarchived
+        if let Some(service) = service.as_ref().filter(|_| is_old && archive_error.get().is_none())
+            && let Err(error) = service.archive.verify_copies(heights)
+        {
+            eprintln!("warning: deleting no further segment: {}", archive_error.get_or_init(|| error));
+        }
+        is_old && archive_error.get().is_none()
     })?;
-    let remedy = if keeps_unarchived.get() {
+    let remedy = if archive_error.get().is_some() {
         "add space, because storage.archives lacks older blocks"
     } else if first_kept_height < history_start {
         "lower --keep-blocks, or add space"
