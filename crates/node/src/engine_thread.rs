@@ -11,7 +11,7 @@ use jonquil_follower::{ReadBarrier, ReadProof};
 use jonquil_network::FrameSender;
 use jonquil_rpc::{Admission, Feed, QueuedCall};
 use jonquil_types::metrics::ServingMetrics;
-use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_value};
+use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_large_value};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -74,7 +74,7 @@ impl Clock {
 /// Encodes `message` once for all of `to`.
 /// Returns the size of the frame.
 pub(crate) fn queue_message(sender: &mut FrameSender, to: Vec<ValidatorIndex>, message: &Message) -> usize {
-    let frame = encode_value(message);
+    let frame = encode_large_value(message);
     let byte_count = frame.len();
     sender.queue_frame(to, message.get_channel(), message.get_order(), frame.into());
     byte_count

@@ -80,6 +80,13 @@ pub fn encode_value<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }
 
+/// Like [`encode_value`], but computes the length first, so that the bytes are copied only once.
+pub fn encode_large_value<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("counting bytes cannot fail"));
+    value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes
+}
+
 /// Removes the UTF-8 byte order mark that some editors write at the start of a text file.
 pub fn strip_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)

@@ -217,9 +217,10 @@ impl Credit {
 
     /// Refunds each transaction that has left the pool, through a commit or because none can include it.
     pub(super) fn refund_finished(&mut self, mempool: &Mempool, now: MonotonicTime) {
+        let ids = Vec::from_iter(self.publications.iter().map(|publication| publication.id));
+        let mut availabilities = mempool.list_availabilities(&ids).into_iter();
         let is_finished = |publication: &mut Publication| {
-            publication.release_at.is_some_and(|time| time <= now)
-                || mempool.get_arrival_time(&publication.id).is_none()
+            availabilities.next().flatten().is_none() || publication.release_at.is_some_and(|time| time <= now)
         };
         self.publications.extract_if(.., is_finished).for_each(|it| self.holdings.remove_holding(it.holding));
     }

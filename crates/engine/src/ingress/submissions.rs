@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted};
+use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, PREFETCH_COUNT};
 use jonquil_types::{MonotonicTime, Transaction, VerifiedTransaction};
 
 use super::holdings::{Allowance, CreditKind};
@@ -42,8 +42,12 @@ impl Ingress {
         let call_number = self.calls.open_call(token, transactions.len());
         let arrived_at = context.now.monotonic - wait_time;
         self.calls.set_height(conditions.height);
-        let (mut items, mut skip) = (transactions.into_iter().enumerate().peekable(), None);
-        while let Some((index, transaction)) = items.next() {
+        let (mut items, mut skip) = (transactions.into_iter(), None);
+        for index in 0.. {
+            if index % PREFETCH_COUNT == 0 {
+                self.mempool.prefetch_lookups(items.as_slice());
+            }
+            let Some(transaction) = items.next() else { break };
             let predecessor = predecessors.get(index).copied().flatten();
             let ticket = Ticket {
                 call_number,
@@ -61,7 +65,7 @@ impl Ingress {
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else if transaction.is_skip() {
-                let has_successor = items.peek().is_some_and(|(_, next)| {
+                let has_successor = items.as_slice().first().is_some_and(|next| {
                     transaction.is_skip_for(next)
                         && !matches!(self.mempool.find_known_result(next), Some(Err(_)))
                 });
@@ -234,6 +238,7 @@ impl Ingress {
         context: &mut Context,
     ) {
         let mut transactions = Vec::with_capacity(verdicts.len());
+        verdicts.iter().flatten().for_each(|transaction| transaction.prefetch_envelope());
         self.signature_jobs.finish_job(job_number, verdicts, context.now.monotonic);
         // Isolated clients may be waiting for this job.
         if self.signature_jobs.has_isolated_job() {
@@ -283,6 +288,7 @@ impl Ingress {
                 .into_iter()
                 .for_each(|ticket| self.finish_unpublished(ticket, Err(refusal), context));
         }
+        transactions.iter().for_each(|transaction| transaction.prefetch_id());
         let predecessors: Vec<_> = tickets.iter().map(|ticket| ticket.predecessor).collect();
         let (origin, now) = (super::get_origin(context.get_own_index(), context), context.now);
         let results = self.mempool.insert_submissions(

@@ -21,6 +21,7 @@ use jonquil_api::{
 };
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
+use jonquil_state::Application;
 use jonquil_types::{Height, NodePhase, PredecessorId, Transaction, TransactionId};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
@@ -86,8 +87,9 @@ fn check_counts(transaction_count: usize, predecessor_count: usize) -> Result<()
 
 fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
     let decode = || -> Result<_, Box<dyn std::error::Error>> {
-        let transaction = Transaction::from_bytes(&encoded.decode_bytes()?)?;
+        let mut transaction = Transaction::from_bytes(&encoded.decode_bytes()?)?;
         jonquil_exchange::check_transaction(&transaction)?;
+        transaction.store_profile(jonquil_exchange::Exchange::profile_payload);
         Ok(transaction)
     };
     decode().map_err(|error| ErrorKind::InvalidTransaction.with_message(error))
