@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, Round};
 
+use crate::EngineConfig;
 use crate::decaying_sum::DecayingSum;
 
 /// The work of a typical order or payment.
@@ -20,13 +21,17 @@ const MIN_SAMPLE_WORK: u64 = 1024 * TYPICAL_WORK;
 /// Fixed delays dominate the time of a smaller block, so it is not sampled.
 const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
-const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
+/// The capacity is measured in wall time, so a contended machine underrates what the chain can commit.
+const ADMISSION_PER_CAPACITY: f64 = 2.0;
+const MIN_INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
 /// The rate that may be admitted before any commit justifies it, like TCP's initial window.
 const INITIAL_WORK_RATE_PER_CORE: f64 = 45_000.0 * TYPICAL_WORK as f64;
 /// What votes, ticks and the kernel take at any rate.
 const FIXED_CORE_COUNT: f64 = 0.9;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
-const CORE_COUNTS: RangeInclusive<usize> = 2..=4;
+const CORE_COUNTS: RangeInclusive<f64> = 2.0..=10.0;
+/// Without AVX-512 IFMA, each further core counts half.
+const FULL_RATE_CORE_COUNT: usize = 4;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
 const GROWTH_FACTOR: f64 = 1.5;
 
@@ -48,14 +53,23 @@ pub(crate) struct BlockBudget {
     updated_at: MonotonicTime,
 }
 
+fn compute_initial_rate(config: &EngineConfig) -> f64 {
+    let slow_core_count =
+        if config.uses_ifma { 0 } else { config.core_count.saturating_sub(FULL_RATE_CORE_COUNT) };
+    let core_count = config.core_count as f64 - slow_core_count as f64 / 2.0;
+    INITIAL_WORK_RATE_PER_CORE
+        * (core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) - FIXED_CORE_COUNT)
+}
+
 impl BlockBudget {
-    pub(crate) fn new(time_limit: Duration, core_count: usize) -> Self {
+    pub(crate) fn new(time_limit: Duration, config: &EngineConfig) -> Self {
+        let initial_rate = compute_initial_rate(config);
+        let capacity = MIN_INITIAL_CAPACITY.max(initial_rate / ADMISSION_PER_CAPACITY);
         Self {
             time_limit,
-            initial_rate: INITIAL_WORK_RATE_PER_CORE
-                * (core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) as f64 - FIXED_CORE_COUNT),
-            capacities: VecDeque::from([INITIAL_CAPACITY; 2]),
-            capacity: INITIAL_CAPACITY,
+            initial_rate,
+            capacities: VecDeque::from([capacity; 2]),
+            capacity,
             sample_work: 0,
             sample_time: Duration::ZERO,
             executed_work: DecayingSum::default(),
@@ -122,8 +136,9 @@ impl BlockBudget {
     /// Returns the work per second that all origins together should admit at most.
     pub(crate) fn get_admission_rate(&self, now: MonotonicTime) -> f64 {
         let min_rate = MIN_WORK_LIMIT as f64 / self.time_limit.as_secs_f64();
-        // The capacity is measured in wall time, so a contended machine underrates what the chain can commit.
-        self.initial_rate.min(min_rate.max(2.0 * self.capacity)).max(self.get_justified_rate(now))
+        self.initial_rate
+            .min(min_rate.max(ADMISSION_PER_CAPACITY * self.capacity))
+            .max(self.get_justified_rate(now))
     }
 }
 
@@ -141,8 +156,19 @@ mod tests {
     }
 
     #[test]
+    fn initial_admission_rate_follows_the_cores() {
+        let compute_rate = |(core_count, uses_ifma)| {
+            let config = EngineConfig { core_count, uses_ifma, ..EngineConfig::default() };
+            let rate = BlockBudget::new(Duration::from_secs(1), &config).get_admission_rate(MonotonicTime(0));
+            rate.round() as u64 / TYPICAL_WORK
+        };
+        let hosts = [(1, true), (4, false), (7, false), (7, true), (64, true)];
+        assert_eq!(hosts.map(compute_rate), [49_500, 139_500, 207_000, 274_500, 409_500]);
+    }
+
+    #[test]
     fn limit_follows_the_busy_time_of_most_recent_blocks() {
-        let mut budget = BlockBudget::new(Duration::from_secs(1), 2);
+        let mut budget = BlockBudget::new(Duration::from_secs(1), &EngineConfig::default());
         for index in 0..SAMPLE_COUNT {
             run_block(&mut budget, 40_000, if index % 3 == 0 { 8_000 } else { 250 });
             run_block(&mut budget, 10, 1000);

@@ -11,7 +11,9 @@ use jonquil_follower::{ReadBarrier, ReadProof};
 use jonquil_network::FrameSender;
 use jonquil_rpc::{Admission, Feed, QueuedCall};
 use jonquil_types::metrics::ServingMetrics;
-use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_large_value};
+use jonquil_types::{
+    EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_large_value,
+};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
-    AnnouncementCommitment, Block, MonotonicTime, SignedProposal, Transaction, ValidatorIndex, encode_large_value,
+    AnnouncementCommitment, Block, MonotonicTime, SignedProposal, Transaction, ValidatorIndex,
+    encode_large_value,
 };
 
 use crate::environment::{Environment, compute_rotation_offset};
@@ -217,7 +218,8 @@ impl ProposalState {
                 environment.find_fragment_holder(block.get_id(), self.signed.signer, index, context)
             {
                 transactions.iter().for_each(Transaction::prefetch_header);
-                let fragment = EncodedFragment { index: index as u16, bytes: encode_large_value(transactions) };
+                let fragment =
+                    EncodedFragment { index: index as u16, bytes: encode_large_value(transactions) };
                 fragments_by_holder.entry(holder).or_default().push(fragment);
             }
         }

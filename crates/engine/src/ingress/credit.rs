@@ -220,7 +220,8 @@ impl Credit {
         let ids = Vec::from_iter(self.publications.iter().map(|publication| publication.id));
         let mut availabilities = mempool.list_availabilities(&ids).into_iter();
         let is_finished = |publication: &mut Publication| {
-            availabilities.next().flatten().is_none() || publication.release_at.is_some_and(|time| time <= now)
+            availabilities.next().flatten().is_none()
+                || publication.release_at.is_some_and(|time| time <= now)
         };
         self.publications.extract_if(.., is_finished).for_each(|it| self.holdings.remove_holding(it.holding));
     }

@@ -137,7 +137,7 @@ impl BlockPipeline {
             running_signature_count: 0,
             running_execution_count: 0,
             block_log: BlockLogProgress::new(context),
-            budget: BlockBudget::new(compute_time_limit(context), context.config.core_count),
+            budget: BlockBudget::new(compute_time_limit(context), &context.config),
             propagator,
             announced_blocks: Vec::new(),
         }

@@ -86,6 +86,11 @@ impl TransactionVerifier {
         }
     }
 
+    /// Whether large batches use AVX-512 IFMA on this processor, with which a signature costs a third as much.
+    pub fn uses_ifma(self) -> bool {
+        matches!(self, Self::Auto | Self::Commonware) && has_avx512_ifma()
+    }
+
     fn accepts_batch(self, checks: &[BorrowedCheck]) -> bool {
         match self {
             Self::Auto if checks.len() >= MIN_COMMONWARE_LENGTH && has_avx512_ifma() => {
