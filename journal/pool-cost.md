@@ -108,3 +108,45 @@ Dropped:
 
 Not tried: taking a pending nonce as proof that it is not in the replay set. It would save about 100 ns of the check, but the
 pool compares 128 bits and the replay set 96, so a collision would make validity depend on the pool.
+
+## Above 100,000 transactions per second
+
+Four validators with seven cores each, a fee, client sessions and the built-in workload, on an EPYC without AVX-512 IFMA. At 100,000 transactions
+per second the engine thread of the validator with 40% of the submissions took 5.9 µs for each. The aim is 1.7. With four validators, each is nearly
+always an upcoming proposer. The microbenchmark had hidden most of the cost, because there no other core has allocated or read the transactions.
+
+| Option | Verdict |
+|---|---|
+| The pool and admission on their own thread | Not built. They were about four fifths of the profile, so the new thread would have saturated almost as early, and the process would have saved nothing |
+| A pool that indexes only batches | Not built. Admission needs exact answers on nonces, positions and gaps, gossip included, and a block orders by priority across batches |
+| **The same rules, with fewer cache misses** | Below |
+
+The table has µs per confirmed transaction, from the shares of one profile each. The second profile is of an overload on a busier host. The changes were
+measured together, so each row is only the stage on which one acts.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| A selection links the deferred entries into temporary queues, so only a backlog enters the account queues and the expiry index | Preparation and selection | 1.01 | 0.34 |
+| The check of a block leaves one record per session, from which its commit is applied. An entry has copies of what removal reads | Removal | 0.63 | 0.26 |
+| One prefetchable cell per nonce key, with the highest `valid_from`; slots in cyclic order; a prefetchable table of reservations | Insertion | 0.95 | 0.49 |
+| Cost, priority and the removal flag are computed by the decoding thread | Check of a block | 0.22 | 0.13 |
+| The refund of credit prefetches, and reads no transaction | Refund | 0.38 | 0.06 |
+
+At 120,000 transactions per second, in three alternating runs, the thread went from 6.1, 6.0 and 6.2 µs to 3.6, 3.6 and 3.4. A validator without
+submissions takes 2.1 (one run). **The aim is missed**, and the time from a slot to its prevote still grows with the block: selection, the fee check
+(about 0.7 µs), reconstruction and the check are not incremental. The remaining profile is flat.
+
+Latency did not improve on that host, whose virtual cores waited for 2 to 4 physical ones: the p99 was 856 to 1,147 ms before, with up to 28% refused, and 881 to 1,343 after,
+with none. Signatures took 2.5 of its 4.5 busy cores, and in each burst their threads displaced execution, which has a lower priority.
+
+The pool's random tests found two mistakes in the first version. Withdrawing by session also withdrew superseded entries, which then could not expire. And
+if more accounts wait than a block holds, commits must use up their turns, so a selection that does not reach every account now enqueues the deferred entries.
+
+### Limits
+
+Those runs also had six gossip jobs and threads instead of four. They showed no gain and more waiting for cores, so that was dropped. They had an initial admission
+rate of 274,500 instead of 139,500. Of 200,000 offered, it confirmed 113,000 instead of 75,000, but with a p99 of 1,958 ms instead of 971. A core above the fourth
+therefore counts half without IFMA; that compromise was not measured.
+
+By calculation, blocks of 80 ms hold 510,000 built-in transactions per second, at a mean cost of 1.6. Ten cores with IFMA admit 409,500 from the start, and fewer
+reach it by slow start.

@@ -247,8 +247,7 @@ impl Simulation<'_> {
             Exchange::get_fee(&workers.committed_state.read_committed().state),
         );
         if self.plan.has_scarce_credit {
-            boot_state.mempool =
-                boot_state.mempool.with_cost_function(|_| MAX_BLOCK_COST / SCARCE_BLOCK_CAPACITY);
+            boot_state.mempool = boot_state.mempool.with_uniform_cost(MAX_BLOCK_COST / SCARCE_BLOCK_CAPACITY);
         }
         let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
         let peer_table = engine.get_peer_table().clone();

@@ -159,6 +159,7 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
     removal_function: fn(&[u8]) -> bool,
+    uniform_cost: Option<u32>,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
@@ -207,6 +208,7 @@ impl Mempool {
             classify,
             cost_function: |_| 1,
             removal_function: |_| false,
+            uniform_cost: None,
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
@@ -238,6 +240,11 @@ impl Mempool {
         Self { cost_function, ..self }
     }
 
+    /// Gives every transaction `cost`, whatever its payload and profile. The simulator fills blocks with it.
+    pub fn with_uniform_cost(self, cost: u32) -> Self {
+        Self { uniform_cost: Some(cost), ..self }
+    }
+
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
         Self { removal_function, ..self }
@@ -252,9 +259,8 @@ impl Mempool {
 
     /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).
     pub fn compute_cost(&self, transaction: &Transaction) -> u32 {
-        transaction
-            .get_profile()
-            .map_or_else(|| (self.cost_function)(transaction.get_payload()), |it| it.cost)
+        let known_cost = self.uniform_cost.or(transaction.get_profile().map(|profile| profile.cost));
+        known_cost.unwrap_or_else(|| (self.cost_function)(transaction.get_payload()))
     }
 
     /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
