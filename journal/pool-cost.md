@@ -146,7 +146,23 @@ if more accounts wait than a block holds, commits must use up their turns, so a 
 
 Those runs also had six gossip jobs and threads instead of four. They showed no gain and more waiting for cores, so that was dropped. They had an initial admission
 rate of 274,500 instead of 139,500. Of 200,000 offered, it confirmed 113,000 instead of 75,000, but with a p99 of 1,958 ms instead of 971. A core above the fourth
-therefore counts half without IFMA; that compromise was not measured.
+therefore counts half without IFMA. The runs below have that compromise, but none is an overload.
 
 By calculation, blocks of 80 ms hold 510,000 built-in transactions per second, at a mean cost of 1.6. Ten cores with IFMA admit 409,500 from the start, and fewer
 reach it by slow start.
+
+### The whole validator
+
+Single runs of 10 s with `scripts/benchmark-pinned --cores 7 --fee 1 --presign`, on a quiet host without IFMA. They include the fair queue, the typed ledger and datagrams.
+
+| Offered per second | Refused | p50 / p99, ms | Cores | Engine, µs | Peak RSS, MB |
+|---|---|---|---|---|---|
+| 140,000 | 0 | 436 / 680 | 4.8 | 2.9 | 1,847 |
+| 160,000 | 0 | 459 / 705 | 5.4 | 2.9 | 1,828 |
+| 165,000 | 2.5% | 514 / 942 | 5.3 | 3.0 | 1,918 |
+| 170,000 | 0 | 514 / 881 | 5.4 | 2.8 | 1,971 |
+| 180,000 | 0 | 582 / 1,008 | 5.7 | 2.8 | 2,012 |
+
+Before all of these changes, such a host refused 2.9% of 100,000, with 451 / 766 ms. Signatures now take 60% of the CPU time, and threads wait for cores.
+A gossiped transaction at 100,000 per second costs 25.9 µs: signatures 17.0, execution with its helpers 4.1, the engine 1.8 and the bulk network 1.2. The roofline
+is 11.3 µs with IFMA, of which 5.2 are not signatures; here that part is 8.9. No host with IFMA was measured.
