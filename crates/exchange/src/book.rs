@@ -11,6 +11,9 @@ use crate::schema::{
 use crate::tables::OrderKey;
 use crate::{FailureReason, Fill, OrderEndReason, OrderId, Receipt, TimeInForce, Trade};
 
+/// An order with this many fills probably has many more.
+const MIN_SWEEP_FILLS: usize = 2048;
+
 #[derive(Clone, Copy)]
 pub struct NewOrder {
     pub owner: Address,
@@ -222,6 +225,25 @@ impl Ledger<'_, '_> {
             fees,
         };
         self.trades.push((market, trade));
+        if taker.fills.len() == MIN_SWEEP_FILLS {
+            self.reserve_sweep(taker);
+        }
+    }
+
+    /// Allocates for all matches that `taker` can still make. Doubling would copy tens of megabytes, whereas unused
+    /// capacity is never touched.
+    #[cold]
+    fn reserve_sweep(&mut self, taker: &mut Taker) {
+        let count = self.budget.count_available_steps(Step::Match) as usize;
+        taker.fills.reserve(count);
+        self.trades.reserve(count);
+        self.order_ends.reserve(count);
+        self.tables.balances.reserve_rows(2 * count);
+        self.tables.orders.reserve_rows(count);
+        self.tables.queues.reserve_rows(count);
+        self.tables.order_counts.reserve_rows(count);
+        // Those five, and an entry of the order index.
+        self.overlay.reserve_keys(6 * count);
     }
 
     fn release_hold(&mut self, owner: Address, order: Order) {
@@ -238,6 +260,7 @@ impl Ledger<'_, '_> {
         let mut sequence = 0;
         self.update_level(level_id, |level| sequence = level.append_order(quantity));
         let order = Order { level: level_id, sequence, quantity, time_in_force };
+        self.tables.queues.prefetch_bucket(&order.get_queue_key());
         self.tables
             .orders
             .update_value(self.overlay, &OrderKey(owner, order_id), |value| *value = Some(order));

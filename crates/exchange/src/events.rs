@@ -85,6 +85,16 @@ pub fn iter_market_topics(events: &BlockEvents) -> impl Iterator<Item = (MarketI
     events.iter_topics().map_while(|(topic, bytes)| Some((topic.try_into().ok()?, bytes)))
 }
 
+/// Allocates each list once, because that of a sweep has megabytes.
+fn group_by_market<T: Copy>(items: &[(MarketId, T)]) -> BTreeMap<MarketId, Vec<T>> {
+    let mut positions = Vec::from_iter(items.iter().map(|(market, _)| *market).zip(0u32..));
+    positions.sort_unstable();
+    let groups = positions.chunk_by(|left, right| left.0 == right.0);
+    groups
+        .map(|group| (group[0].0, group.iter().map(|(_, index)| items[*index as usize].1).collect()))
+        .collect()
+}
+
 impl Ledger<'_, '_> {
     pub fn build_events(
         &mut self,
@@ -92,13 +102,10 @@ impl Ledger<'_, '_> {
         write_charges: impl FnOnce(&mut BlockEvents),
     ) -> BlockEvents {
         let mut markets: BTreeMap<MarketId, MarketEvents> = BTreeMap::new();
-        for (market, trade) in std::mem::take(&mut self.trades) {
-            markets.entry(market).or_default().trades.push(trade);
+        for (market, trades) in group_by_market(&self.trades) {
+            markets.insert(market, MarketEvents { trades, ..MarketEvents::default() });
         }
-        let mut ends: BTreeMap<MarketId, Vec<OrderEnd>> = BTreeMap::new();
-        for (market, end) in std::mem::take(&mut self.order_ends) {
-            ends.entry(market).or_default().push(end);
-        }
+        let ends = group_by_market(&self.order_ends);
         ends.keys().for_each(|&market| _ = markets.entry(market).or_default());
         self.link_traders(height, &mut markets, &ends);
         for &(level_id @ LevelId { market, side, price }, initial) in &self.initial_levels {

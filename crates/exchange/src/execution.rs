@@ -94,10 +94,12 @@ impl Exchange {
         }
         let (mut receipts, mut charges) = (ReceiptList::new(block), ChargeList::default());
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
+        let mut requests = Vec::new();
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
-            batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let mut requests = Vec::from_iter(batch.iter().map(Request::new));
+            let mut next_transactions = batches.peek().copied().unwrap_or_default().iter();
+            requests.clear();
+            requests.extend(batch.iter().map(Request::new));
             for (request, transaction) in requests.iter_mut().zip(batch) {
                 if needs_later_rules(transaction.get_payload(), ledger.rules_version) {
                     request.payload = Err(FailureReason::MalformedPayload);
@@ -105,6 +107,8 @@ impl Exchange {
             }
             ledger.prefetch_requests(&requests);
             for (request, transaction) in requests.iter().zip(batch) {
+                // One at a time, because a burst of prefetches exceeds the misses that the processor can track.
+                next_transactions.next().inspect(|next| next.prefetch_header());
                 select_transaction(transaction, &mut || {
                     if request.is_skip {
                         receipts.push_skip();

@@ -150,7 +150,11 @@ impl Ledger<'_, '_> {
     /// Returns up to `count` entries with `prefix`, from `start` on.
     pub fn list_queue_entries(&mut self, prefix: &[u8], start: &[u8], count: usize) -> Vec<QueueEntry> {
         let values = self.tables.queues.iter_prefix(self.overlay, (prefix, start), QueueKey::decode_key);
-        values.take(count).map(|(_, value)| value.entry).collect()
+        let entries;
+        (self.predicted_keys.queues, entries) =
+            values.take(count).map(|(key, value)| (key, value.entry)).unzip();
+        self.load_predicted_keys();
+        entries
     }
 
     /// Returns the first 1 to `count` entries of a level with orders, and prefetches what filling them reads.

@@ -6,7 +6,7 @@
 use jonquil_types::{Block, BlockAccumulator, Decision, Hash, Height, RulesVersion, Subtree, encode_value};
 
 use crate::State;
-use crate::entry_cache::EntryCache;
+use crate::entry_cache::{Access, EntryCache};
 
 /// Holds the first height and the root. With a level appended, it holds the peak of that level. An application must
 /// write no key with this prefix.
@@ -48,7 +48,7 @@ pub(crate) fn append_parent(block: &Block, state: &State, cache: &mut EntryCache
     accumulator.append_decision(parent, |_, _| ());
     let (peak, hash) = accumulator.peaks[accumulator.peaks.len() - 1];
     let mut write_value = |key: &[u8], value: Option<&[u8]>| {
-        let index = cache.load_entry(state, key);
+        let index = cache.load_entry(state, key, Access::Bytes);
         cache.replace_value(index, value);
     };
     (0..peak.level).for_each(|level| write_value(&build_peak_key(level), None));

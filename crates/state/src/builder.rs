@@ -1,6 +1,6 @@
 //! The view of the state that an application executes against.
 
-use crate::entry_cache::{EntryCache, EntryIndex, Span};
+use crate::entry_cache::{Access, EntryCache, EntryIndex, Span};
 use crate::key_order::KeyOrder;
 use crate::record::is_within_limits;
 use crate::state::State;
@@ -28,14 +28,20 @@ impl<'a> OverlayBuilder<'a> {
 
     /// Allocates for `key_count` distinct keys.
     pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
-        let cache = EntryCache::with_capacity(key_count);
+        Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, false))
+    }
+
+    fn with_cache(state: &'a State, key_count: usize, cache: EntryCache) -> Self {
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
         Self { state, cache, key_order, undo_log: None, entry_count }
     }
 
-    /// As [`Self::with_capacity`], for a child of the block that has made the writes of `parent` on `state`.
-    pub(crate) fn with_parent(state: &'a State, key_count: usize, parent: &BlockWrites) -> Self {
-        let mut builder = Self::with_capacity(state, key_count + parent.cache.get_entries().len());
+    /// Returns a builder for exactly one block. `state` is that of its parent, or that on which the parent has made the
+    /// writes `parent`.
+    pub(crate) fn for_block(state: &'a State, key_count: usize, parent: Option<&BlockWrites>) -> Self {
+        let key_count = key_count + parent.map_or(0, |parent| parent.cache.get_entries().len());
+        let mut builder = Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, true));
+        let Some(parent) = parent else { return builder };
         builder
             .cache
             .inherit_writes(&parent.cache, |key, index| builder.key_order.log_presence_change(key, index));
@@ -44,6 +50,11 @@ impl<'a> OverlayBuilder<'a> {
 
     pub(crate) fn into_writes(self) -> BlockWrites {
         BlockWrites { cache: self.cache, entry_count: self.entry_count }
+    }
+
+    /// Allocates for `key_count` further keys.
+    pub fn reserve_keys(&mut self, key_count: usize) {
+        self.cache.reserve_entries(key_count);
     }
 
     /// Returns the number of entries, with the writes so far.
@@ -64,6 +75,7 @@ impl<'a> OverlayBuilder<'a> {
         self.cache.load_entries(
             self.state,
             &Vec::from_iter(keys.into_iter().filter(|key| is_within_limits(key.as_ref(), &[]))),
+            Access::Bytes,
         );
     }
 
@@ -79,7 +91,7 @@ impl<'a> OverlayBuilder<'a> {
     /// # Panics
     /// As `put_value` does. If `key` is present, this call or [`execute_block`](crate::execute_block) may panic.
     pub fn insert_value(&mut self, key: &[u8], value: &[u8]) {
-        let index = self.cache.load_absent_entry(key);
+        let index = self.cache.load_absent_entry(key, Access::Bytes);
         self.write_entry(key, index, value);
     }
 
@@ -99,7 +111,7 @@ impl<'a> OverlayBuilder<'a> {
         key: &[u8],
         update: impl FnOnce(Option<&[u8]>) -> Option<V>,
     ) {
-        let index = self.cache.load_entry(self.state, key);
+        let index = self.cache.load_entry(self.state, key, Access::Bytes);
         match &update(self.get_entry_value(index)) {
             Some(value) => self.write_entry(key, index, value.as_ref()),
             None => self.delete_entry(key, index),

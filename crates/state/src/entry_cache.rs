@@ -32,6 +32,9 @@ pub(crate) struct EntryCache {
     bytes: Vec<u8>,
     /// The first entries, which [`Self::inherit_writes`] has added.
     inherited_count: usize,
+    /// Whether `table` omits the new entries of typed tables, which find them by their own rows. Only a cache that
+    /// no reader uses after those tables may.
+    omits_typed_entries: bool,
 }
 
 pub(crate) struct Entry {
@@ -51,6 +54,13 @@ pub(crate) enum Status {
     /// Has the value that the parent block wrote, which the state lacks so far.
     Inherited,
     Written,
+}
+
+/// How the application reads and writes an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Bytes,
+    Typed,
 }
 
 /// A key or a value in the byte buffer of the cache.
@@ -82,14 +92,20 @@ impl Span {
 }
 
 impl EntryCache {
-    pub fn with_capacity(entry_count: usize) -> Self {
+    pub fn with_capacity(entry_count: usize, omits_typed_entries: bool) -> Self {
         Self {
             hasher: DefaultHashBuilder::default(),
-            table: SlotTable::with_capacity(entry_count),
+            table: SlotTable::with_capacity(if omits_typed_entries { 0 } else { entry_count }),
             entries: Vec::with_capacity(entry_count),
             bytes: Vec::with_capacity(entry_count * EXPECTED_ENTRY_BYTES),
             inherited_count: 0,
+            omits_typed_entries,
         }
+    }
+
+    pub fn reserve_entries(&mut self, count: usize) {
+        self.entries.reserve(count);
+        self.bytes.reserve(count * EXPECTED_ENTRY_BYTES);
     }
 
     pub fn get_entries(&self) -> &[Entry] {
@@ -140,7 +156,7 @@ impl EntryCache {
     }
 
     /// Returns the entry of `key`. A new entry is absent until `read_entries` is called for it.
-    fn find_or_insert_entry(&mut self, key: &[u8], fingerprint: u32) -> EntryIndex {
+    fn find_or_insert_entry(&mut self, key: &[u8], fingerprint: u32, access: Access) -> EntryIndex {
         self.find_index(key, fingerprint).unwrap_or_else(|| {
             assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
             let (index, hash) = (self.entries.len() as EntryIndex, hash_key(key));
@@ -152,7 +168,10 @@ impl EntryCache {
                 slot: None,
                 status: Status::Absent,
             });
-            self.table.insert_slot(fingerprint, index + 1);
+            if access == Access::Bytes || !self.omits_typed_entries {
+                self.table.reserve_slots(1);
+                self.table.insert_slot(fingerprint, index + 1);
+            }
             index
         })
     }
@@ -196,6 +215,7 @@ impl EntryCache {
             self.entries.push(Entry { key, value, status, ..*entry });
         }
         self.inherited_count = self.entries.len();
+        self.table.reserve_slots(self.inherited_count);
         let fingerprints =
             Vec::from_iter(self.entries.iter().map(|it| self.compute_fingerprint(self.get_key(it))));
         for ((&fingerprint, &later_fingerprint), number) in iter_with_lookahead(&fingerprints).zip(1..) {
@@ -215,14 +235,14 @@ impl EntryCache {
     }
 
     /// Like `load_entry`, but assumes on first use that the committed state does not have `key`.
-    pub fn load_absent_entry(&mut self, key: &[u8]) -> EntryIndex {
-        self.find_or_insert_entry(key, self.compute_fingerprint(key))
+    pub fn load_absent_entry(&mut self, key: &[u8], access: Access) -> EntryIndex {
+        self.find_or_insert_entry(key, self.compute_fingerprint(key), access)
     }
 
     /// Returns the entry of `key`, and reads it on first use.
-    pub fn load_entry(&mut self, state: &State, key: &[u8]) -> EntryIndex {
+    pub fn load_entry(&mut self, state: &State, key: &[u8], access: Access) -> EntryIndex {
         let entry_count = self.entries.len();
-        let index = self.find_or_insert_entry(key, self.compute_fingerprint(key));
+        let index = self.find_or_insert_entry(key, self.compute_fingerprint(key), access);
         if index as usize == entry_count {
             self.read_entries(state, entry_count);
         }
@@ -246,13 +266,19 @@ impl EntryCache {
     }
 
     /// Loads `keys` in one pass per dependent memory access, so that the cache misses of a pass overlap.
-    pub fn load_entries(&mut self, state: &State, keys: &[impl AsRef<[u8]>]) -> Vec<EntryIndex> {
+    pub fn load_entries(
+        &mut self,
+        state: &State,
+        keys: &[impl AsRef<[u8]>],
+        access: Access,
+    ) -> Vec<EntryIndex> {
         let fingerprints = Vec::from_iter(keys.iter().map(|key| self.compute_fingerprint(key.as_ref())));
         self.prefetch_entries(&fingerprints);
         let first_index = self.entries.len();
         let pairs = fingerprints.into_iter().zip(keys);
-        let indexes =
-            pairs.map(|(fingerprint, key)| self.find_or_insert_entry(key.as_ref(), fingerprint)).collect();
+        let indexes = pairs
+            .map(|(fingerprint, key)| self.find_or_insert_entry(key.as_ref(), fingerprint, access))
+            .collect();
         self.read_entries(state, first_index);
         indexes
     }

@@ -146,10 +146,7 @@ pub(crate) fn run_application(
     block: &Block,
 ) -> (BlockWrites, Receipts) {
     let key_count = EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len();
-    let mut builder = match parent_writes {
-        Some(parent_writes) => OverlayBuilder::with_parent(state, key_count, parent_writes),
-        None => OverlayBuilder::with_capacity(state, key_count),
-    };
+    let mut builder = OverlayBuilder::for_block(state, key_count, parent_writes);
     let receipts = execute_block(block, &mut builder);
     (builder.into_writes(), receipts)
 }

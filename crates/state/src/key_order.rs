@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::mem::replace;
 
 use hashbrown::HashMap;
 
@@ -55,10 +56,10 @@ impl KeyOrder {
 
     #[inline]
     pub fn log_presence_change(&mut self, key: &[u8], index: EntryIndex) {
-        let (lists, number) =
-            ([self.compute_group(key).unwrap_or(0), key[0].into()], self.log.len() as u32 + 1);
+        let (group, number) = (self.compute_group(key).unwrap_or(0), self.log.len() as u32 + 1);
+        let [by_group, by_byte] = &mut self.last_elements;
         let previous =
-            [0, 1].map(|kind| std::mem::replace(&mut self.last_elements[kind][lists[kind]], number));
+            [replace(&mut by_group[group], number), replace(&mut by_byte[usize::from(key[0])], number)];
         self.log.push((index, previous));
     }
 

@@ -54,6 +54,15 @@ impl SlotTable {
         self.0.insert_item(Bucket { fingerprint, slot });
     }
 
+    /// Makes room for `count` insertions. It grows faster than they do, which suits a table that lives for one block.
+    #[inline]
+    pub fn reserve_slots(&mut self, count: usize) {
+        let element_count = self.get_element_count();
+        if 2 * (element_count + count) > self.0.get_cell_count() {
+            self.0.resize_cells(6 * element_count + 2 * count + 64);
+        }
+    }
+
     pub fn remove_slot(&mut self, fingerprint: u32, slot: Slot) {
         let found = self.0.find_items(fingerprint).find(|(_, bucket)| bucket.slot == slot);
         self.0.remove_item(found.expect("every stored key is indexed").0);

@@ -1,8 +1,8 @@
 //! Decoded entries of one kind, for the length of one block.
 //!
 //! A table decodes an entry at its first use and encodes it once, in [`TypedTable::write_values`]. Until then the
-//! overlay learns only whether the entry is present, which keeps its entry count and its key order current. So all
-//! values of that kind must be read through the table. See `journal/typed-ledger.md`.
+//! overlay learns only whether the entry is present, which keeps its entry count and its key order current. So a
+//! key that the table has used must be read and written through it. See `journal/typed-ledger.md`.
 
 use std::hash::{BuildHasher, Hasher};
 
@@ -10,7 +10,7 @@ use hashbrown::DefaultHashBuilder;
 use prefetch_index::prefetch_index;
 
 use crate::builder::OverlayBuilder;
-use crate::entry_cache::EntryIndex;
+use crate::entry_cache::{Access, EntryIndex};
 use crate::slot_table::SlotTable;
 
 /// The key of one kind of entry, with the encodings of that kind. Decoding sees only what encoding has written.
@@ -62,6 +62,11 @@ impl<K: TypedKey> TypedTable<K> {
         }
     }
 
+    /// Allocates for `row_count` further keys.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.rows.reserve(row_count);
+    }
+
     #[inline(always)]
     fn compute_fingerprint(&self, key: &K) -> u32 {
         let mut hasher = self.hasher.build_hasher();
@@ -78,6 +83,7 @@ impl<K: TypedKey> TypedTable<K> {
 
     fn push_row(&mut self, key: K, fingerprint: u32, entry_index: EntryIndex) -> usize {
         self.rows.push(Row { key, value: None, entry_index, is_written: false });
+        self.row_numbers.reserve_slots(1);
         self.row_numbers.insert_slot(fingerprint, self.rows.len() as u32);
         self.rows.len() - 1
     }
@@ -90,14 +96,14 @@ impl<K: TypedKey> TypedTable<K> {
 
     #[cold]
     fn read_row(&mut self, overlay: &mut OverlayBuilder, key: &K, fingerprint: u32) -> usize {
-        let entry_index = overlay.cache.load_entry(overlay.state, key.encode_key().as_ref());
+        let entry_index = overlay.cache.load_entry(overlay.state, key.encode_key().as_ref(), Access::Typed);
         let index = self.push_row(*key, fingerprint, entry_index);
         self.rows[index].value = overlay.get_entry_value(entry_index).map(|bytes| key.decode_value(bytes));
         index
     }
 
     /// Returns the result of `read` for the value of `key`, or `None` if that is absent.
-    #[inline]
+    #[inline(always)]
     pub fn read_value<R>(
         &self,
         overlay: &OverlayBuilder,
@@ -122,7 +128,7 @@ impl<K: TypedKey> TypedTable<K> {
     }
 
     /// Lets `update` change the value of `key`. `None` means absent.
-    #[inline]
+    #[inline(always)]
     pub fn update_value<R>(
         &mut self,
         overlay: &mut OverlayBuilder,
@@ -133,12 +139,22 @@ impl<K: TypedKey> TypedTable<K> {
         self.update_row(overlay, index, update)
     }
 
+    /// Starts to load what a lookup of `key` reads first.
+    #[inline]
+    pub fn prefetch_bucket(&self, key: &K) {
+        self.row_numbers.prefetch_bucket(self.compute_fingerprint(key));
+    }
+
     /// Writes a `key` that the caller knows to be absent, without a read of the committed state. If `key` is present,
     /// [`execute_block`](crate::execute_block) may panic.
     pub fn insert_value(&mut self, overlay: &mut OverlayBuilder, key: &K, value: K::Value) {
         let fingerprint = self.compute_fingerprint(key);
         let index = self.find_row(key, fingerprint).unwrap_or_else(|| {
-            self.push_row(*key, fingerprint, overlay.cache.load_absent_entry(key.encode_key().as_ref()))
+            self.push_row(
+                *key,
+                fingerprint,
+                overlay.cache.load_absent_entry(key.encode_key().as_ref(), Access::Typed),
+            )
         });
         self.update_row(overlay, index, |stored| *stored = Some(value));
     }
@@ -182,7 +198,7 @@ impl<K: TypedKey> TypedTable<K> {
         let new_rows = &mut self.rows[first_index..];
         let encoded_keys = Vec::from_iter(new_rows.iter().map(|row| row.key.encode_key()));
         for (row, entry_index) in
-            new_rows.iter_mut().zip(overlay.cache.load_entries(overlay.state, &encoded_keys))
+            new_rows.iter_mut().zip(overlay.cache.load_entries(overlay.state, &encoded_keys, Access::Typed))
         {
             row.entry_index = entry_index;
             row.value = overlay.get_entry_value(entry_index).map(|bytes| row.key.decode_value(bytes));
