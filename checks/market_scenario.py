@@ -81,8 +81,10 @@ def run_scripted_traders(clients: Traders, market: int, maker: SigningKey, taker
     ]
     for key, asset in product((maker, taker), (0, market + 1)):
         operation = build_transfer_operation(get_address(key), SCRIPTED_BALANCE, asset)
-        name = "mint" if asset == SCALED_MARKET + 1 else "transfer"
-        clients.submit_operation(FUNDING_KEY, operation | {"op": name}, 30, [0])
+        if asset == SCALED_MARKET + 1:
+            submissions.append((FUNDING_KEY, {"operation": operation | {"op": "mint"}}))
+        else:
+            clients.submit_operation(FUNDING_KEY, operation, 30, [0])
     connection = Connection(clients.network, 0)
     while not clients.stop_event.wait(clients.round_interval * 2):
         for key, payload in submissions:

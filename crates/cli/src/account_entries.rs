@@ -1,7 +1,7 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
 use jonquil_client::units::Units;
-use jonquil_client::{AccountEntry, AccountOrderEnd, Client};
+use jonquil_client::{AccountEntry, AccountOrderEnd};
 use jonquil_exchange::{Charges, MarketId, Operation, QUOTE_ASSET, Receipt};
 use serde_json::{Value, json};
 
@@ -85,8 +85,7 @@ fn format_entry(
 }
 
 /// Returns the JSON members, and one line for each of `entries`.
-pub fn format_entries(client: &Client, units: &Units, entries: &[AccountEntry]) -> (Value, Vec<String>) {
-    let history = client.get_verifier().get_history();
+pub fn format_entries(units: &Units, entries: &[AccountEntry]) -> (Value, Vec<String>) {
     let build_value =
         |AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry| {
             let mut value = json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
@@ -100,12 +99,7 @@ pub fn format_entries(client: &Client, units: &Units, entries: &[AccountEntry]) 
         };
     (
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
-        entries
-            .iter()
-            .map(|entry| {
-                format_entry(&units.restrict_to_height(&history, entry.confirmation.get_height()), entry)
-            })
-            .collect(),
+        entries.iter().map(|entry| format_entry(units, entry)).collect(),
     )
 }
 

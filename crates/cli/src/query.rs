@@ -263,7 +263,7 @@ async fn show_history(
     let (address, range) = (session.resolve_address(account)?, arguments.get_range());
     let Verified { header, value: page } =
         session.client.get_account_history_in_range(address, range, cursor, limit).await?;
-    let (value, lines) = format_entries(&session.client, &session.get_output_units().await?, &page.entries);
+    let (value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
     let text: String = headers
         .zip(lines)

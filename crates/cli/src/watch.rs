@@ -121,7 +121,7 @@ async fn watch_topic(
         WatchCommand::Account { account, .. } => {
             let stream =
                 client.subscribe_confirmations(session.resolve_address(account)?, from_height).await?;
-            printer.print_stream(stream, |units, _, entries| format_entries(client, units, &entries)).await
+            printer.print_stream(stream, |units, _, entries| format_entries(units, &entries)).await
         }
         WatchCommand::Fills { market: Some(ref name), .. } => {
             let market = session.resolve_market(name).await?;
@@ -204,8 +204,6 @@ impl Printer<'_> {
                 let result = self.session.get_output_units().await;
                 (units, units_epoch) = result.map(|units| (units, epoch)).unwrap_or_default();
             }
-            let units = units
-                .restrict_to_height(&self.session.client.get_verifier().get_history(), header.get_height());
             let (mut value, lines) = format(&units, &header, value);
             if !lines.is_empty() {
                 let height = header.get_height();

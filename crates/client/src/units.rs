@@ -3,12 +3,10 @@
 //! A number with a symbol is in display units, and one without is the chain's integer. Nothing is rounded, and any
 //! other form is refused. See `journal/display-units.md`.
 
-use std::borrow::Cow;
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use jonquil_exchange::{AssetId, ChainParameters, Market, MarketId, QUOTE_ASSET, Setting, decode_settings};
-use jonquil_types::{Height, ValidatorHistory};
+use jonquil_exchange::{AssetId, ChainParameters, Market, MarketId, QUOTE_ASSET};
 use serde::{Deserialize, Deserializer, de};
 
 use crate::{Client, ClientError};
@@ -197,24 +195,6 @@ impl Units {
             assets: definitions.map(|it| (it.symbol.clone(), it.decimals)).collect(),
             markets: parameters.markets.clone(),
         }
-    }
-
-    /// Returns the units for the block at `height`. Its prices stay integers in a market whose scale may have changed
-    /// since. `history` is that of the client that has read these units.
-    pub fn restrict_to_height(&self, history: &ValidatorHistory, height: Height) -> Cow<'_, Self> {
-        let mut units = Cow::Borrowed(self);
-        if height < history.get_committees()[0].first_height {
-            units.to_mut().markets.clear();
-        }
-        let proofs = history.get_proofs().iter().rev().take_while(|proof| proof.header.height >= height);
-        let changes =
-            proofs.filter_map(|proof| decode_settings(&proof.change.parameters.as_ref()?.settings).ok());
-        for setting in changes.flatten() {
-            if let Setting::PriceScale(market, _) = setting {
-                units.to_mut().markets.retain(|it| it.market != market);
-            }
-        }
-        units
     }
 
     /// `name` is a number, which is not checked, or a symbol in any case.

@@ -4,9 +4,11 @@
 mod support;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
+use jonquil_state::OverlayTree;
 use jonquil_types::{Address, Block, Height, RulesVersion, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
@@ -1299,7 +1301,7 @@ fn receipts_and_state_match_the_reference_model() {
             model.rules.entry(0).or_default().price_scale = 10;
         }
         let mut statements = Statements::new(&chain, 0..=ACCOUNT_COUNT);
-        let mut positions = 0..;
+        let (mut positions, genesis_state, mut committed_blocks) = (0.., chain.state.clone(), Vec::new());
         for (mut operations, settings) in blocks {
             chain.settings.clone_from(&settings);
             operations.iter_mut().zip(&mut positions).for_each(|(operation, position)| {
@@ -1368,6 +1370,14 @@ fn receipts_and_state_match_the_reference_model() {
             model.assert_equal_parameters(&chain);
             let digest = &mut digests.borrow_mut()[usize::from(model.is_version_5)];
             *digest = jonquil_types::hash_parts(&[&digest.0, &chain.state.get_result_hash().0]);
+            committed_blocks.push((Arc::new(block), chain.state.get_result_hash()));
+        }
+        // The same blocks, each executed beside the roots of its parent.
+        let mut tree = OverlayTree::default();
+        for (index, (block, result_hash)) in committed_blocks.iter().enumerate().filter(|_| deposit == 1) {
+            let find_child = || committed_blocks.get(index + 1).map(|(child, _)| child.clone());
+            let output = tree.execute_block::<Exchange>(block, &genesis_state, find_child).unwrap();
+            assert_eq!(output.result.compute_hash(), *result_hash);
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
