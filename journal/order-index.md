@@ -42,3 +42,5 @@ Instruction counts were not available: the machine has no counters, and the exam
 
 The benchmark above has no large account. A sweep of 50,000 orders of one maker (`sparse-queue-sweep`, limit 0.4 s) executes in 0.38-0.47 s, and exceeds the limit in 4 of 5 runs. Version da41a81
 takes 0.22-0.37 s in 4 runs, on the same overloaded machine. The probable cause, not bisected, is the index: each fill deletes three entries instead of two.
+
+The [typed ledger](typed-ledger.md) prefetches the index entries, and no longer probes a sparse level before it iterates over it.
