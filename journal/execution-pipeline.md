@@ -20,6 +20,8 @@ Blocks of 20,000 transactions with three helpers.
 |---|---|---|
 | Alternating groups of 8 blocks in one process, on 10 reserved cores of a loaded machine; median and range of 15 pairs | 123 (87-175) | 99 (78-135), faster in 13 pairs |
 | `execution_speed --backlog-count 40`, on an otherwise idle machine. The first figure omits the speculative write, about 7 ms | 69, 76, 76 | 73, 80, 97 |
+| The same with the final build and 30 blocks; that write takes about 4 ms | 48, 49, 49 | 55, 55, 61 |
 
-The two disagree: the second shows no gain. There the child was much slower than the same application in turn. Copying the parent's writes is about 2% of its profile, and the kernel 5%;
+**The methods disagree: the idle machines show no gain.** Only the first alternates, whereas the others time later blocks than the figure beside them. If alternating runs on an idle machine show none either, delete the pipeline.
+On the idle machine the child was much slower than the same application in turn. Copying the parent's writes is about 2% of its profile, and the kernel 5%;
 the rest is unexplained, and may be cores that share a cache or a physical core. The pipeline also took 3-37% more CPU time, so it needs four cores and a child of 512 transactions. Neither threshold was tuned.

@@ -1,7 +1,7 @@
 # Typed tables for the length of one block
 
 **Problem.** Execution saturated at 166,000 tx/s, and the application was its largest serial stage. Every access built a key, hashed and compared its bytes, and decoded and encoded the value.
-The target is 1.7 µs per transaction for each serial stage. **The application misses it.**
+The target is 1.7 µs per transaction for each serial stage. **The application meets it only in large blocks on a quiet host.**
 
 ## Options
 
@@ -41,6 +41,31 @@ Every benchmark below gave equal state roots, and `checks/check_upgrade.py` cont
 
 The tables did nothing for the sweep, which uses each entry once. The second step was measured with both builds on one core of a loaded machine: the application took 12% less over 88 blocks of 6,000,
 and 21% less for a sweep of 50,000 makers. For a sweep of one maker, two single pairs disagree: 35% more there, and 21% less (60 ms against 76) on reserved cores.
+
+## Against the roofline
+
+The final build, on another idle machine that was faster: its unchanged fee check took 11 ms instead of 15. So most of the step from 49 to 32 ms is the host. µs per transaction:
+
+| Stage | Roofline | Blocks of 20,000, three helpers, three runs | Blocks of 1,600, no helper, one run |
+|---|---|---|---|
+| Application | 0.7 | 1.57-1.62 | 2.1 |
+| Roots, elapsed | 2.4 on one core | 0.60-0.63 | 1.9 |
+| One write, elapsed | 0.5 on one core | 0.21-0.22 | 0.4 |
+| CPU time of all, with both writes | 3.6 with one write | 4.0-4.1 | 4.8 |
+
+A sweep of 50,000 makers there takes 182 ms without helpers, or 3.5 µs per fill. The prediction model keeps its 4 µs, because its hosts are slower, so `commit-gap-at-sweep` stays open.
+On four real validators, a sweep of one maker's sparse level took 0.29-0.60 s (median 0.33) on reserved cores of an overloaded machine, and 0.2-1.8 s without the reservation.
+
+Four validators with seven cores each were offered 250,000 tx/s for 10 s, three times alternately. The later build also has other changes, mainly to the pool.
+
+| | Before | After |
+|---|---|---|
+| Confirmed tx/s; the rest was refused | 101,000-107,000 | 113,000-115,000 |
+| Cores of the execution thread; of the process | 0.49-0.52; 4.0-4.1 | 0.34-0.36; 4.2 |
+| Median from prevote to result, ms | 44-52 | 32-37 |
+| Peak resident memory, GB | 1.6 | 1.7 |
+
+No thread was saturated, so execution does not limit that rate. One validator with 2 million accounts peaked at 1.1 GB in 45 s at 20,000 tx/s.
 
 ## What remains
 
