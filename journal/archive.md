@@ -21,3 +21,6 @@ The run of one hour was not made.
 - An imported manifest ended the backfill, so validators that replaced their disks in turn ended with one damaged copy. An archive now never replaces a backfill.
 - A lost object of a partly deleted bundle stopped retention for good. The node now stores the remaining heights, and imports the others if the object returns.
 - A read beyond a truncated object counted as an unreachable archive, so an index rebuild retried it forever.
+
+**Open.** An index rebuild ascends, so an unreachable archive also delays that of the local blocks, except for the last 120 s. A validator without `retained_blocks` backfills
+every block although it has an archive, by design.
