@@ -38,7 +38,6 @@ pub struct Connection {
 /// Each member is one above the highest `sequence` in that stage.
 #[derive(Default)]
 struct Sequences {
-    /// Without a gap since `next_completed`.
     next_started: u64,
     next_completed: u64,
 }
@@ -181,24 +180,25 @@ impl Connection {
         std::future::pending().await
     }
 
-    /// Records that the call `sequence` has arrived, and will reach [`Self::complete_sequence`].
-    pub fn start_sequence(&self, sequence: u64) {
-        self.sequences.send_if_modified(|it| {
-            if sequence == it.next_started.max(it.next_completed) {
-                it.next_started = sequence.saturating_add(1);
+    /// Runs `first_step` of the call `sequence` after that of its predecessor, or after the timeout for a gap. The call
+    /// must then reach [`Self::complete_sequence`].
+    pub async fn start_sequence<T>(&self, sequence: u64, first_step: impl FnOnce() -> T) -> T {
+        let mut receiver = self.sequences.subscribe();
+        let predecessor_start = receiver.wait_for(|it| it.next_started >= sequence);
+        let has_gap = tokio::time::timeout(SEQUENCE_WAIT_TIMEOUT, predecessor_start).await.is_err();
+        let result = first_step();
+        self.sequences.send_modify(|it| {
+            it.next_started = sequence.saturating_add(1).max(it.next_started);
+            if has_gap {
+                it.next_completed = sequence.max(it.next_completed);
             }
-            false
         });
+        result
     }
 
-    /// Waits until the call before `sequence` has been queued for admission. The timeout applies only to a gap.
+    /// Waits until the call before the started call `sequence` has been queued for admission.
     pub async fn wait_for_sequence(&self, sequence: u64) {
-        let (mut receiver, is_next) =
-            (self.sequences.subscribe(), |it: &Sequences| it.next_completed >= sequence);
-        let is_late = tokio::time::timeout(SEQUENCE_WAIT_TIMEOUT, receiver.wait_for(is_next)).await.is_err();
-        if is_late && self.sequences.borrow().next_started >= sequence {
-            _ = receiver.wait_for(is_next).await;
-        }
+        _ = self.sequences.subscribe().wait_for(|it| it.next_completed >= sequence).await;
     }
 
     pub fn complete_sequence(&self, sequence: u64) {
@@ -209,7 +209,7 @@ impl Connection {
     /// Lets the successor of a call that is refused whole go ahead, once its predecessor has.
     pub async fn skip_sequence(&self, sequence: Option<u64>) {
         if let Some(sequence) = sequence {
-            self.start_sequence(sequence);
+            self.start_sequence(sequence, || {}).await;
             self.wait_for_sequence(sequence).await;
             self.complete_sequence(sequence);
         }

@@ -174,7 +174,13 @@ impl Submissions {
         charge.add_bytes(encoded.len() * ITEM_OVERHEAD_BYTES);
         let subscriber = connection.has_confirmation_subscription().then(|| Subscriber::new(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
-        let encoded = match connection.get_quota().charge_transactions(encoded.len()) {
+        // A later call must not use up the rate limit, because its transactions would lack their predecessors.
+        let charge_rate = || connection.get_quota().charge_transactions(encoded.len());
+        let rate_result = match sequence {
+            Some(sequence) => connection.start_sequence(sequence, charge_rate).await,
+            None => charge_rate(),
+        };
+        let encoded = match rate_result {
             Ok(()) => encoded,
             Err((admitted_count, error)) => {
                 results[admitted_count..].fill(Some(Err(error)));
@@ -186,10 +192,7 @@ impl Submissions {
             }
         };
         let slot = match sequence {
-            Some(sequence) => {
-                connection.start_sequence(sequence);
-                self.decoding_slots.acquire_slot(encoded.len(), connection).await
-            }
+            Some(_) => self.decoding_slots.acquire_slot(encoded.len(), connection).await,
             None => None,
         };
         let (mut indexes, mut transactions) =

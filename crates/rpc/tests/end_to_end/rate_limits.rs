@@ -163,3 +163,19 @@ async fn a_rate_limited_submission_does_not_delay_its_successor() {
     wait_until(async || node.backend.submitted_ids.lock().len() == 2).await;
     assert_eq!(node.backend.submitted_ids.lock()[1], unordered.get_id());
 }
+
+#[tokio::test]
+async fn a_burst_spends_its_allowance_on_the_first_call_of_the_sequence() {
+    let (chain, node) =
+        start_limited_node(|limits| limits.client_transactions_per_second = NonZeroU32::new(2)).await;
+    let transactions = [1, 2, 3, 4].map(|amount| chain.sign_transfer(amount));
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for (sequence, call) in transactions.chunks(2).enumerate().rev() {
+        let parameters = json!({"transactions": Vec::from_iter(call.iter().map(encode_transaction)), "sequence": sequence});
+        connection
+            .send_json(json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactions", "params": parameters}))
+            .await;
+    }
+    wait_until(async || node.backend.submitted_ids.lock().len() >= 2).await;
+    assert_eq!(node.backend.submitted_ids.lock()[..2], transactions.map(|it| it.get_id())[..2]);
+}
