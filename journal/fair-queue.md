@@ -65,3 +65,9 @@ Jobs are now limited by work, and each computes the credit anew.
 - Post-dated gossip of other origins can still use up a validator's own space.
 - A follower verifies signatures on one thread, and does not isolate a source of forged ones.
 - The gains of spacing small jobs, of the isolation and of refusing doomed successors early were not measured.
+
+## Resends lost their order
+
+A follower resent each transaction with the tag of its connection. A session that had arrived over four connections of a proxy became four flows at the next upstream, whose round robin reordered
+it, and half of 44 `pending` payments never executed. All resends now have one tag. They have already had their turn at the follower, but now share one client's part of the upstream's post-dated space.
+Letting a transaction join the flow of its queued predecessor was rejected, by reasoning: a flooding client could then pull a replayed session of another into its own share.

@@ -370,3 +370,18 @@ async fn an_upstream_is_not_suspended_for_a_superseded_or_blocked_transaction() 
         assert_eq!(forwarder.dispatcher.upstreams.list_preferred(), expected_order, "offset {offset}");
     }
 }
+
+#[test]
+fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
+    let mut set = UnconfirmedSet::new(2);
+    for nonce in 1..=3 {
+        let transaction = sign_transaction(ChainId::default(), 0, nonce, SESSION_START, b"");
+        let item =
+            Item { client: jonquil_mempool::ClientId::from_address_hash(nonce as u32), ..transaction.into() };
+        set.begin_delivery(&item, SESSION_START);
+        set.end_delivery(item, Some(0), Height(1), SESSION_START);
+    }
+    let resent =
+        set.begin_failover(1, SESSION_START).into_iter().map(|it| (it.transaction.get_nonce(), it.client));
+    assert_eq!(Vec::from_iter(resent), [1, 2, 3].map(|nonce| (nonce, Default::default())));
+}

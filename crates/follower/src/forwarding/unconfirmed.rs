@@ -36,6 +36,7 @@ pub(super) enum Tracking {
 struct Entry {
     /// The first accepted delivery, or a later one whose skip has lowered the required floor. Once accepted, it names no
     /// predecessor: its client has heard `pending`, and an expired or invalid one would get every resend refused.
+    /// Nor does it name a client, because the fair queue of an upstream keeps the order only within one client.
     item: Item,
     /// The position in the order of submission.
     number: u64,
@@ -148,7 +149,7 @@ impl UnconfirmedSet {
         if entry.upstream.is_none() || has_new_skip {
             let byte_count = &mut self.byte_counts[usize::from(entry.is_post_dated)];
             *byte_count = *byte_count + item.get_charged_size() - entry.item.get_charged_size();
-            entry.item = Item { predecessor: None, ..item };
+            entry.item = Item { predecessor: None, client: Default::default(), ..item };
         }
         entry.upstream = upstream.or(entry.upstream);
         if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
