@@ -105,6 +105,8 @@ under 1 s left. One run of that load on a busy machine, with other changes to go
   bytes from exporting them. Foreign bytes now wait for their predecessor throughout their window instead of 2 s. With a lifetime of 100 s, all 200 payments of four workers confirm, but in series.
 - **A cancel behind a removal.** It passes an unpaid removal after 400 ms, now also behind a pending payment. Passing every refused one dropped valid cancels in the random tests (seeds 15 and 45),
   which leaves their orders open. So it still waits for a removal that nodes refuse for capacity, or whose order is pending.
+- **Abandoned cancels.** A review found two more cases by reading; neither is reproduced. `end_window` also abandons removals with less than `resend_timeout` left, although an order
+  before them can still execute. Exempting them would let a session of cancels expire without end. And `abandon_predecessors` passes an unpaid removal behind an accepted one, which might have released its fee.
 - **CPU time.** In a profile of `AsyncClient` on a busy machine, the interpreter has 33% (a quarter of it garbage collection), the library with signing 36%, the kernel 19% and `libc` 9%. Nothing has been changed.
 - **Unpaid runs.** They were found one after another, and a cancel behind 12 took 2 s (`unpaid-run-delays-cancel`). One resend now carries all predecessors of the last removal, and the pool
   evicts the whole run: 1.03 to 1.19 s in three runs on a busy machine, against a limit of 1 s. Checking only each removal's own predecessors gained nothing. The client still polls, from 400 ms on;

@@ -1,0 +1,10 @@
+# A gossip flood expires transactions with a short window
+
+**Symptom.** Two of seven validators run `relay-flood`, each uplink has 5 MB/s, and clients send 1,000 tx/s for 30 s with a validity window of 10 s.
+The first run after the [session fix](client-sessions-library.md#a-session-that-never-recovered) lost 10%. In five runs of `gossip-flood-expires-transactions` on an overloaded machine,
+13,370, 5, 53, 1,566 and 2,362 of 30,000 transactions expired, so two passed its limit of 1%. None expired in one run with `--control`.
+
+**Probable cause.** Relays still allow [one burst of 32 MiB](bug-gossip-relay-amplification.md), which occupies such an uplink for almost 7 s. In the last four runs, all expiries
+were in seconds 7 to 16 of the report, and the load then recovered although the flood continued. The run with 13,370 has no such record, so a session that does not recover is not excluded.
+
+**Status.** Open; no fix has been tried.
