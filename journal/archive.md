@@ -24,3 +24,6 @@ The run of one hour was not made.
 
 **Open.** An index rebuild ascends, so an unreachable archive also delays that of the local blocks, except for the last 120 s. A validator without `retained_blocks` backfills
 every block although it has an archive, by design.
+
+After a restore, the first scan of the accumulator tiles can run before the restored accumulator is set. The backfill then counts as complete, and the tiles arrive only with the
+next scan, 10 s later. This delays an import, and `/readyz` is 200 too early.
