@@ -76,3 +76,13 @@ With eight tests at a time in each copy, and compilers beside them, 6 or 7 tests
 
 `readiness_fails_while_a_thread_of_a_follower_is_stuck` hung once, which was a bug of the product: the engine was stopped while it held a lock of the status, and `/readyz` waited for that lock.
 After 3 s, the checks now answer from the heartbeats alone.
+
+## Loads that required every confirmation
+
+Two tests that kill a node under load lacked one or two confirmations on a busy machine. Their assertion is older than sessions, in which a cancel abandons its unaccepted predecessors after 400 ms,
+so it had come to require a faster failover than that. With two pauses of 0.7 s and one kill, a load in sessions had 2,392 of 2,400 confirmed, and a simultaneous one without sessions had all.
+
+Dropping sessions would leave them untested, and a tolerance alone would hide a loss. So three such tests now run both loads. The one without sessions must have every confirmation.
+The other must resolve everything, and may lack 1% only if a cancel was overdue.
+
+`forged_certificates_are_rejected` missed a handshake timeout just after the proxy of its previous case had panicked, because its node was gone. The backtrace probably blocked the test's only thread. The proxy now closes such a connection.

@@ -2,12 +2,11 @@
 
 mod support;
 
-use std::process::Stdio;
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jonquil_types::{Timestamp, testing};
 use serde_json::{Value, json};
-use support::{Cluster, TIMEOUT, Workspace, parse_output, start_cluster, wait_until, wait_until_active};
+use support::fault_load::{FaultLoad, HISTORY_FILES};
+use support::{Cluster, TIMEOUT, Workspace, start_cluster, wait_until, wait_until_active};
 
 fn get_balance(workspace: &Workspace, account: &str) -> Value {
     workspace.run_json(&format!("query account {account}"))["balances"][0].clone()
@@ -164,16 +163,7 @@ fn validators_recover_from_kills_under_load() {
         wait_until("blocks are committed", || get_status_field(0, "height") >= height);
         height
     };
-    let load_arguments = format!(
-        "load --genesis net/genesis.json --endpoints {} --accounts 1000 --rate 300 --duration 8s --history history.jsonl --json",
-        workspace.endpoints
-    );
-    let load = workspace
-        .build_command(&load_arguments)
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
+    let load = FaultLoad::start_processes(workspace, "--duration 8s");
     wait_until("the load starts", || get_status_field(0, "pendingTransactionCount") > 0);
     wait_for_blocks(10);
     localnet.kill_node(3).unwrap();
@@ -185,8 +175,7 @@ fn validators_recover_from_kills_under_load() {
     localnet.pause_node(2).unwrap();
     wait_for_blocks(5);
     localnet.resume_node(2).unwrap();
-    let report = parse_output(load.wait_with_output().unwrap());
-    assert!(report["offered"].as_u64() > Some(0) && report["confirmed"] == report["offered"], "{report}");
+    load.assert_outcomes();
 
     let address = workspace.run_json("keys generate alice.key")["address"].as_str().unwrap().to_owned();
     let payment = workspace.run_json(&format!("tx transfer --account 900 --to {address} --amount 5"));
@@ -203,7 +192,7 @@ fn validators_recover_from_kills_under_load() {
     localnet.kill_all().unwrap();
     let homes = "net/validator-0 net/validator-1 net/validator-2 net/validator-3";
     assert_eq!(
-        workspace.run_json(&format!("check --history history.jsonl --home {homes}"))["violations"],
+        workspace.run_json(&format!("check --history {HISTORY_FILES} --home {homes}"))["violations"],
         json!([])
     );
 }

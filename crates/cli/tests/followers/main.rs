@@ -16,7 +16,6 @@ mod support;
 use std::io::Read;
 use std::net::TcpStream;
 use std::num::NonZeroU16;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -30,6 +29,7 @@ use tokio::runtime::Runtime;
 
 use self::cluster::{Cluster, SNAPSHOT_THRESHOLD};
 use self::proxy::{Behavior, Proxy};
+use self::support::fault_load::{FaultLoad, HISTORY_FILES};
 use self::support::{TIMEOUT, parse_output, wait_until};
 
 #[test]
@@ -42,10 +42,9 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     [0, 1, 2, 3, first, archive].into_iter().for_each(|index| cluster.wait_for_phase(index, "active"));
     let payment = cluster.send_payment(archive);
 
-    let arguments = "load --accounts 1000 --rate 300 --duration 5s --history history.jsonl --json";
-    let mut command = cluster.workspace.build_command(&cluster.add_endpoint(archive, arguments));
-    let load = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    cluster.wait_for_counter(first, "forwarded_txs", 300);
+    let load =
+        FaultLoad::start_processes(&cluster.workspace, &cluster.add_endpoint(archive, "--duration 5s"));
+    cluster.wait_for_counter(first, "forwarded_txs", 600);
     cluster.localnet.kill_node(0).unwrap();
     let read_arguments =
         "read-load --accounts 1000 --connections 8 --account-streams 8 --block-streams 2 --book-streams 2";
@@ -54,8 +53,7 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     assert_eq!(counts, [8, 12, 100].map(Some), "{reads}");
     assert!(reads["nodes"][0]["connections"].as_u64() >= Some(8), "{reads}");
     assert!(reads["fan_out_ms"]["count"].as_u64() > Some(0), "{reads}");
-    let report = parse_output(load.wait_with_output().unwrap());
-    assert!(report["offered"].as_u64() > Some(0) && report["confirmed"] == report["offered"], "{report}");
+    load.assert_outcomes();
     assert!(cluster.get_counter(archive, "pushed_blocks") > 0);
 
     cluster.wait_for_height(1, 2 * SNAPSHOT_THRESHOLD);
@@ -74,9 +72,9 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     let transfer = cluster.add_endpoint(archive, "tx transfer --account 900 --to 901 --amount 1");
     cluster.workspace.assert_failure(&transfer, "ChainStalled");
     cluster.localnet.kill_all().unwrap();
-    let mut check = cluster
-        .workspace
-        .build_command("check --history history.jsonl --home net/validator-1 net/follower-1 --json");
+    let mut check = cluster.workspace.build_command(&format!(
+        "check --history {HISTORY_FILES} --home net/validator-1 net/follower-1 --json"
+    ));
     assert_eq!(
         parse_output(check.env_remove("JONQUIL_ENDPOINTS").output().unwrap())["violations"],
         json!([])

@@ -1,11 +1,10 @@
 //! A validator joins, one leaves and one rotates its key, under load.
 
-use std::process::Stdio;
-
 use serde_json::{Value, json};
 
 use crate::network::{Network, Operator};
-use crate::support::{Cluster, Workspace, parse_output, start_cluster, wait_until};
+use crate::support::fault_load::{FaultLoad, HISTORY_FILES};
+use crate::support::{Cluster, Workspace, start_cluster, wait_until};
 
 fn create_joining_home(workspace: &Workspace, name: &str) -> Operator {
     let operator = Operator::create_home(workspace, name);
@@ -49,12 +48,7 @@ fn set_changes_under_load_without_a_halt() {
     added.wait_for_readiness("nonmember");
     let added_endpoint = format!("--endpoints 127.0.0.1:{}", added.rpc_port);
     workspace.assert_failure(&format!("query account 1 {added_endpoint}"), "not in the validator set");
-    let load_command = "load --accounts 1000 --rate 300 --duration 12s --history history.jsonl --json";
-    let mut load = workspace.build_command(&format!(
-        "{load_command} --genesis net/genesis.json --endpoints {}",
-        workspace.endpoints
-    ));
-    let load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let load = FaultLoad::start_processes(workspace, "--duration 12s");
 
     wait_until("the load runs", || workspace.run_json("query block")["transactionCount"] != 0);
     let addition = "--add added/validator.json";
@@ -98,9 +92,7 @@ fn set_changes_under_load_without_a_halt() {
             && added.read_metric("network_rejected_handshakes_total") > Some(0.0)
     });
 
-    let report = parse_output(load.wait_with_output().unwrap());
-    assert_eq!(report["violations"], json!([]));
-    assert_eq!(report["confirmed"], report["offered"], "{}", report["causes"]);
+    load.assert_outcomes();
     // The two new validators now complete every quorum.
     localnet.kill_node(3).unwrap();
     workspace.endpoints = format!("127.0.0.1:{}", rotated.rpc_port);
@@ -110,7 +102,7 @@ fn set_changes_under_load_without_a_halt() {
     localnet.kill_all().unwrap();
     [&mut added, &mut rotated].into_iter().for_each(Operator::stop_node);
     let check = workspace
-        .run_json(&format!("check --history history.jsonl --home {} added rotated", homes.join(" ")));
+        .run_json(&format!("check --history {HISTORY_FILES} --home {} added rotated", homes.join(" ")));
     assert_eq!(check["violations"], json!([]));
 }
 

@@ -1,6 +1,7 @@
 //! Runs the `jonquil` binary in a temporary directory.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+pub mod fault_load;
 pub mod ports;
 
 use std::path::PathBuf;

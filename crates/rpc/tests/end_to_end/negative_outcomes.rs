@@ -13,7 +13,7 @@ use crate::mock_chain::*;
 use crate::proxy::start_proxy;
 use crate::validator_changes::sign_rotation;
 
-fn build_client_without_timeouts(chain: &Chain, endpoints: &[String]) -> Client {
+pub fn build_client_without_timeouts(chain: &Chain, endpoints: &[String]) -> Client {
     let timeout = Duration::from_secs(600);
     let config = ClientConfig {
         connect_timeout: timeout,

@@ -74,7 +74,9 @@ pub async fn start_proxy(
         while let Ok((stream, _)) = listener.accept().await {
             // A client abandons the slower of two handshakes.
             let Ok(mut client) = accept_async(stream).await else { continue };
-            let mut node = RawConnection::connect_to(&target).await;
+            // A late connection can outlive `target`. The backtrace of a panic would block the runtime for seconds.
+            let Ok((socket, _)) = connect_async(format!("ws://{target}")).await else { continue };
+            let mut node = RawConnection(socket);
             let rewrite_result = rewrite_result.clone();
             tokio::spawn(async move {
                 loop {
