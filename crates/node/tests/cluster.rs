@@ -114,6 +114,7 @@ impl Cluster {
     /// A payment may be refused only during a real stall, which a machine without free CPU time can cause.
     fn confirm_payments(&self, index: usize, count: usize) {
         let mut payments: Vec<_> = (0..count).map(|_| sign_payment(self.client.get_chain_id())).collect();
+        let mut stall_count = 0;
         while !payments.is_empty() {
             let height = self.wait_for_status(index, |_| true).height;
             let mut outcomes = self.submit_transactions(index, payments.clone()).into_iter();
@@ -125,6 +126,11 @@ impl Cluster {
                 outcome => panic!("{outcome:?}"),
             });
             if !payments.is_empty() {
+                stall_count += 1;
+                assert!(
+                    stall_count <= 2,
+                    "node {index} refused a payment in {stall_count} consecutive stalls"
+                );
                 self.wait_for_end_of_stall(index, height);
             }
         }

@@ -104,6 +104,8 @@ fn no_link_carries_a_hot_origin_alone() {
         network.print_summary("one origin");
         assert_exact_delivery(&network);
         let total_bytes = 20_000 * 250;
+        assert!(network.primary_link_bytes[0][25..].iter().all(|bytes| *bytes <= total_bytes / 20));
+        assert!(network.primary_link_bytes.iter().flatten().sum::<usize>() <= total_bytes * 100);
         // Each group gets two copies.
         assert!(network.link_bytes[0][25..].iter().all(|bytes| *bytes <= 2 * total_bytes / 20));
         assert!(network.link_bytes.iter().flatten().sum::<usize>() <= total_bytes * (100 + 4));

@@ -46,6 +46,8 @@ pub struct Network {
     pub backup_frame_count: usize,
     /// Transaction bytes by sender and recipient.
     pub link_bytes: Vec<Vec<usize>>,
+    /// `link_bytes` without the copies for backup relays.
+    pub primary_link_bytes: Vec<Vec<usize>>,
     /// From publication to the first release at each validator.
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
@@ -103,6 +105,7 @@ impl Network {
             frame_count: 0,
             backup_frame_count: 0,
             link_bytes: vec![vec![0; count]; count],
+            primary_link_bytes: vec![vec![0; count]; count],
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
@@ -221,6 +224,9 @@ impl Network {
         let transaction_count: usize =
             message.get_batches().iter().map(|batch| batch.transactions.len()).sum();
         self.link_bytes[from][to] += transaction_count * self.template.len();
+        if !matches!(message, GossipMessage::Backup { .. }) {
+            self.primary_link_bytes[from][to] += transaction_count * self.template.len();
+        }
         let jitter = Duration::from_micros(self.rng.random_range(0..MAX_JITTER_MICROS));
         let mut arrival = self.last_arrivals[from][to].max(self.time + self.delays[from][to] + jitter);
         self.last_arrivals[from][to] = arrival;

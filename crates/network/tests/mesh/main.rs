@@ -25,6 +25,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// Limits the time to detect a failed session, and to reconnect.
+const PEER_EVENT_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST: ValidatorIndex = ValidatorIndex(0);
 const SECOND: ValidatorIndex = ValidatorIndex(1);
 const THIRD: ValidatorIndex = ValidatorIndex(2);
@@ -118,7 +120,7 @@ impl TestNode {
     }
 
     fn receive_event(&self) -> PeerEvent {
-        self.events.recv_timeout(TIMEOUT).unwrap()
+        self.events.recv_timeout(PEER_EVENT_TIMEOUT).unwrap()
     }
 
     fn get_counter(&self, name: &str) -> u64 {

@@ -32,11 +32,16 @@ async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement
     };
     let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), replace_oldest_order).await]);
     for (limit, expected_count) in [(u32::MAX, ORDER_COUNT), (1500, 1500)] {
+        let started_at = std::time::Instant::now();
         let answer = loop {
             match client.get_open_orders(get_address(0), None, limit).await {
                 Ok(answer) => break answer,
                 // On a slow machine, the first read uses up the time budget.
                 Err(error) => {
+                    assert!(
+                        started_at.elapsed().as_secs() < 60,
+                        "limit {limit} is refused for 60 s: {error}"
+                    );
                     let delay = error.get_rpc_error().and_then(|it| it.retry_after);
                     tokio::time::sleep(delay.unwrap_or_else(|| panic!("{error}"))).await;
                 }
