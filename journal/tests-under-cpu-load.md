@@ -83,6 +83,8 @@ Two tests that kill a node under load lacked one or two confirmations on a busy 
 so it had come to require a faster failover than that. With two pauses of 0.7 s and one kill, a load in sessions had 2,392 of 2,400 confirmed, and a simultaneous one without sessions had all.
 
 Dropping sessions would leave them untested, and a tolerance alone would hide a loss. So three such tests now run both loads. The one without sessions must have every confirmation.
-The other must resolve everything, and may lack 1% only if a cancel was overdue.
+The other must resolve everything, and may lack 1% only if a cancel was overdue. At a load average of 450 on 32 cores they still fail, with commit gaps of 1 to 5 s.
 
 `forged_certificates_are_rejected` missed a handshake timeout just after the proxy of its previous case had panicked, because its node was gone. The backtrace probably blocked the test's only thread. The proxy now closes such a connection.
+
+The check that an added validator uses datagrams passed only while its links were too new to report a fallback: the test's port reservation held the node's UDP port. The node now gets the next port.

@@ -39,7 +39,8 @@ pub fn get_text(value: &Value) -> String {
 
 impl Operator {
     pub fn new(name: &str) -> Self {
-        let port = reserve_base_port();
+        // The reservation binds the base port for UDP, which the node needs on `peer_port` for its datagrams.
+        let port = reserve_base_port() + 1;
         let [peer_port, rpc_port, monitoring_port, feed_port] = [port, port + 1, port + 2, port + 3];
         Self {
             home: name.into(),
