@@ -25,5 +25,5 @@ The run of one hour was not made.
 **Open.** An index rebuild ascends, so an unreachable archive also delays that of the local blocks, except for the last 120 s. A validator without `retained_blocks` backfills
 every block although it has an archive, by design.
 
-After a restore, the first scan of the accumulator tiles can run before the restored accumulator is set. The backfill then counts as complete, and the tiles arrive only with the
-next scan, 10 s later. This delays an import, and `/readyz` is 200 too early.
+After a restore, the first scan of the accumulator tiles could run before the restored accumulator was set. It now waits for the restore. Before, the tiles arrived only with the
+next scan, 10 s later, which delayed an import, and `/readyz` was 200 too early.

@@ -395,6 +395,9 @@ fn restore_makes_the_backfill_pending_at_once() {
     harness.backfill.record_restore();
     assert!(harness.get_progress().1);
     harness.run_for(1);
+    assert!(harness.get_progress().1 && harness.requests.is_empty(), "the scan precedes the restored state");
+    harness.backfill.record_restore_sync();
+    harness.run_for(1);
     assert_eq!((harness.get_progress(), harness.requests.len()), ((0, false), 1));
 }
 

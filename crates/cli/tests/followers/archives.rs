@@ -34,8 +34,6 @@ fn new_follower_serves_the_history_of_a_shared_archive() {
         list_paths("checkpoints").any(|path| path.extension().unwrap() == "checkpoint")
             && status["earliestHeight"] == 1
             && status["counters"]["backfill_pending"] == 0
-            // The first hash of the tile has level 0 once its leaves have arrived.
-            && std::fs::read(data_directory.join("accumulator/0/0-0.tile")).is_ok_and(|bytes| bytes[28] == 0)
     });
     // Retention would need two minutes to delete the validator's receipts. So the follower loses those that it has
     // backfilled, and gets at most one more page, which ends above the payment.

@@ -77,6 +77,8 @@ pub struct Backfill {
     job: Option<RunningJob>,
     /// False from a start or a restore until the worker is told to scan the block log.
     has_requested_scan: bool,
+    /// The scan waits for a restore, because the worker would still find the accumulator of the old state.
+    is_restoring: bool,
     /// `None` until that scan ends.
     report: Option<BackfillReport>,
     /// The epoch in which `job`, `sources`, `page`, `search` and `awaited_holders` have their indexes.
@@ -158,7 +160,12 @@ impl Backfill {
 
     /// Call it once the block log has the history of a restored snapshot.
     pub fn record_restore(&mut self) {
-        self.has_requested_scan = false;
+        (self.has_requested_scan, self.is_restoring) = (false, true);
+    }
+
+    /// Call it on `Event::RestoreSynced`.
+    pub fn record_restore_sync(&mut self) {
+        (self.has_requested_scan, self.is_restoring) = (false, false);
     }
 
     /// Call it when a possible holder connects. The backfill is then pending until that peer has been asked again.
@@ -225,6 +232,9 @@ impl Backfill {
     }
 
     fn select_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
+        if self.is_restoring {
+            return None;
+        }
         if !std::mem::replace(&mut self.has_requested_scan, true) {
             (self.report, self.page, self.stage) = (None, None, PassStage::Idle);
             self.tiles.set_target(None, None);

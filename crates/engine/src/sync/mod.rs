@@ -558,5 +558,6 @@ impl Sync {
 
     pub(crate) fn handle_restore_sync(&mut self, height: Height) {
         self.snapshot.record_sync(height);
+        self.backfill.record_restore_sync();
     }
 }
