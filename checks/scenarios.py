@@ -72,9 +72,8 @@ def run_disks(run: Run) -> None:
     cluster.kill_nodes([1, 4])
     for pattern in ["votes.log", "blocks/*", "checkpoints/*"]:
         cluster.corrupt_files(1, pattern)
-    cluster.corrupt_files(4, "index/**/*")
     cluster.start_nodes([1, 4])
-    run.wait_for_progress("corrupted logs, and a corrupted index")
+    run.wait_for_progress("corrupted logs")
     cluster.exhaust_disk(2)
     cluster.exhaust_disk(5)
     run.wait_for_progress("2 disks full")
@@ -95,6 +94,19 @@ def run_disks(run: Run) -> None:
     run.wait_for_progress("corrupted segments and receipts, with intact checkpoints")
     with ThreadPoolExecutor() as executor:
         list(executor.map(run.wait_for_repair, [0, 1, 3]))
+
+
+def run_index(run: Run) -> None:
+    """The transaction index writes its first file after 200,000 transactions."""
+    cluster = run.cluster
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic(rate=5000)
+    directory = cluster.get_data_directory(1)
+    run.wait_until("node 1 has an index run", lambda: any(directory.glob("index/*/manifest")), timeout=300)
+    cluster.kill_nodes([1])
+    cluster.corrupt_files(1, "index/**/*")
+    cluster.start_nodes([1])
+    run.wait_for_progress("a corrupted index")
 
 
 def run_liars(run: Run) -> None:
@@ -280,6 +292,7 @@ def run_recovery(run: Run) -> None:
 SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "outages": (Layout(10), run_outages),
     "disks": (Layout(7), run_disks),
+    "index": (Layout(4), run_index),
     "liars": (Layout(10), run_liars),
     "retention": (Layout(7), run_retention),
     "followers": (Layout(4, follower_count=3), run_followers),
