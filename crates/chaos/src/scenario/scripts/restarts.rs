@@ -80,13 +80,14 @@ fn copy_directory(source: &Path, destination: &Path, damage: Damage) -> Result<(
     Ok(())
 }
 
-/// Inverts the middle byte of every file.
+/// Inverts the middle byte of every file, without its padding. That can be three quarters of a vote log.
 fn corrupt_files(directory: &Path) -> Result<()> {
+    const PADDING_BYTES: [u8; 2] = [0, 0xa5];
     for path in list_files(directory)? {
-        let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
-        let offset = file.metadata()?.len() / 2;
-        if file.read_at(&mut byte, offset)? == 1 {
-            file.write_all_at(&[!byte[0]], offset)?;
+        let content = fs::read(&path)?;
+        if let Some(last_index) = content.iter().rposition(|byte| !PADDING_BYTES.contains(byte)) {
+            let offset = last_index / 2;
+            File::options().write(true).open(path)?.write_all_at(&[!content[offset]], offset as u64)?;
         }
     }
     Ok(())
