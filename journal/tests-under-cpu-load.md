@@ -88,3 +88,6 @@ The other must resolve everything, and may lack 1% only if a cancel was overdue.
 `forged_certificates_are_rejected` missed a handshake timeout just after the proxy of its previous case had panicked, because its node was gone. The backtrace probably blocked the test's only thread. The proxy now closes such a connection.
 
 The check that an added validator uses datagrams passed only while its links were too new to report a fallback: the test's port reservation held the node's UDP port. The node now gets the next port.
+
+With three to six black-box scenarios at a time, their nodes read 120 to 420 MB/s from the disk, nearly all for scrubbing, and the host withheld 40% of the CPU time. Replays then missed their deadlines.
+Read-ahead for the scrubber did not help. CI now runs one scenario at a time. A pause between the passes over a short log was not tried.
