@@ -9,6 +9,7 @@ use jonquil_types::{
     ValidatorHistory, ValidatorIndex, compute_height_window,
 };
 
+use crate::link_delays::LinkDelays;
 use crate::metrics::EngineMetrics;
 use crate::peer_table::needs_removed_peers;
 use crate::peers::Peers;
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     /// How many heights above the committed one may be in flight.
     pub(crate) height_window: u64,
     pub(crate) peers: Peers,
+    pub(crate) link_delays: LinkDelays,
     pub(crate) metrics: EngineMetrics,
     pub(crate) actions: Vec<Action>,
     /// The first height of the validator set of a follower's trusted checkpoint, or 0.
@@ -73,6 +75,7 @@ impl Context {
     ) -> Self {
         let block_interval = peer_table.get_committee().get_block_interval(genesis.block_interval);
         let height_window = compute_height_window(block_interval);
+        let topology = Arc::new(Topology::new(&peer_table.get_committee().validators));
         Self {
             role: Role::Validator,
             now,
@@ -80,13 +83,14 @@ impl Context {
             block_interval,
             height_window,
             peers: build_peers(&peer_table, height_window),
+            link_delays: LinkDelays::new(topology.clone(), peer_table.get_own_index()),
             metrics: EngineMetrics::default(),
             checkpoint_height: Height(0),
             is_shedding: false,
             gossip_gap_ends_at: MonotonicTime(0),
             retired_height: peer_table.get_history().find_retired_height(),
             seed,
-            topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
+            topology,
             peer_table: Arc::new(peer_table),
             quarantine: Quarantine::new(config.consensus.quarantine_duration),
             highest_certificate: None,
@@ -221,6 +225,14 @@ impl Context {
         self.send_message(to, message);
     }
 
+    /// Runs on each tick.
+    pub(crate) fn send_delay_probes(&mut self) {
+        if self.is_validator() && !self.is_shedding {
+            let peers = self.link_delays.start_probes(self.peers.get_reachable(), self.now.monotonic);
+            self.send_message(peers, Message::DelayProbe { sent_at: self.now.monotonic });
+        }
+    }
+
     pub(crate) fn halt_node(&mut self, reason: HaltReason) {
         self.is_halted = true;
         self.actions.push(Action::Halt(reason));
@@ -249,6 +261,7 @@ impl Context {
             }
         }
         self.topology = Arc::new(Topology::new(&table.get_committee().validators));
+        self.link_delays = LinkDelays::new(self.topology.clone(), table.get_own_index());
         let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));
         self.actions.push(Action::SetPeers(self.peer_table.clone()));
         old_table

@@ -18,6 +18,8 @@ mod follower;
 mod future_messages;
 mod ingress;
 mod interface;
+#[cfg_attr(not(test), allow(dead_code, reason = "the proposal slots will read the results"))]
+mod link_delays;
 mod message;
 mod metrics;
 mod peer_table;

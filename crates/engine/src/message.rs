@@ -8,7 +8,8 @@ use jonquil_propagation::PropagationMessage;
 use jonquil_state::BlockProof;
 use jonquil_types::{
     BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, FrameOrder,
-    Hash, Header, HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote, TileHashes, TileId,
+    Hash, Header, HeaderChain, Height, MonotonicTime, Round, SignedChange, SignedProposal, SignedVote,
+    TileHashes, TileId, Timestamp,
 };
 
 use crate::ReadClaim;
@@ -53,6 +54,15 @@ pub enum Message {
         epoch: Epoch,
         nonce: Hash,
         claim: ReadClaim,
+    },
+    /// Asks for a `DelayReply`. `sent_at` is on the sender's monotonic clock.
+    DelayProbe {
+        sent_at: MonotonicTime,
+    },
+    /// `wall_time` is on the sender's clock.
+    DelayReply {
+        probed_at: MonotonicTime,
+        wall_time: Timestamp,
     },
 }
 

@@ -344,6 +344,8 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         | Message::CatchingUp
         | Message::RelayFailure
         | Message::ProcessingTime { .. }
+        | Message::DelayProbe { .. }
+        | Message::DelayReply { .. }
         | Message::ReadProbe { .. }
         | Message::ReadClaim { .. }
         | Message::Challenge(_)

@@ -266,6 +266,13 @@ impl Engine {
             Message::ReadClaim { epoch, nonce, claim } => {
                 self.read_probes.insert_claim(epoch, nonce, claim, context)
             }
+            Message::DelayProbe { sent_at } => {
+                let reply = Message::DelayReply { probed_at: sent_at, wall_time: context.now.wall };
+                context.send_message(vec![from], reply);
+            }
+            Message::DelayReply { probed_at, wall_time } => {
+                context.link_delays.record_reply(from, probed_at, wall_time, context.now)
+            }
             Message::SyncRequest(request) => sync::serve_request(from, request, context),
             Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => self.handle_change_proofs(proofs),
             Message::SyncResponse(response) if response.is_for_backfill() => {
@@ -400,6 +407,7 @@ impl Engine {
         context.peers.expire_silent_peers(context.now.monotonic - context.config.consensus.silence_timeout);
         consensus.maintain_liveness(context.is_shedding, context);
         consensus.maintain_quarantine(context);
+        context.send_delay_probes();
         context.update_allowed_peers();
         sync.expire_requests(context);
         self.advance_sync();
