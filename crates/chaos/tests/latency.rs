@@ -25,6 +25,7 @@ fn build_arguments(behavior: Option<Behavior>) -> MeasureArguments {
         hot_ingress_percent: 0,
         no_quarantine: true,
         outage: None,
+        disturbance: None,
         links: Default::default(),
         restarts: Default::default(),
     }

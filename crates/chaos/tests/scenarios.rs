@@ -67,6 +67,11 @@ define_scenario_tests! {
     lying_validators_break_no_promise: "byzantine" "--rate 300 --behavior equivocation --no-quarantine";
     quarantine_of_lying_validators_breaks_no_promise: "byzantine" "--rate 300 --behavior equivocation";
     overload_is_refused: "overload" "--rate 3000";
+    commits_continue_while_a_site_is_paused: "site-outage" "--rate 300";
+    commits_continue_while_validators_across_sites_are_paused: "spread-outage" "--rate 300";
+    frozen_proposers_resume_voting: "proposer-freeze" "--rate 300";
+    throttled_validators_break_no_promise: "slow-validators" "--rate 300";
+    rolling_restart_loses_no_transaction: "rolling-restart" "--rate 300";
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Faults of a validator that follows the protocol: it loses messages or exits, and forges nothing.
+//! Faults of a validator that follows the protocol: it loses messages, freezes or exits, and forges nothing.
 
 use std::fmt;
 use std::sync::Arc;
@@ -13,8 +13,9 @@ use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
     EngineStatus, Hash, MonotonicTime, Now, Proposal, Transaction, ValidatorIndex, ValidatorSet, hash_value,
 };
-use signal_hook::consts::{SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGSTOP, SIGUSR1, SIGUSR2};
 use signal_hook::flag::register_usize;
+use signal_hook::low_level::raise;
 
 /// Counts the transactions or messages that a fault or a lying behaviour has affected.
 pub const FAULT_COUNTER: &str = "faults_injected";
@@ -34,6 +35,8 @@ pub enum Fault {
     CrashInShards,
     /// The same for the fragments
     CrashInFragments,
+    /// Raises SIGSTOP just before it sends its next proposal. SIGCONT resumes it
+    FreezeAtProposal,
     /// Loses the first round's proposal of --share [default: 0.1] of the heights. On f + 2 validators, that
     /// round fails after the others have executed its block
     LostProposal,
@@ -68,7 +71,7 @@ impl Fault {
             Self::GossipLag | Self::RegionGossipLag => 0.075,
             Self::CrashInShards | Self::CrashInFragments => 0.5,
             Self::LostProposal => 0.1,
-            Self::Isolation => 1.0,
+            Self::Isolation | Self::FreezeAtProposal => 1.0,
         }
     }
 
@@ -80,7 +83,7 @@ impl Fault {
     ) -> Option<&mut Vec<ValidatorIndex>> {
         let Action::Send { to, message: Message::Propagation(message) } = action else { return None };
         let proposer = match (self, message) {
-            (Self::CrashInShards, PropagationMessage::Shards { proposal, .. })
+            (Self::CrashInShards | Self::FreezeAtProposal, PropagationMessage::Shards { proposal, .. })
             | (Self::CrashInFragments, PropagationMessage::Fragments { proposal, .. }) => proposal.signer,
             _ => return None,
         };
@@ -193,6 +196,13 @@ impl FaultyEngine {
         }
     }
 
+    fn freeze_before_broadcast(&mut self, actions: &mut [Action]) {
+        let (fault, own_index) = (self.config.fault, self.engine.get_own_index());
+        if actions.iter_mut().any(|action| fault.get_broadcast_recipients(own_index, action).is_some()) {
+            self.injected_count += u64::from(raise(SIGSTOP).is_ok());
+        }
+    }
+
     fn interrupt_broadcast(&mut self, actions: &mut [Action]) {
         let FaultConfig { fault, share, .. } = self.config;
         if let Some((kept_count, message_count)) =
@@ -225,6 +235,7 @@ impl Protocol for FaultyEngine {
         if self.switch.is_enabled() {
             match self.config.fault {
                 Fault::CrashInShards | Fault::CrashInFragments => self.interrupt_broadcast(&mut actions),
+                Fault::FreezeAtProposal => self.freeze_before_broadcast(&mut actions),
                 Fault::Isolation => self.drop_recipients(&mut actions),
                 Fault::GossipLag | Fault::RegionGossipLag | Fault::LostProposal => {}
             }

@@ -53,6 +53,16 @@ pub enum Scenario {
     Byzantine,
     /// An unsustainable --rate [default: 200000], a large mempool, and subscribers that never read
     Overload,
+    /// The largest site is paused for half of the load
+    SiteOutage,
+    /// 24% of the validators, from all sites, are paused for half of the load
+    SpreadOutage,
+    /// Every 5 s, a validator freezes just before it sends its proposal
+    ProposerFreeze,
+    /// A tenth of the validators runs for only 25 ms of each 100 ms
+    SlowValidators,
+    /// Each validator in turn gets SIGTERM and restarts
+    RollingRestart,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -43,6 +43,8 @@ pub struct Run<'a> {
     pub liars: Vec<usize>,
     /// The injected crashes so far.
     pub crash_count: usize,
+    /// The validator that has been sent SIGTERM.
+    stopping_index: Option<usize>,
     observers: BTreeMap<usize, Observer>,
     /// The records of the processes that have ended, each with its validator.
     past_records: Vec<(usize, ProcessRecord)>,
@@ -87,6 +89,7 @@ impl<'a> Run<'a> {
             main_evidence: "",
             liars: Vec::new(),
             crash_count: 0,
+            stopping_index: None,
             observers: BTreeMap::new(),
             past_records: Vec::new(),
             shown_height: Arc::default(),
@@ -163,6 +166,14 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Sends SIGTERM, and waits for a successful exit.
+    pub async fn stop_node(&mut self, index: usize) -> Result<()> {
+        self.localnet.send_signal(index, Signal::TERM)?;
+        self.stopping_index = Some(index);
+        let has_exited = |run: &Self| !run.localnet.list_running().contains(&index);
+        self.wait_until(&format!("validator {index} exits"), has_exited).await.map(drop)
+    }
+
     pub async fn start_cluster(&mut self) -> Result<()> {
         eprintln!("Starting {} validators", self.get_validator_count());
         (0..self.get_validator_count()).try_for_each(|index| self.start_node(index))?;
@@ -210,6 +221,11 @@ impl<'a> Run<'a> {
             let running = self.localnet.list_running();
             let Some((status, message)) = self.localnet.poll_exit()? else { return Ok(()) };
             let still_running = self.localnet.list_running();
+            if self.stopping_index.take_if(|index| !still_running.contains(index)).is_some()
+                && status.success()
+            {
+                continue;
+            }
             if status.code() == Some(CRASH_EXIT_CODE) {
                 self.crash_count += 1;
             } else if self.liars.iter().any(|liar| running.contains(liar) && !still_running.contains(liar)) {

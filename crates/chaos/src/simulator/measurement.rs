@@ -20,6 +20,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::RunOptions;
+use super::disturbance::Disturbance;
 use super::link_model::{LinkConditions, LinkModel};
 use super::plan::{Plan, Role, get_value_name};
 use super::restart::{RestartConditions, RestartModel, RestartReport};
@@ -90,6 +91,9 @@ pub struct MeasureArguments {
     /// Freeze f validators, this region among them, after half of the warm-up.
     #[arg(long, value_name = "REGION")]
     pub outage: Option<String>,
+    /// A fault of honest validators or links. Unless it concerns clocks or busy hosts, it begins after half of the warm-up.
+    #[arg(long, value_name = "NAME")]
+    pub disturbance: Option<Disturbance>,
     /// Keep provably faulty validators connected, to measure what their lies cost.
     #[arg(long)]
     pub no_quarantine: bool,
@@ -123,6 +127,7 @@ pub struct LatencyReport {
     /// Sums over the honest validators.
     pub counters: Counters,
     pub failed_round_count: u64,
+    pub failed_round_count_after_warm_up: u32,
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
     pub lying_proposer_count: usize,
@@ -149,6 +154,12 @@ pub(super) struct Measurement {
     resend_times: VecDeque<(MonotonicTime, TransactionId)>,
     submitted_count: u64,
     is_frozen: bool,
+    next_disturbance_at: MonotonicTime,
+    /// The node that the disturbance has taken out of service.
+    unavailable_node: Option<NodeIndex>,
+    /// The rounds of the last block of the warm-up, and of the newest block.
+    warm_up_round: Round,
+    newest_round: Round,
     pub link_model: LinkModel,
     pub restart_model: RestartModel,
     /// Frames that the honest validators received.
@@ -235,6 +246,10 @@ impl Measurement {
             resend_times: VecDeque::new(),
             submitted_count: 0,
             is_frozen: false,
+            next_disturbance_at: MonotonicTime(0),
+            unavailable_node: None,
+            warm_up_round: Round(0),
+            newest_round: Round(0),
             link_model: LinkModel::new(arguments.links),
             restart_model,
             honest_frame_count: 0,
@@ -246,7 +261,10 @@ impl Measurement {
 
     /// `epoch` is the wall-clock time at virtual time zero.
     pub fn record_commit(&mut self, node: NodeIndex, block: &Block, now: MonotonicTime, epoch: Timestamp) {
-        if now >= self.arguments.get_warm_up_end() {
+        self.newest_round = self.newest_round.max(block.get_header().round);
+        if now < self.arguments.get_warm_up_end() {
+            self.warm_up_round = self.newest_round;
+        } else {
             self.propose_to_commit_times.push(epoch + (now - MonotonicTime(0)) - block.get_header().time);
         }
         if node == self.observer && now >= LOAD_START {
@@ -271,6 +289,7 @@ impl Simulation<'_> {
         if !measurement.is_frozen && now - LOAD_START >= arguments.get_warm_up_end() - now {
             self.freeze_validators(measurement);
         }
+        self.step_disturbance(measurement);
         if now >= LOAD_START && self.step_restarts(&mut measurement.restart_model) {
             return true;
         }
@@ -285,11 +304,32 @@ impl Simulation<'_> {
             let is_hot = self.scheduler.rng.random_ratio(measurement.arguments.hot_ingress_percent, 100);
             let endpoint_count = if is_hot { HOT_ENDPOINT_COUNT } else { measurement.endpoints.len() };
             let node = choose_item(&mut self.scheduler.rng, &measurement.endpoints[..endpoint_count]);
+            if measurement.unavailable_node == Some(node) {
+                measurement.resend_times.push_front((now, id));
+                continue;
+            }
             submission.endpoints.push(node);
             measurement.resend_times.push_back((now + RESEND_TIMEOUT, id));
             self.submit_transactions(node, vec![submission.transaction.clone()]);
         }
         now >= load_end && (measurement.pending.is_empty() || now >= load_end + DRAIN_TIMEOUT)
+    }
+
+    /// The clients of an unavailable node fail over at once.
+    pub fn step_disturbance(&mut self, measurement: &mut Measurement) {
+        let now = self.scheduler.now;
+        if let Some(disturbance) = measurement.arguments.disturbance
+            && (measurement.is_frozen || disturbance.is_initial())
+            && now >= measurement.next_disturbance_at
+        {
+            (measurement.next_disturbance_at, measurement.unavailable_node) =
+                self.inject_disturbance(disturbance);
+            for (id, submission) in &measurement.pending {
+                if submission.endpoints.last() == measurement.unavailable_node.as_ref() {
+                    measurement.resend_times.push_front((now, *id));
+                }
+            }
+        }
     }
 
     fn sign_load_transaction(&mut self, measurement: &mut Measurement) -> Transaction {
@@ -358,6 +398,7 @@ impl Simulation<'_> {
             frame_rate: (measurement.honest_frame_count as f64 / honest_seconds) as u64,
             counters: self.effects.clone(),
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
+            failed_round_count_after_warm_up: measurement.newest_round.0 - measurement.warm_up_round.0,
             honest_proposer_count: honest.len(),
             lying_proposer_count: lying.len(),
             restarts: measurement.restart_model.list_reports(),
@@ -405,7 +446,8 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         "quarantines",
     ];
     println!(
-        "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {} frames/s; {}",
+        "after warm-up: {} failed rounds, commit gap {}, propose to commit {}; upload {} Mbit/s; {} frames/s; {}",
+        report.failed_round_count_after_warm_up,
         format_percentiles(report.commit_gap_after_warm_up),
         format_percentiles(report.propose_to_commit),
         report.upload_mbit,

@@ -11,6 +11,7 @@ mod clients;
 mod clock_tests;
 mod command;
 mod defects;
+mod disturbance;
 mod driver;
 mod faults;
 mod healing;
@@ -35,6 +36,7 @@ mod wrong_result_tests;
 
 pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};
 pub use defects::Defect;
+pub use disturbance::Disturbance;
 pub use link_model::LinkConditions;
 pub use measurement::{
     LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,

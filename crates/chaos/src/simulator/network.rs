@@ -150,6 +150,15 @@ impl Network {
         instances.find(|peer| self.get_session(node, *peer) != NO_SESSION)
     }
 
+    /// Adds `delay` to each link between a node in `side`, which is indexed by node, and one outside it.
+    pub fn lengthen_routes(&mut self, side: &[bool], delay: Duration) {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if side[index / self.node_count] != side[index % self.node_count] {
+                link.delay += delay;
+            }
+        }
+    }
+
     pub fn reset_links(&mut self, node: NodeIndex) {
         (0..self.node_count).for_each(|peer| self.get_link_mut(node, peer).session = NO_SESSION);
     }

@@ -151,8 +151,12 @@ impl<'a> Simulation<'a> {
     /// Returns the recovery time.
     fn run_tasks(&mut self) -> Checked<Duration> {
         self.write_trace(format_args!("{:?}", self.plan));
-        if self.measurement.is_none() {
-            self.start_faults();
+        match self.measurement.take() {
+            Some(mut measurement) => {
+                self.step_disturbance(&mut measurement);
+                self.measurement = Some(measurement);
+            }
+            None => self.start_faults(),
         }
         self.schedule_first_tasks();
         self.run_remaining_tasks()

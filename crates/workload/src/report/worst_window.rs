@@ -19,10 +19,13 @@ pub struct WorstWindow {
 }
 
 impl WorstWindow {
-    /// A window starts at every second after the warm-up. If fewer than 10 s follow it, they are the only window.
-    /// Returns `None` if no window has a transaction.
     pub(super) fn new(measurements: &Measurements) -> Option<Self> {
-        let first_second = measurements.run.warm_up_s as usize;
+        Self::find_from_second(measurements, measurements.run.warm_up_s as usize)
+    }
+
+    /// A window starts at every second from `first_second` on. If fewer than 10 s follow it, they are the only window.
+    /// Returns `None` if no window has a transaction.
+    pub fn find_from_second(measurements: &Measurements, first_second: usize) -> Option<Self> {
         let second_count = measurements.region_seconds.values().map(Vec::len).max()?;
         let last_start_s = second_count.saturating_sub(WINDOW_SECOND_COUNT).max(first_second);
         let windows = measurements.region_seconds.iter().flat_map(|(region, seconds)| {
@@ -42,7 +45,7 @@ impl WorstWindow {
         windows.reduce(|worst, window| if window.get_p99_ms() > worst.get_p99_ms() { window } else { worst })
     }
 
-    pub(super) fn get_p99_ms(&self) -> f64 {
+    pub fn get_p99_ms(&self) -> f64 {
         self.p99_ms.unwrap_or(f64::INFINITY)
     }
 }

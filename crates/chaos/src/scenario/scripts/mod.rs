@@ -5,6 +5,7 @@ mod mempool;
 mod outages;
 mod proposals;
 mod restarts;
+mod tail_latency;
 
 use std::time::Duration;
 
@@ -33,6 +34,11 @@ pub async fn run_script(run: &mut Run<'_>) -> Result<()> {
         Scenario::Pause => outages::run_pause(run).await,
         Scenario::RestartAll => restarts::run_restart_all(run).await,
         Scenario::DiskRollback => restarts::run_disk_rollback(run).await,
+        Scenario::SiteOutage => tail_latency::run_site_outage(run).await,
+        Scenario::SpreadOutage => tail_latency::run_spread_outage(run).await,
+        Scenario::ProposerFreeze => tail_latency::run_proposer_freeze(run).await,
+        Scenario::SlowValidators => tail_latency::run_slow_validators(run).await,
+        Scenario::RollingRestart => tail_latency::run_rolling_restart(run).await,
     }
 }
 

@@ -14,7 +14,7 @@ use crate::scenario::run::Run;
 /// From the loss of the quorum until every node refuses submissions.
 const REFUSAL_LIMIT: Duration = Duration::from_secs(3);
 /// Blocks that the others commit at least during an outage. A node that lacks so many has to sync.
-const MIN_MISSED_BLOCKS: u64 = 6;
+pub(super) const MIN_MISSED_BLOCKS: u64 = 6;
 /// The longest commit gap at the onset of an outage, beyond the block interval.
 const ONSET_GAP_LIMIT: Duration = Duration::from_millis(1300);
 /// The pause is below `peer_timeout`, so the connections survive and deliver their old messages afterwards.
@@ -37,7 +37,7 @@ async fn start_isolation(run: &mut Run<'_>, count: usize) -> Result<(Vec<usize>,
 }
 
 /// Waits for `duration` and for `block_count` commits of the validators outside `absent`.
-async fn wait_for_commits(
+pub(super) async fn wait_for_commits(
     run: &mut Run<'_>,
     absent: &[usize],
     duration: Duration,
@@ -49,7 +49,7 @@ async fn wait_for_commits(
     run.wait_until_voting(&present, height).await.map(drop)
 }
 
-fn count_missed_blocks(run: &Run<'_>, absent: &[usize]) -> u64 {
+pub(super) fn count_missed_blocks(run: &Run<'_>, absent: &[usize]) -> u64 {
     absent
         .iter()
         .map(|&index| run.get_height().0.saturating_sub(run.get_observer(index).get_record().get_height().0))
