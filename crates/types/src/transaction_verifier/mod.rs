@@ -30,6 +30,7 @@ pub enum TransactionVerifier {
     Zebra,
     /// This project's batch equation on `curve25519-dalek`, with a cache of decompressed keys.
     Dalek,
+    Avx2,
     /// `commonware-cryptography-curve25519`, which is unaudited and faster with AVX-512 IFMA.
     Commonware,
 }
@@ -51,6 +52,15 @@ impl<'a> From<&'a SignatureCheck> for BorrowedCheck<'a> {
 }
 
 impl BorrowedCheck<'_> {
+    #[cfg(target_arch = "x86_64")]
+    fn to_batch_item(&self) -> jonquil_ed25519::BatchItem {
+        use sha2::{Digest, Sha512};
+        let (public_key, signature) = (self.public_key.0, self.signature.0);
+        let parts = [&signature[..32], &public_key, self.prefix, self.message];
+        let challenge_digest = parts.into_iter().fold(Sha512::new(), Sha512::chain_update).finalize().into();
+        jonquil_ed25519::BatchItem { public_key, signature, challenge_digest }
+    }
+
     fn to_check(&self) -> SignatureCheck {
         let signed_bytes = [self.prefix, self.message].concat();
         SignatureCheck { public_key: self.public_key, signature: self.signature, signed_bytes }
@@ -98,6 +108,7 @@ impl TransactionVerifier {
             }
             Self::Commonware => commonware::is_valid_batch(checks),
             Self::Auto | Self::Dalek => dalek::is_valid_batch(checks),
+            Self::Avx2 => jonquil_ed25519::verify_batch(checks.iter().map(BorrowedCheck::to_batch_item)).unwrap(),
             Self::Zebra => is_valid_zebra_batch(checks.iter().map(BorrowedCheck::to_check)),
         }
     }
