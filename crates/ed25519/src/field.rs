@@ -40,8 +40,12 @@ impl FieldVector {
     pub const ZERO: Self = Self::from_limbs([0; LIMB_COUNT]);
     pub const ONE: Self = Self::from_limbs([1, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
     /// `-121665 / 121666`, the parameter of the curve.
-    pub const CURVE_D: Self = Self::from_limbs([56195235, 13857412, 51736253, 6949390, 114729, 24766616, 60832955, 30306712, 48412415, 21499315]);
-    pub const SQRT_MINUS_ONE: Self = Self::from_limbs([34513072, 25610706, 9377949, 3500415, 12389472, 33281959, 41962654, 31548777, 326685, 11406482]);
+    pub const CURVE_D: Self = Self::from_limbs([
+        56195235, 13857412, 51736253, 6949390, 114729, 24766616, 60832955, 30306712, 48412415, 21499315,
+    ]);
+    pub const SQRT_MINUS_ONE: Self = Self::from_limbs([
+        34513072, 25610706, 9377949, 3500415, 12389472, 33281959, 41962654, 31548777, 326685, 11406482,
+    ]);
     const TWICE_MODULUS: Self = {
         let (even, odd) = ((1 << 27) - 2, (1 << 26) - 2);
         Self::from_limbs([(1 << 27) - 38, odd, even, odd, even, odd, even, odd, even, odd])
@@ -60,7 +64,8 @@ impl FieldVector {
             for_each_limb!(index, {
                 let offset = get_limb_offset(index);
                 let word = u32::from_le_bytes(bytes[offset / 8..].as_chunks().0[0]);
-                limbs[index / 2][lane][index % 2] = (word >> (offset % 8)) & ((1 << get_limb_bits(index)) - 1);
+                limbs[index / 2][lane][index % 2] =
+                    (word >> (offset % 8)) & ((1 << get_limb_bits(index)) - 1);
             });
         }
         Self(must_cast(limbs))
@@ -144,13 +149,14 @@ impl FieldVector {
             for_each_limb!(column, {
                 let odd_product = _mm256_mul_epu32(odd_limbs[column % 2], factors[column]);
                 let even_product = _mm256_mul_epu32(even_limb, factors[column + 1]);
-                columns[column] = _mm256_add_epi64(_mm256_add_epi64(columns[column], odd_product), even_product);
+                columns[column] =
+                    _mm256_add_epi64(_mm256_add_epi64(columns[column], odd_product), even_product);
             });
         }
         *self = Self::pack_limbs(reduce_columns(columns));
     }
 
-    /// Squares `count` times, and at least once. `self` may have magnitude 3.
+    /// `count` must be positive, and `self` may have magnitude 3.
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     fn repeat_squaring(&self, count: usize) -> Self {
@@ -184,7 +190,8 @@ impl FieldVector {
     /// Returns `self^((p - 5) / 8)`, whose exponent has 250 set bits, a clear one and a set one.
     #[target_feature(enable = "avx2")]
     pub fn compute_root_power(&self) -> Self {
-        let append_exponent = |power: Self, bit_count, suffix: &Self| power.repeat_squaring(bit_count).multiply_vector(suffix);
+        let append_exponent =
+            |power: Self, bit_count, suffix: &Self| power.repeat_squaring(bit_count).multiply_vector(suffix);
         // The exponent of `ones_n` is `2^n - 1`.
         let ones_2 = append_exponent(*self, 1, self);
         let ones_5 = append_exponent(append_exponent(ones_2, 2, &ones_2), 1, self);

@@ -114,9 +114,12 @@ fn fill_buckets(
             indexes[lane] = usize::from(digit.unsigned_abs()) * LANE_COUNT + lane;
             signs[lane] = -i64::from(digit < 0);
         }
-        let lanes = buckets.as_flattened_mut().get_disjoint_mut(indexes).expect("each lane has its own buckets");
+        let lanes =
+            buckets.as_flattened_mut().get_disjoint_mut(indexes).expect("each lane has its own buckets");
         sums.load_lanes([lanes[0], lanes[1], lanes[2], lanes[3]]);
-        sums.add_affine(&points[index / LANE_COUNT].broadcast_lane(index % LANE_COUNT).negate_lanes(must_cast(signs)));
+        sums.add_affine(
+            &points[index / LANE_COUNT].broadcast_lane(index % LANE_COUNT).negate_lanes(must_cast(signs)),
+        );
         sums.store_lanes(lanes);
     }
 }

@@ -38,7 +38,10 @@ fn is_full_mask(mask: LaneMask) -> bool {
 /// Transposes the 4 × 4 matrix of lanes at each limb pair.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn transpose_lanes(rows: [&[__m256i; PAIR_COUNT]; LANE_COUNT], columns: [&mut [__m256i; PAIR_COUNT]; LANE_COUNT]) {
+fn transpose_lanes(
+    rows: [&[__m256i; PAIR_COUNT]; LANE_COUNT],
+    columns: [&mut [__m256i; PAIR_COUNT]; LANE_COUNT],
+) {
     for index in 0..PAIR_COUNT {
         let [first, second, third, fourth] = [rows[0][index], rows[1][index], rows[2][index], rows[3][index]];
         let even = [_mm256_unpacklo_epi64(first, second), _mm256_unpacklo_epi64(third, fourth)];
@@ -104,7 +107,6 @@ impl SinglePoint {
     pub const IDENTITY: Self = Self(must_cast([[0_u64, 1, 1, 0], [0; 4], [0; 4], [0; 4], [0; 4]]));
 }
 
-/// The operations work in place, because the copies of returned points cost a tenth of a verification.
 impl PointVector {
     pub const IDENTITY: Self =
         Self { x: FieldVector::ZERO, y: FieldVector::ONE, z: FieldVector::ONE, t: FieldVector::ZERO };
@@ -146,7 +148,8 @@ impl PointVector {
         let x_numerator = sum_product.subtract_vector(&difference_product);
         let y_numerator = sum_product.add_vector(&difference_product);
         // `y_denominator` has magnitude 4, so it must be the left factor.
-        let (x_denominator, y_denominator) = (z_product.add_vector(&t_product), z_product.subtract_vector(&t_product));
+        let (x_denominator, y_denominator) =
+            (z_product.add_vector(&t_product), z_product.subtract_vector(&t_product));
         self.t.assign_product(&x_numerator, &y_numerator);
         self.x.assign_product(&y_denominator, &x_numerator);
         self.y.assign_product(&x_denominator, &y_numerator);
@@ -157,10 +160,13 @@ impl PointVector {
     #[target_feature(enable = "avx2")]
     pub fn double_points(&mut self, count: usize) {
         for remaining_count in (0..count).rev() {
-            let (x_squared, y_squared, z_squared) = (self.x.compute_square(), self.y.compute_square(), self.z.compute_square());
-            let (x_numerator, y_numerator) = (self.x.add_vector(&self.x).multiply_vector(&self.y), y_squared.add_vector(&x_squared));
+            let (x_squared, y_squared, z_squared) =
+                (self.x.compute_square(), self.y.compute_square(), self.z.compute_square());
+            let (x_numerator, y_numerator) =
+                (self.x.add_vector(&self.x).multiply_vector(&self.y), y_squared.add_vector(&x_squared));
             let x_denominator = y_squared.subtract_vector(&x_squared);
-            let y_denominator = z_squared.add_vector(&z_squared).add_vector(&x_squared).subtract_vector(&y_squared);
+            let y_denominator =
+                z_squared.add_vector(&z_squared).add_vector(&x_squared).subtract_vector(&y_squared);
             self.x.assign_product(&y_denominator, &x_numerator);
             self.y.assign_product(&x_denominator, &y_numerator);
             self.z.assign_product(&y_denominator, &x_denominator);
@@ -174,7 +180,8 @@ impl PointVector {
     /// Whether all lanes are the identity. No point has a `z` of 0, so that test only guards against faulty arithmetic.
     #[target_feature(enable = "avx2")]
     pub fn is_identity(&self) -> bool {
-        let is_equal = _mm256_and_si256(self.x.mark_zero_lanes(), self.y.subtract_vector(&self.z).mark_zero_lanes());
+        let is_equal =
+            _mm256_and_si256(self.x.mark_zero_lanes(), self.y.subtract_vector(&self.z).mark_zero_lanes());
         is_full_mask(_mm256_andnot_si256(self.z.mark_zero_lanes(), is_equal))
     }
 

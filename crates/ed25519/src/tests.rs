@@ -7,7 +7,9 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use num_bigint::BigUint;
 use proptest::prelude::*;
 
-use crate::field::{FieldVector, LANE_COUNT, LIMB_COUNT, LaneMask, PAIR_COUNT, get_limb_bits, get_limb_offset};
+use crate::field::{
+    FieldVector, LANE_COUNT, LIMB_COUNT, LaneMask, PAIR_COUNT, get_limb_bits, get_limb_offset,
+};
 use crate::multiscalar::{Term, sum_windows};
 
 type LaneLimbs = [[u32; LIMB_COUNT]; LANE_COUNT];
@@ -63,7 +65,9 @@ fn generate_limbs(magnitude: u64) -> impl Strategy<Value = LaneLimbs> {
         limbs
     });
     let mixed_limbs = max_limbs.map(|max_limb| prop_oneof![Just(0), Just(max_limb), 0..=max_limb]);
-    prop::array::uniform(prop_oneof![1 => Just(max_limbs), 1 => Just([0; LIMB_COUNT]), 3 => near_multiple, 5 => mixed_limbs])
+    prop::array::uniform(
+        prop_oneof![1 => Just(max_limbs), 1 => Just([0; LIMB_COUNT]), 3 => near_multiple, 5 => mixed_limbs],
+    )
 }
 
 #[target_feature(enable = "avx2")]
@@ -76,7 +80,10 @@ fn check_field_operations(limbs: [LaneLimbs; 3]) {
         let read_mask = |mask: LaneMask| must_cast::<_, [i64; LANE_COUNT]>(mask)[lane];
         assert_eq!(read_value(product), read_value(large) * read_value(medium) % &modulus);
         assert_eq!(read_value(square), read_value(medium).pow(2) % &modulus);
-        assert_eq!((read_value(medium.subtract_vector(&small)) + read_value(small)) % &modulus, read_value(medium));
+        assert_eq!(
+            (read_value(medium.subtract_vector(&small)) + read_value(small)) % &modulus,
+            read_value(medium)
+        );
         assert_eq!(read_mask(large.mark_zero_lanes()), -i64::from(read_value(large) == BigUint::ZERO));
         assert_eq!(read_mask(large.mark_odd_lanes()), -i64::from(read_value(large).bit(0)));
     }
@@ -84,19 +91,23 @@ fn check_field_operations(limbs: [LaneLimbs; 3]) {
 
 /// Half of the random encodings are on the curve, nearly all with a torsion component.
 fn generate_encoding() -> impl Strategy<Value = [u8; 32]> {
-    let non_canonical = (0xec..=0xff_u8).prop_map(|first| std::array::from_fn(|index| if index == 0 { first } else { 0xff }));
+    let non_canonical =
+        (0xec..=0xff_u8).prop_map(|first| std::array::from_fn(|index| if index == 0 { first } else { 0xff }));
     let small_order = (0..8_usize).prop_map(|index| EIGHT_TORSION[index].compress().0);
-    (prop_oneof![any::<[u8; 32]>(), non_canonical, small_order], any::<bool>()).prop_map(|(mut bytes, is_flipped)| {
-        bytes[31] ^= u8::from(is_flipped) << 7;
-        bytes
-    })
+    (prop_oneof![any::<[u8; 32]>(), non_canonical, small_order], any::<bool>()).prop_map(
+        |(mut bytes, is_flipped)| {
+            bytes[31] ^= u8::from(is_flipped) << 7;
+            bytes
+        },
+    )
 }
 
 fn generate_weight() -> impl Strategy<Value = Scalar> {
     prop_oneof![
         any::<[u8; 32]>().prop_map(Scalar::from_bytes_mod_order),
         any::<u128>().prop_map(Scalar::from),
-        prop::sample::select(&[0, 0x7f, 0x80, 0x88, 0xff]).prop_map(|byte| u128::from_le_bytes([byte; 16]).into()),
+        prop::sample::select(&[0, 0x7f, 0x80, 0x88, 0xff])
+            .prop_map(|byte| u128::from_le_bytes([byte; 16]).into()),
         Just(-Scalar::ONE),
     ]
 }
@@ -104,8 +115,10 @@ fn generate_weight() -> impl Strategy<Value = Scalar> {
 /// The sum must be exact, including its torsion component.
 #[target_feature(enable = "avx2")]
 fn check_weighted_sum((pairs, width): (Vec<(Scalar, [u8; 32])>, usize)) {
-    let mut terms = Vec::from_iter(pairs.iter().map(|&(weight, encoded_point)| Term { weight, encoded_point }));
-    let products = pairs.iter().map(|(weight, bytes)| Some(weight * CompressedEdwardsY(*bytes).decompress()?));
+    let mut terms =
+        Vec::from_iter(pairs.iter().map(|&(weight, encoded_point)| Term { weight, encoded_point }));
+    let products =
+        pairs.iter().map(|(weight, bytes)| Some(weight * CompressedEdwardsY(*bytes).decompress()?));
     let Some(expected) = products.sum::<Option<EdwardsPoint>>() else {
         return assert!(sum_windows(&terms, width).is_none());
     };

@@ -30,7 +30,7 @@ const INITIAL_WORK_RATE_PER_CORE: f64 = 45_000.0 * TYPICAL_WORK as f64;
 const FIXED_CORE_COUNT: f64 = 0.9;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
 const CORE_COUNTS: RangeInclusive<f64> = 2.0..=10.0;
-/// Without AVX-512 IFMA, each further core counts half.
+/// Without a vectorized verifier, each further core counts half.
 const FULL_RATE_CORE_COUNT: usize = 4;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
 const GROWTH_FACTOR: f64 = 1.5;
@@ -54,8 +54,11 @@ pub(crate) struct BlockBudget {
 }
 
 fn compute_initial_rate(config: &EngineConfig) -> f64 {
-    let slow_core_count =
-        if config.uses_ifma { 0 } else { config.core_count.saturating_sub(FULL_RATE_CORE_COUNT) };
+    let slow_core_count = if config.has_vectorized_verifier {
+        0
+    } else {
+        config.core_count.saturating_sub(FULL_RATE_CORE_COUNT)
+    };
     let core_count = config.core_count as f64 - slow_core_count as f64 / 2.0;
     INITIAL_WORK_RATE_PER_CORE
         * (core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) - FIXED_CORE_COUNT)
@@ -157,8 +160,8 @@ mod tests {
 
     #[test]
     fn initial_admission_rate_follows_the_cores() {
-        let compute_rate = |(core_count, uses_ifma)| {
-            let config = EngineConfig { core_count, uses_ifma, ..EngineConfig::default() };
+        let compute_rate = |(core_count, has_vectorized_verifier)| {
+            let config = EngineConfig { core_count, has_vectorized_verifier, ..EngineConfig::default() };
             let rate = BlockBudget::new(Duration::from_secs(1), &config).get_admission_rate(MonotonicTime(0));
             rate.round() as u64 / TYPICAL_WORK
         };

@@ -19,9 +19,9 @@ pub struct EngineConfig {
     /// The cores of the host, which the driver sets.
     #[serde(skip)]
     pub core_count: usize,
-    /// As in `TransactionVerifier::uses_ifma`. The driver sets it.
+    /// As in `TransactionVerifier::is_vectorized`. The driver sets it.
     #[serde(skip)]
-    pub uses_ifma: bool,
+    pub has_vectorized_verifier: bool,
     pub consensus: ConsensusConfig,
     pub sync: SyncConfig,
     /// For the caller that builds `BootState::mempool`.

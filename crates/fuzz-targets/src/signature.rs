@@ -88,7 +88,7 @@ impl Case {
 /// libFuzzer counts only inputs, and an input has up to 600 signatures.
 fn check_batch(checks: &[SignatureCheck], expected: bool) {
     static SIGNATURE_COUNT: AtomicUsize = AtomicUsize::new(0);
-    for verifier in [TransactionVerifier::Commonware, TransactionVerifier::Dalek] {
+    for verifier in [TransactionVerifier::Commonware, TransactionVerifier::Avx2] {
         assert_eq!(verifier.is_valid_batch(checks), expected, "{verifier:?}, {checks:?}");
     }
     let total = SIGNATURE_COUNT.fetch_add(checks.len(), Ordering::Relaxed) + checks.len();

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use jonquil_types::TransactionVerifier::{Avx2, Commonware, Dalek, Zebra};
+use jonquil_types::TransactionVerifier::{Avx2, Commonware, Zebra};
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{ChainId, Timestamp, Transaction};
 use rand::{RngExt, SeedableRng};
@@ -31,7 +31,7 @@ fn main() {
 
 /// The verifiers alternate, so that a change of the machine's speed affects all.
 fn print_costs(transactions: &[Transaction], job_length: usize, forgery_count: usize) {
-    let mut durations = [Zebra, Dalek, Avx2, Commonware].map(|verifier| (verifier, Vec::new()));
+    let mut durations = [Zebra, Avx2, Commonware].map(|verifier| (verifier, Vec::new()));
     for mut job in transactions.chunks(job_length).map(<[_]>::to_vec) {
         for index in 0..forgery_count {
             job[index * job_length / forgery_count] =

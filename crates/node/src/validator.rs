@@ -50,7 +50,7 @@ impl Node {
             Clock::new(),
             jonquil_engine::EngineConfig {
                 core_count: crate::config::count_cores(),
-                uses_ifma: home.config.transaction_verifier.uses_ifma(),
+                has_vectorized_verifier: home.config.transaction_verifier.is_vectorized(),
                 ..home.config.engine.clone()
             },
             home.key.clone(),

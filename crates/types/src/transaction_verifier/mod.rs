@@ -1,8 +1,8 @@
 //! The choice of library for transaction signatures, the largest CPU cost of a validator. Votes,
 //! proposals and certificates always use `ed25519-zebra`.
 
+mod avx2;
 mod commonware;
-mod dalek;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,8 @@ use crate::{
 
 /// Fewer signatures are cheaper singly.
 const MIN_BATCH_LENGTH: usize = 3;
-/// A batch of `Commonware` has a fixed cost of about 150 µs.
-const MIN_COMMONWARE_LENGTH: usize = 12;
+/// A batch of `Avx2` or `Commonware` has a fixed cost of about 150 µs.
+const MIN_VECTORIZED_LENGTH: usize = 10;
 /// A failed batch is verified again in chunks of this length, and a failed chunk singly. Unlike bisection, that costs
 /// little more than single verification however many signatures are forged.
 const CHUNK_LENGTH: usize = 64;
@@ -23,13 +23,12 @@ const CHUNK_LENGTH: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum TransactionVerifier {
-    /// `Commonware` on a processor with AVX-512 IFMA, and `Dalek` on any other, where that is the fastest.
+    /// `Commonware` on a processor with AVX-512 IFMA, and `Avx2` on any other. `Zebra` verifies small batches.
     #[default]
     Auto,
     /// `ed25519-zebra`. For operators who accept only audited code.
     Zebra,
-    /// This project's batch equation on `curve25519-dalek`, with a cache of decompressed keys.
-    Dalek,
+    /// `jonquil-ed25519`, which is unaudited. Without AVX2 it is the same as `Zebra`.
     Avx2,
     /// `commonware-cryptography-curve25519`, which is unaudited and faster with AVX-512 IFMA.
     Commonware,
@@ -52,15 +51,6 @@ impl<'a> From<&'a SignatureCheck> for BorrowedCheck<'a> {
 }
 
 impl BorrowedCheck<'_> {
-    #[cfg(target_arch = "x86_64")]
-    fn to_batch_item(&self) -> jonquil_ed25519::BatchItem {
-        use sha2::{Digest, Sha512};
-        let (public_key, signature) = (self.public_key.0, self.signature.0);
-        let parts = [&signature[..32], &public_key, self.prefix, self.message];
-        let challenge_digest = parts.into_iter().fold(Sha512::new(), Sha512::chain_update).finalize().into();
-        jonquil_ed25519::BatchItem { public_key, signature, challenge_digest }
-    }
-
     fn to_check(&self) -> SignatureCheck {
         let signed_bytes = [self.prefix, self.message].concat();
         SignatureCheck { public_key: self.public_key, signature: self.signature, signed_bytes }
@@ -96,27 +86,44 @@ impl TransactionVerifier {
         }
     }
 
-    /// Whether large batches use AVX-512 IFMA on this processor, with which a signature costs a third as much.
-    pub fn uses_ifma(self) -> bool {
-        matches!(self, Self::Auto | Self::Commonware) && has_avx512_ifma()
+    /// Whether large batches have one signature per vector lane on this processor, which at least halves their cost.
+    pub fn is_vectorized(self) -> bool {
+        let features = VectorFeatures::detect_features();
+        match self {
+            Self::Auto | Self::Avx2 => features.has_avx2,
+            Self::Commonware => features.has_ifma,
+            Self::Zebra => false,
+        }
     }
 
     fn accepts_batch(self, checks: &[BorrowedCheck]) -> bool {
         match self {
-            Self::Auto if checks.len() >= MIN_COMMONWARE_LENGTH && has_avx512_ifma() => {
-                commonware::is_valid_batch(checks)
+            Self::Auto if checks.len() < MIN_VECTORIZED_LENGTH => Self::Zebra.accepts_batch(checks),
+            Self::Auto if VectorFeatures::detect_features().has_ifma => {
+                Self::Commonware.accepts_batch(checks)
+            }
+            Self::Auto | Self::Avx2 => {
+                avx2::verify_batch(checks).unwrap_or_else(|| Self::Zebra.accepts_batch(checks))
             }
             Self::Commonware => commonware::is_valid_batch(checks),
-            Self::Auto | Self::Dalek => dalek::is_valid_batch(checks),
-            Self::Avx2 => jonquil_ed25519::verify_batch(checks.iter().map(BorrowedCheck::to_batch_item)).unwrap(),
             Self::Zebra => is_valid_zebra_batch(checks.iter().map(BorrowedCheck::to_check)),
         }
     }
 }
 
-fn has_avx512_ifma() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512ifma");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
+struct VectorFeatures {
+    has_avx2: bool,
+    has_ifma: bool,
+}
+
+impl VectorFeatures {
+    fn detect_features() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        return Self {
+            has_avx2: is_x86_feature_detected!("avx2"),
+            has_ifma: is_x86_feature_detected!("avx512ifma"),
+        };
+        #[cfg(not(target_arch = "x86_64"))]
+        Self { has_avx2: false, has_ifma: false }
+    }
 }

@@ -11,7 +11,7 @@ use jonquil_types::*;
 use crate::cases::*;
 
 const VERIFIERS: [TransactionVerifier; 3] =
-    [TransactionVerifier::Zebra, TransactionVerifier::Dalek, TransactionVerifier::Commonware];
+    [TransactionVerifier::Zebra, TransactionVerifier::Avx2, TransactionVerifier::Commonware];
 
 /// Tests 1 to 3 of RFC 8032, section 7.1: secret key, public key, message, signature.
 const RFC_8032_VECTORS: [[&str; 4]; 3] = [
