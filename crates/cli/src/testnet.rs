@@ -49,6 +49,9 @@ pub struct TestnetArguments {
     /// Number of funded accounts
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, conflicts_with = "trace")]
     accounts: u32,
+    /// Number of markets
+    #[arg(long, value_name = "COUNT", default_value_t = jonquil_workload::DEFAULT_MARKET_COUNT, conflicts_with = "trace")]
+    markets: u16,
     /// Fund the accounts of this trace instead of those of the built-in workload
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
@@ -156,7 +159,7 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
     assign_regions(&mut genesis, &regions)?;
     let allocations = match &arguments.trace {
         Some(path) => Allocations::for_trace(path)?,
-        None => Allocations::for_generator(arguments.accounts)?,
+        None => Allocations::for_population(arguments.accounts, arguments.markets)?,
     };
     let allocations = allocations.with_fee(arguments.fee).with_deposit(arguments.deposit);
     write_network(&output_dir, &mut genesis, &layout, &allocations, seed, &indexes)?;

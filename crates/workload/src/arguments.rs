@@ -11,10 +11,11 @@ use clap::{Args, FromArgMatches};
 use jonquil_client::ClientConfig;
 use jonquil_types::Timestamp;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::testing::REGION_NAMES;
 use serde::{Deserialize, Serialize};
 
-use crate::generator::{GeneratorConfig, RateVariation, Sweeps};
-use crate::{Allocations, Surge, SurgeKind};
+use crate::generator::{GeneratorConfig, Races, RateVariation, RestingOrders, Sweeps};
+use crate::{Allocations, DEFAULT_MARKET_COUNT, Surge, SurgeKind};
 
 /// A window starts 5 s before its transaction is sent.
 const MIN_VALIDITY_WINDOW: Duration = Duration::from_secs(10);
@@ -46,6 +47,9 @@ pub struct LoadOptions {
     /// Number of accounts in the genesis (a trace states its own)
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000)]
     pub accounts: u32,
+    /// Number of markets in the genesis
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MARKET_COUNT, conflicts_with = "trace")]
+    pub markets: u16,
     /// Mean transactions per second, summed over all shards
     #[arg(long, default_value_t = 1000, conflicts_with = "trace")]
     pub rate: u32,
@@ -70,6 +74,19 @@ pub struct LoadOptions {
     /// Region of the hot account and the hot ingress: a name from the genesis file, or an index [default: 0]
     #[arg(long, value_name = "REGION", conflicts_with = "trace")]
     pub hot_region: Option<String>,
+    /// After each such interval, the next region becomes the hot one
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval, conflicts_with = "trace")]
+    pub hot_region_interval: Option<NonZeroU64>,
+    /// Cancels per second that precede a taker's order by --race-lead. As many follow one, as a control
+    #[arg(long, value_name = "RATE", conflicts_with = "trace")]
+    pub race_rate: Option<NonZeroU32>,
+    /// Time between the two transactions of a race
+    #[arg(long, value_name = "DURATION", default_value = "20ms", value_parser = humantime::parse_duration)]
+    #[arg(requires = "race_rate")]
+    pub race_lead: Duration,
+    /// Orders that are placed during --warm-up, and stay on the books
+    #[arg(long, value_name = "COUNT", requires = "warm_up", conflicts_with = "trace")]
+    pub resting_orders: Option<NonZeroU32>,
     /// Share of the transactions, 0 to 1, that are batches of 20 to 100 quotes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, conflicts_with = "trace")]
     pub batch_share: f64,
@@ -275,7 +292,7 @@ impl LoadOptions {
     pub fn build_allocations(&self) -> Result<Allocations> {
         match &self.trace {
             Some(path) => Allocations::for_trace(path),
-            None => Allocations::for_generator(self.accounts),
+            None => Allocations::for_population(self.accounts, self.markets),
         }
     }
 
@@ -297,7 +314,7 @@ impl LoadOptions {
         Some(Surge { kind, rate, start_s, duration_s, read_rate, is_decaying: self.surge_decay })
     }
 
-    /// Leaves `hot_region` at 0, because only a genesis can resolve a region's name.
+    /// Leaves `hot_region` at 0 and `region_count` at that of the reference network, because both need a genesis.
     pub fn to_generator_config(&self, block_interval: Duration) -> GeneratorConfig {
         let interval_s = self.rate_interval;
         let peaks = self.peak_rate.map(|rate| RateVariation::Peaks { rate, interval_s });
@@ -309,6 +326,12 @@ impl LoadOptions {
             hot_account_rate: self.hot_account_rate,
             hot_ingress_share: self.hot_ingress_share,
             hot_region: 0,
+            hot_region_interval_s: self.hot_region_interval,
+            region_count: REGION_NAMES.len() as u32,
+            market_count: self.markets,
+            races: self.race_rate.map(|rate| Races { rate, lead: self.race_lead }),
+            resting_orders: (self.resting_orders)
+                .map(|order_count| RestingOrders { order_count, warm_up_s: self.warm_up.unwrap_or(0) }),
             burst_factor: self.burst_factor,
             surge: self.get_surge(),
             variation: peaks.or(self.max_rate.map(|max_rate| RateVariation::Random { max_rate, interval_s })),

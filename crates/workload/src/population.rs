@@ -1,6 +1,6 @@
 //! The roles of accounts in the built-in workload.
 //!
-//! Roles depend only on the account count, so one genesis serves every seed, rate and duration. In index
+//! Roles depend only on the account and market counts, so one genesis serves every seed, rate and duration. In index
 //! order the accounts are market makers, traders, and payers; the first payers are the merchants.
 
 use std::ops::Range;
@@ -10,9 +10,9 @@ use jonquil_exchange::MarketId;
 use crate::trace::{TRACE_VERSION, TraceHeader};
 
 pub const MIN_ACCOUNT_COUNT: u32 = 100;
-const MARKET_COUNT: u16 = 32;
+pub const DEFAULT_MARKET_COUNT: u16 = 32;
 const INITIAL_BALANCE: u64 = 1_000_000_000_000;
-const MAX_MAKER_COUNT: u32 = 256;
+const MAKERS_PER_MARKET: u32 = 8;
 const MAX_TRADER_COUNT: u32 = 20_000;
 const MERCHANT_COUNT: u32 = 20;
 
@@ -49,10 +49,11 @@ pub(crate) fn build_zipf_weights(count: u32) -> Vec<f64> {
 
 impl Population {
     /// `account_count` is at least `MIN_ACCOUNT_COUNT`.
-    pub fn new(account_count: u32) -> Self {
-        let makers = 0..(account_count / 20).min(MAX_MAKER_COUNT);
+    pub fn new(account_count: u32, market_count: u16) -> Self {
+        let max_maker_count = (MAKERS_PER_MARKET * u32::from(market_count)).min(MAX_TRADER_COUNT);
+        let makers = 0..(account_count / 20).min(max_maker_count);
         let traders = makers.end..makers.end + (account_count / 10).min(MAX_TRADER_COUNT);
-        let market_weights = build_zipf_weights(MARKET_COUNT.into());
+        let market_weights = build_zipf_weights(market_count.into());
         let select_market =
             |maker| select_weighted_index(&market_weights, compute_quantile(maker, 5f64.sqrt())) as MarketId;
         let maker_markets: Vec<_> = makers.clone().map(select_market).collect();
@@ -63,8 +64,8 @@ impl Population {
             header: TraceHeader {
                 version: TRACE_VERSION,
                 account_count,
-                asset_count: MARKET_COUNT + 1,
-                market_count: MARKET_COUNT,
+                asset_count: market_count + 1,
+                market_count,
                 initial_balance: INITIAL_BALANCE,
             },
             quiet_maker: makers.clone().min_by_key(count_competitors).unwrap_or(0),

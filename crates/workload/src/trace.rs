@@ -45,6 +45,9 @@ pub struct TraceRecord {
     pub size: Option<u16>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batch: Option<BatchShape>,
+    /// The report compares the positions in the chain of the cancel and the other transaction with this number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub race: Option<u32>,
     #[serde(flatten)]
     pub operation: TraceOperation,
 }

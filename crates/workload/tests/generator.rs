@@ -256,3 +256,57 @@ fn the_default_workload_is_pinned() {
         "3c554b7ff43fcd2c49f1c07d927aad31f80a6a93f9f57d2dc76a118f09f7ad0f"
     );
 }
+
+#[test]
+fn each_race_has_a_cancel_and_a_taker_in_one_region_and_every_second_is_a_control() {
+    let results = execute_options("--race-rate 50 --race-lead 30ms");
+    assert!(results.is_sorted_by_key(|(record, _)| record.at_us));
+    let mut races: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (record, _) in results {
+        record.race.inspect(|race| races.entry(*race).or_default().push(record));
+    }
+    for race in 0..1000 {
+        let [first, second] = races[&race][..] else { panic!("race {race}: {:?}", races[&race]) };
+        assert_eq!((second.at_us - first.at_us, second.region), (30_000, first.region));
+        let is_cancel = [first, second].map(|it| matches!(it.operation, TraceOperation::Cancel { .. }));
+        assert_eq!(is_cancel, [race % 2 == 0, race % 2 == 1]);
+    }
+}
+
+#[test]
+fn the_hot_ingress_moves_through_all_regions() {
+    let options = "--hot-ingress-share 0.85 --hot-region-interval 2s";
+    let records = generate_transactions(GeneratorConfig { region_count: 6, ..parse_config(options) }, 14);
+    for (interval, records) in (0..).zip(records.chunks(1000)) {
+        let share = compute_share(records, |record| record.region == interval % 6 && record.endpoint < 3);
+        assert!(share > 0.75, "interval {interval}: {share}");
+        assert_eq!(BTreeSet::from_iter(records.iter().map(|record| record.region)).len(), 6);
+    }
+}
+
+#[test]
+fn almost_all_of_500_markets_are_quoted_by_funded_makers() {
+    let config = GeneratorConfig { market_count: 500, ..build_config(100_000, 20_000) };
+    let (holdings, mut markets) =
+        (Allocations::for_population(100_000, 500).unwrap().holdings, BTreeSet::new());
+    for record in generate_transactions(config, 3) {
+        if let TraceOperation::Replace { market, .. } = record.operation {
+            assert!(holdings.contains(&(record.account, market + 1)));
+            markets.insert(market);
+        }
+    }
+    assert!(markets.len() > 480, "{}", markets.len());
+    assert!(Allocations::for_population(100, 0).unwrap_err().to_string().contains("--markets 0"));
+}
+
+#[test]
+fn resting_orders_are_placed_during_the_warm_up() {
+    let mut order_count = 0;
+    for (record, receipt) in execute_options("--resting-orders 12345 --warm-up 3s") {
+        if let Receipt::Batch { results } = receipt {
+            assert!(record.at_us < 3_000_000);
+            order_count += results.iter().filter(|result| result.get_failure_reason().is_none()).count();
+        }
+    }
+    assert_eq!(order_count, 12_345);
+}

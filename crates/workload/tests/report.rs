@@ -373,3 +373,36 @@ fn merged_stage_trace_weights_the_parts_and_attributes_the_tail() {
     assert_eq!(trace.tail_shares["region"], [("region-1".to_owned(), 1.0)]);
     assert!(report.to_string().contains("Slowest 1% by endpoint: host-1 (100%)"), "{report}");
 }
+
+#[test]
+fn races_are_decided_by_position_also_across_shards() {
+    // The cancel's lead and send lag in ms, and the positions of the cancel and of the taker's order.
+    let races = [
+        (20, 0, [Some((5, 9)), Some((6, 0))]),
+        (20, 0, [Some((5, 9)), Some((5, 8))]),
+        (20, 0, [None, Some((5, 8))]),
+        (20, 11, [Some((6, 0)), Some((5, 0))]),
+        (-20, 0, [Some((5, 0)), Some((5, 1))]),
+    ];
+    let [cancels, takers] = [0, 1].map(|role| {
+        let mut tallies = OutcomeTallies::new(vec!["asia".into()]);
+        for (race, (lead_ms, lag_ms, positions)) in (0..).zip(races) {
+            let is_cancel = role == 0;
+            let at_us = (1_000_000 - i64::from(is_cancel) * lead_ms * 1000) as u64;
+            let key = RequestKey { at_us, is_cancel, race: Some(race), ..RequestKey::default() };
+            tallies.record_send(key, at_us + u64::from(is_cancel) * lag_ms * 1000, Some(250));
+            if let Some((height, index)) = positions[role] {
+                tallies.record_position(key, (Height(height), index));
+            }
+        }
+        let run = RunDescription { transaction_count: 10, ..Default::default() };
+        Report::new(
+            tallies.complete_measurements(Measurements { run, ..Default::default() }),
+            Default::default(),
+        )
+    });
+    let figures = cancels.merge_report(takers).unwrap().races.unwrap();
+    let counts =
+        [figures.cancel_first, figures.taker_first].map(|it| (it.races, it.cancel_wins, it.same_block));
+    assert_eq!((counts, figures.mistimed), ([(3, 1, 1), (1, 1, 1)], 1));
+}

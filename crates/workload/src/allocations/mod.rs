@@ -15,8 +15,8 @@ use jonquil_state::State;
 use jonquil_types::testing::derive_account_key;
 
 pub(crate) use self::addresses::derive_scalar;
-use crate::generator::check_account_count;
-use crate::population::Population;
+use crate::generator::check_population;
+use crate::population::{DEFAULT_MARKET_COUNT, Population};
 use crate::trace::{TraceHeader, TraceOperation, TraceReader};
 
 /// The account that receives the fees. No workload has it, so the fees change no balance that a workload uses.
@@ -43,8 +43,13 @@ pub struct Allocations {
 impl Allocations {
     /// Returns the allocations of the built-in workload, for any seed and rate.
     pub fn for_generator(account_count: u32) -> Result<Self> {
-        check_account_count(account_count)?;
-        let population = Population::new(account_count);
+        Self::for_population(account_count, DEFAULT_MARKET_COUNT)
+    }
+
+    /// Returns the allocations of the built-in workload with `market_count` markets.
+    pub fn for_population(account_count: u32, market_count: u16) -> Result<Self> {
+        check_population(account_count, market_count)?;
+        let population = Population::new(account_count, market_count);
         let accounts = population.makers.clone().chain(population.traders.clone());
         let holdings = accounts.map(|account| (account, population.get_market(account) + 1)).collect();
         Ok(Self {

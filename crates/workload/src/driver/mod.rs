@@ -141,6 +141,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
             .with_submission_node(options.submit_to)?,
     );
     check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
+    if options.trace.is_none() {
+        check_market_count(&endpoints, options.markets, &mut warnings).await?;
+    }
     if options.flood_rate.is_some() {
         check_flood_source(options, addresses).await?;
     }
@@ -227,6 +230,29 @@ async fn check_last_account(
         ),
         Ok(Err(error)) => warnings.push(format!("cannot read account {index} before the run: {error}")),
         Err(_) => warnings.push(format!("cannot read account {index} within {PREFLIGHT_TIMEOUT:?}")),
+    }
+    Ok(())
+}
+
+/// With another count, the accounts would hold the assets of other markets. `check_last_account` reports failed reads.
+async fn check_market_count(
+    endpoints: &Endpoints,
+    market_count: u16,
+    warnings: &mut Vec<String>,
+) -> Result<()> {
+    let answer =
+        tokio::time::timeout(PREFLIGHT_TIMEOUT, endpoints.select_client(0, 0).get_parameters()).await;
+    if let Ok(Ok(parameters)) = answer {
+        let chain_count = parameters.value.base.market_count;
+        ensure!(
+            market_count <= chain_count,
+            "--markets {market_count} exceeds the chain's {chain_count} markets"
+        );
+        if market_count < chain_count {
+            warnings.push(format!(
+                "--markets is {market_count}, but the chain has {chain_count}; it must match the genesis"
+            ));
+        }
     }
     Ok(())
 }

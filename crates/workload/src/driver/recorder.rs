@@ -203,6 +203,7 @@ impl Recorder {
             Err(error) => Some(format!("confirmed as failed: {error}")),
         };
         self.tallies.record_confirmation(key, time_us, failure.is_some());
+        self.tallies.record_position(key, (confirmation.get_height(), confirmation.index));
         failure.into_iter().for_each(|cause| self.tallies.count_cause(cause));
         let event = HistoryEvent::Confirmed {
             id: confirmation.transaction_id,

@@ -132,6 +132,7 @@ impl Schedule {
                 let hot_region = find_region("--hot-region", options.hot_region.as_ref(), &region_names)?;
                 let mut config = options.to_generator_config(genesis.block_interval);
                 config.hot_region = hot_region.unwrap_or(0) as u32;
+                config.region_count = region_count;
                 let generator = Generator::new(config)?;
                 flood_accounts = config.get_flood_accounts().unwrap_or_default();
                 (generator.get_header(), format!("{config:?}"), Box::new(generator.map(Ok)))
@@ -250,7 +251,7 @@ impl Schedule {
     }
 
     fn schedule_record(&mut self, record: TraceRecord) -> ScheduledRecord {
-        let TraceRecord { at_us, region, account, operation, .. } = record;
+        let TraceRecord { at_us, region, account, operation, race, .. } = record;
         let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
         let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
         let key = RequestKey {
@@ -261,6 +262,7 @@ impl Schedule {
             is_flood: self.flood_accounts.contains(&account),
             is_cancel,
             is_fair_cancel: is_fair && is_cancel,
+            race,
         };
         self.next_sequence += 1;
         let record = TraceRecord { at_us: self.signing_clock.assign_time(account, at_us), ..record };

@@ -260,6 +260,7 @@ mod tests {
                 account,
                 size: Some(250),
                 batch: None,
+                race: None,
                 operation,
             },
             after_us: None,

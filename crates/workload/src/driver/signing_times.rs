@@ -107,6 +107,7 @@ mod tests {
             account,
             size: None,
             batch: None,
+            race: None,
             operation,
         })
     }

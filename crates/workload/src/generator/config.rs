@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use jonquil_exchange::MAX_ASSET_COUNT;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::flood::FLOOD_ACCOUNT_COUNT;
-use super::sweeps::Sweeps;
+use super::{Races, RestingOrders, Sweeps};
 use crate::population::MIN_ACCOUNT_COUNT;
 use crate::trace::MAX_ACCOUNT_COUNT;
 use crate::{Surge, SurgeKind};
@@ -20,6 +21,9 @@ pub const MAX_RATE: u32 = 2_000_000;
 pub struct GeneratorConfig {
     pub seed: u64,
     pub account_count: u32,
+    pub market_count: u16,
+    /// The regions of the genesis; at least 1.
+    pub region_count: u32,
     /// Transactions per second, `hot_account_rate` included.
     pub rate: u32,
     pub read_rate: u32,
@@ -27,6 +31,8 @@ pub struct GeneratorConfig {
     /// Share of the transactions that enter through three endpoints of `hot_region`.
     pub hot_ingress_share: f64,
     pub hot_region: u32,
+    /// After each interval, the next region is the hot one.
+    pub hot_region_interval_s: Option<NonZeroU64>,
     /// Rate during a burst, as a multiple of the mean rate.
     pub burst_factor: f64,
     /// A surge takes precedence over `variation`.
@@ -37,6 +43,8 @@ pub struct GeneratorConfig {
     /// Whether a maker sends a cancel and a place instead of one replacement.
     pub has_separate_cancels: bool,
     pub sweeps: Option<Sweeps>,
+    pub races: Option<Races>,
+    pub resting_orders: Option<RestingOrders>,
     /// Each quote is updated once per interval.
     pub block_interval: Duration,
 }
@@ -57,7 +65,11 @@ pub(super) struct SecondLoad {
     pub burst_factor: f64,
 }
 
-pub(crate) fn check_account_count(account_count: u32) -> Result<()> {
+pub(crate) fn check_population(account_count: u32, market_count: u16) -> Result<()> {
+    ensure!(
+        (1..MAX_ASSET_COUNT).contains(&market_count),
+        "--markets {market_count} is outside 1..{MAX_ASSET_COUNT}"
+    );
     ensure!(
         (MIN_ACCOUNT_COUNT..=MAX_ACCOUNT_COUNT).contains(&account_count),
         "--accounts {account_count} is outside {MIN_ACCOUNT_COUNT}..={MAX_ACCOUNT_COUNT}"
@@ -68,7 +80,12 @@ pub(crate) fn check_account_count(account_count: u32) -> Result<()> {
 impl GeneratorConfig {
     pub(super) fn check_parameters(&self) -> Result<()> {
         let Self { account_count, rate, read_rate, hot_account_rate, burst_factor, .. } = *self;
-        check_account_count(account_count)?;
+        check_population(account_count, self.market_count)?;
+        self.races.iter().try_for_each(Races::check_parameters)?;
+        ensure!(
+            self.resting_orders.is_none_or(|orders| orders.warm_up_s > 0),
+            "--warm-up 0s leaves --resting-orders no time to place the orders"
+        );
         let check_rate = |option: &str, value: u32, min_value: u32| {
             ensure!(
                 (min_value..=MAX_RATE).contains(&value),
@@ -114,6 +131,10 @@ impl GeneratorConfig {
         }
         ensure!((1.0..=9.0).contains(&burst_factor), "--burst-factor {burst_factor} is outside 1..=9");
         self.sweeps.map_or(Ok(()), |sweeps| sweeps.check_rate(rate - hot_account_rate))
+    }
+
+    pub(super) fn get_hot_account(&self) -> u32 {
+        self.account_count - 1
     }
 
     pub(super) fn find_surge(&self, kind: SurgeKind) -> Option<Surge> {

@@ -2,12 +2,15 @@
 //!
 //! The stream depends only on [`GeneratorConfig`], never on outcomes, so several machines can each
 //! generate it and send their own part. Every whole second holds exactly the transactions of its rate, beside those
-//! that a crash or a flood adds.
+//! that a crash, a flood, races or resting orders add.
 
 mod config;
 mod crash;
 mod flood;
+mod ingress;
 mod quotes;
+mod races;
+mod resting_orders;
 mod sweeps;
 
 use std::collections::VecDeque;
@@ -22,14 +25,17 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
 use self::config::SecondLoad;
-pub(crate) use self::config::check_account_count;
+pub(crate) use self::config::check_population;
 pub use self::config::{GeneratorConfig, RateVariation};
 use self::crash::generate_crash;
 use self::flood::generate_flood;
+use self::ingress::IngressMap;
 use self::quotes::Quotes;
+pub use self::races::Races;
+pub use self::resting_orders::RestingOrders;
 pub use self::sweeps::Sweeps;
 use crate::SurgeKind;
-use crate::population::{Population, build_zipf_weights, compute_quantile, select_weighted_index};
+use crate::population::{Population, select_weighted_index};
 use crate::trace::{BatchShape, TraceHeader, TraceOperation, TraceRecord};
 
 /// Shares of the transactions; the rest are transfers.
@@ -41,9 +47,6 @@ const LIMIT_ORDER_SHARE: f64 = 0.10;
 /// Share of the transfers that pay a merchant.
 const MERCHANT_SHARE: f64 = 0.5;
 const ZIPF_EXPONENT: f64 = 0.9;
-const REGION_WEIGHTS: [f64; 4] = [0.40, 0.15, 0.25, 0.20];
-const ENDPOINTS_PER_REGION: u32 = 25;
-const HOT_ENDPOINT_COUNT: u32 = 3;
 /// Length of the burst in each second, in seconds.
 const BURST_LENGTH: f64 = 0.1;
 /// Resting buys are below this price and resting sells above it, so a post-only order never crosses.
@@ -61,15 +64,14 @@ struct Content {
     account: u32,
     operation: TraceOperation,
     batch: Option<BatchShape>,
+    race: Option<u32>,
 }
 
 pub struct Generator {
     config: GeneratorConfig,
     population: Population,
     random: ChaCha8Rng,
-    endpoint_weights: Vec<f64>,
-    /// `hot_ingress_share` among the accounts other than the hot one.
-    hot_ingress_threshold: f64,
+    ingress: IngressMap,
     second: u64,
     load: SecondLoad,
     /// These three counts start again each second.
@@ -85,15 +87,19 @@ pub struct Generator {
     /// Account and order ID of the traders' resting orders, oldest first.
     limit_orders: VecDeque<(u32, u64)>,
     max_limit_order_count: usize,
-    /// What a crash or a flood adds to the usual mix.
-    added_transactions: Option<Peekable<TimedTransactions>>,
+    /// The transactions beside the usual mix.
+    added_transactions: Vec<Peekable<TimedTransactions>>,
     /// The `at_us` of the next record of the usual mix, once it is drawn.
     next_time_us: Option<u64>,
 }
 
 impl Content {
     fn new(account: u32, operation: TraceOperation) -> Self {
-        Self { account, operation, batch: None }
+        Self { account, operation, batch: None, race: None }
+    }
+
+    fn with_batch(self, batch: Option<BatchShape>) -> Self {
+        Self { batch, ..self }
     }
 }
 
@@ -114,20 +120,16 @@ impl Generator {
     pub fn new(config: GeneratorConfig) -> Result<Self> {
         config.check_parameters()?;
         let mixed_rate = f64::from(config.rate - config.hot_account_rate);
-        let hot_ingress_rate = config.hot_ingress_share * f64::from(config.rate);
         let single_rate = mixed_rate * (1.0 - config.batch_share);
         let limit_order_count = single_rate * LIMIT_ORDER_SHARE / 2.0 * LIMIT_ORDER_LIFETIME.as_secs_f64();
-        let mut population = Population::new(config.account_count);
+        let mut population = Population::new(config.account_count, config.market_count);
         if let Some(accounts) = config.get_flood_accounts() {
             population.payers.end = accounts.start;
         }
         let mut generator = Self {
             config,
-            population,
             random: ChaCha8Rng::seed_from_u64(config.seed),
-            endpoint_weights: build_zipf_weights(ENDPOINTS_PER_REGION),
-            hot_ingress_threshold: (hot_ingress_rate - f64::from(config.hot_account_rate))
-                / mixed_rate.max(1.0),
+            ingress: IngressMap::new(config),
             second: 0,
             load: config.compute_load(0),
             record_count: 0,
@@ -135,18 +137,28 @@ impl Generator {
             burst_start: 0.0,
             mixed_transaction_count: 0,
             sweep_transaction_count: 0,
-            quotes: Quotes::new(&config, single_rate * QUOTE_SHARE, false),
-            ladders: Quotes::new(&config, mixed_rate * config.batch_share, true),
+            quotes: Quotes::new(&config, &population, single_rate * QUOTE_SHARE, false),
+            ladders: Quotes::new(&config, &population, mixed_rate * config.batch_share, true),
             limit_orders: VecDeque::new(),
             max_limit_order_count: (limit_order_count as usize).max(1),
-            added_transactions: None,
+            added_transactions: Vec::new(),
+            population,
             next_time_us: None,
         };
-        generator.added_transactions = generator.generate_added_transactions().map(Iterator::peekable);
+        generator.added_transactions =
+            generator.generate_added_transactions().map(Iterator::peekable).collect();
         Ok(generator)
     }
 
-    fn generate_added_transactions(&self) -> Option<TimedTransactions> {
+    fn generate_added_transactions(&self) -> impl Iterator<Item = TimedTransactions> + use<> {
+        let Self { config, population, ingress, .. } = self;
+        let races = config.races.map(|races| races.generate_transactions(config.seed, population, ingress));
+        let resting_orders = (config.resting_orders)
+            .map(|orders| -> TimedTransactions { Box::new(orders.generate_batches(population.clone())) });
+        races.into_iter().flatten().chain(resting_orders).chain(self.generate_surge())
+    }
+
+    fn generate_surge(&self) -> Option<TimedTransactions> {
         let (surge, population) = (self.config.surge?, &self.population);
         match surge.kind {
             SurgeKind::Uniform => None,
@@ -198,22 +210,6 @@ impl Generator {
         if self.random.random_ratio(1, 100) { 1240 } else { self.random.random_range(190..=290) }
     }
 
-    fn get_hot_account(&self) -> u32 {
-        self.config.account_count - 1
-    }
-
-    /// An account always uses one endpoint, because only then are its transactions proposed in order.
-    fn select_ingress(&self, account: u32) -> (u32, u32) {
-        let is_hot_account = self.config.hot_account_rate > 0 && account == self.get_hot_account();
-        if is_hot_account || compute_quantile(account, 2f64.sqrt()) < self.hot_ingress_threshold {
-            return (self.config.hot_region, account % HOT_ENDPOINT_COUNT);
-        }
-        (
-            select_weighted_index(&REGION_WEIGHTS, compute_quantile(account, 3f64.sqrt())),
-            select_weighted_index(&self.endpoint_weights, compute_quantile(account, 7f64.sqrt())),
-        )
-    }
-
     fn generate_trader_order(&mut self, time_in_force: TimeInForce) -> Content {
         let account = self.draw_zipf_account(self.population.traders.clone());
         let (market, side) = (self.population.get_market(account), self.draw_side());
@@ -258,7 +254,7 @@ impl Generator {
         let GeneratorConfig { hot_account_rate, batch_share, sweeps, .. } = self.config;
         self.transaction_count += 1;
         if is_selected(self.transaction_count, hot_account_rate, self.load.rate) {
-            return self.generate_transfer(self.get_hot_account());
+            return self.generate_transfer(self.config.get_hot_account());
         }
         self.mixed_transaction_count += 1;
         if let Some(sweeps) = sweeps
@@ -316,11 +312,11 @@ impl Generator {
     fn build_record(
         &self,
         at_us: u64,
-        Content { account, operation, batch }: Content,
+        Content { account, operation, batch, race }: Content,
         size: Option<u16>,
     ) -> TraceRecord {
-        let (region, endpoint) = self.select_ingress(account);
-        TraceRecord { at_us, region, endpoint, account, size, batch, operation }
+        let (region, endpoint) = self.ingress.select_ingress(account, at_us);
+        TraceRecord { at_us, region, endpoint, account, size, batch, race, operation }
     }
 }
 
@@ -329,10 +325,10 @@ impl Iterator for Generator {
 
     fn next(&mut self) -> Option<TraceRecord> {
         let at_us = self.next_time_us.take().unwrap_or_else(|| self.draw_send_time());
-        let added = self
-            .added_transactions
-            .as_mut()
-            .and_then(|added| added.next_if(|(time_us, _)| *time_us <= at_us));
+        let added = (self.added_transactions.iter_mut())
+            .filter_map(|added| Some((added.peek()?.0, added)))
+            .min_by_key(|(time_us, _)| *time_us)
+            .and_then(|(_, added)| added.next_if(|(time_us, _)| *time_us <= at_us));
         if let Some((time_us, content)) = added {
             self.next_time_us = Some(at_us);
             return Some(self.build_record(time_us, content, Some(MEAN_SIZE)));

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{BATCH_ITEM_COUNT, Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_resting_price};
-use crate::population::{Population, compute_quantile};
+use crate::population::{DEFAULT_MARKET_COUNT, Population, compute_quantile};
 use crate::trace::{BatchShape, TraceOperation};
 
 /// A quote is cancelled and placed again after this many updates, which restores it after a full fill.
@@ -38,10 +38,13 @@ fn assign_quote(quote: u64, population: &Population) -> (u32, Side) {
 
 impl Quotes {
     /// `rate` is the transactions per second that update these quotes.
-    pub fn new(config: &GeneratorConfig, rate: f64, has_ladders: bool) -> Self {
+    pub fn new(config: &GeneratorConfig, population: &Population, rate: f64, has_ladders: bool) -> Self {
         let has_separate_cancels = config.has_separate_cancels;
         let transaction_count = (rate * config.block_interval.max(MIN_UPDATE_INTERVAL).as_secs_f64()) as u64;
-        let quote_count = (transaction_count / (1 + u64::from(has_separate_cancels))).max(2);
+        // With many markets, the quiet ones have a quote only if every maker has one.
+        let is_every_maker_active = !has_ladders && config.market_count > DEFAULT_MARKET_COUNT;
+        let min_count = 2 * if is_every_maker_active { u64::from(population.makers.end) } else { 1 };
+        let quote_count = (transaction_count / (1 + u64::from(has_separate_cancels))).max(min_count);
         Self { has_ladders, has_separate_cancels, quote_count, update_count: 0, pending_place: None }
     }
 
@@ -65,7 +68,7 @@ impl Quotes {
                 market: population.get_market(account),
                 order_id: self.compute_order_id(quote),
             };
-            Content { account, operation, batch: self.get_batch_shape(quote, side) }
+            Content::new(account, operation).with_batch(self.get_batch_shape(quote, side))
         })
     }
 
@@ -93,11 +96,11 @@ impl Quotes {
         } else if phase == QUOTE_CYCLE_LENGTH - 1 {
             TraceOperation::Cancel { market, order_id }
         } else if self.has_separate_cancels {
-            self.pending_place = Some(Content { account, operation: place, batch });
+            self.pending_place = Some(Content::new(account, place).with_batch(batch));
             TraceOperation::Cancel { market, order_id }
         } else {
             TraceOperation::Replace { market, order_id, new_order_id: None, price, quantity, post_only: true }
         };
-        Content { account, operation, batch }
+        Content::new(account, operation).with_batch(batch)
     }
 }

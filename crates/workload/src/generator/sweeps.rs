@@ -68,11 +68,9 @@ fn build_order(
 }
 
 pub(super) fn build_sells(index: u64, item_count: u8, population: &Population) -> Content {
-    Content {
-        account: population.select_quiet_trader(index),
-        operation: build_order(index, Side::Sell, 1, TimeInForce::PostOnly, population),
-        batch: Some(BatchShape { item_count, price_step: 0 }),
-    }
+    let operation = build_order(index, Side::Sell, 1, TimeInForce::PostOnly, population);
+    Content::new(population.select_quiet_trader(index), operation)
+        .with_batch(Some(BatchShape { item_count, price_step: 0 }))
 }
 
 pub(super) fn build_sweep(index: u64, quantity: u64, population: &Population) -> Content {

@@ -8,6 +8,7 @@ mod histogram;
 mod html;
 mod nodes;
 mod outcomes;
+mod races;
 mod stage_trace;
 mod summary;
 mod surge;
@@ -25,6 +26,7 @@ pub use self::blocks::BlockFigures;
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
 pub use self::outcomes::{OutcomeTallies, RequestKey};
+pub use self::races::{Contender, Race, RaceCounts, RaceFigures};
 pub use self::stage_trace::{ClientTrace, StageSamples, StageTrace, TraceSampler, TracedStage};
 pub use self::surge::SurgeFigures;
 pub use self::worst_window::WorstWindow;
@@ -107,6 +109,8 @@ pub struct Measurements {
     /// One element for each part.
     #[serde(default)]
     pub stage_samples: Vec<StageSamples>,
+    #[serde(default)]
+    pub races: BTreeMap<u32, Race>,
     /// Counts of refusals, failed receipts and failed reads, by cause.
     pub causes: Counters,
     pub violations: Vec<Violation>,
@@ -146,6 +150,7 @@ pub struct Report {
     #[serde(flatten)]
     pub nodes: NodeFigures,
     pub surge: Option<SurgeFigures>,
+    pub races: Option<RaceFigures>,
     pub stage_trace: Option<StageTrace>,
     pub causes: Counters,
     pub violations: Vec<Violation>,
@@ -287,6 +292,7 @@ impl Measurements {
         for (second, count) in other.goodput_per_second.iter().enumerate() {
             *get_second_mut(&mut self.goodput_per_second, second) += count;
         }
+        races::merge_races(&mut self.races, other.races);
         self.flooder.add_tally(&other.flooder);
         self.measured_confirmation_count += other.measured_confirmation_count;
         self.parts.extend(other.parts);
@@ -334,6 +340,7 @@ impl Report {
             ),
             mean_tx_bytes: compute_ratio(total.counts.offered_bytes as f64, offered as f64),
             surge: SurgeFigures::new(&measurements, &nodes),
+            races: RaceFigures::new(&measurements),
             stage_trace: StageTrace::new(&measurements.stage_samples),
             nodes,
             causes: measurements.causes.clone(),

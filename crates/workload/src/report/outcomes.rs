@@ -1,11 +1,12 @@
 //! Tallies the outcomes of requests, for the load driver and for the simulator.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_client::ClientError;
-use jonquil_types::Counters;
+use jonquil_types::{Counters, Height};
 
-use super::{Counts, Measurements, Tally, get_second_mut};
+use super::{Contender, Counts, Measurements, Race, Tally, get_second_mut};
 
 /// Finer buckets would make up most of the report.
 const LATENCY_RESOLUTION_US: u64 = 100;
@@ -23,6 +24,7 @@ pub struct RequestKey {
     pub is_cancel: bool,
     /// Set for a cancel of an account that is within its fair share.
     pub is_fair_cancel: bool,
+    pub race: Option<u32>,
 }
 
 /// Every `time_us` counts from the start of the run.
@@ -36,6 +38,7 @@ pub struct OutcomeTallies {
     confirmation_counts: Vec<u64>,
     total: Counts,
     causes: Counters,
+    races: BTreeMap<u32, Race>,
 }
 
 /// Returns a name from a bounded set, so that a node's messages cannot grow the report.
@@ -75,8 +78,23 @@ impl OutcomeTallies {
         tally
     }
 
+    fn find_contender(&mut self, key: RequestKey) -> Option<&mut Option<Contender>> {
+        let race = self.races.entry(key.race?).or_default();
+        Some(if key.is_cancel { &mut race.cancel } else { &mut race.taker })
+    }
+
+    /// `position` is the height and the index of a confirmed transaction.
+    pub fn record_position(&mut self, key: RequestKey, position: (Height, u32)) {
+        if let Some(Some(contender)) = self.find_contender(key) {
+            contender.position = Some(position);
+        }
+    }
+
     /// `transaction_bytes` is `None` for a read.
     pub fn record_send(&mut self, key: RequestKey, time_us: u64, transaction_bytes: Option<usize>) {
+        if let Some(contender) = self.find_contender(key) {
+            *contender = Some(Contender { scheduled_at_us: key.at_us, sent_at_us: time_us, position: None });
+        }
         let counts = match transaction_bytes {
             Some(size) => Counts {
                 offered: 1,
@@ -155,6 +173,7 @@ impl OutcomeTallies {
                 .collect(),
             flooder: self.flooder.with_infinite_latencies(),
             causes: self.causes,
+            races: self.races,
             ..measurements
         }
     }

@@ -106,6 +106,7 @@ impl fmt::Display for Report {
         self.write_counts(formatter)?;
         self.write_latencies(formatter)?;
         self.worst_window.iter().try_for_each(|window| window.fmt(formatter))?;
+        self.races.iter().try_for_each(|races| races.fmt(formatter))?;
         self.stage_trace.iter().try_for_each(|trace| trace.fmt(formatter))?;
         self.surge.iter().try_for_each(|surge| surge.fmt(formatter))?;
         if self.nodes.observed_nodes > 0 {
