@@ -141,7 +141,7 @@ def main() -> int:
     network.record.omissions = list_omissions(network.record)
     if arguments.output:
         network.record.write_file(arguments.output)
-    has_passed = judge_record("network", network.record)
+    has_passed = not judge_record("network", network.record)
     print("PASSED" if has_passed else "FAILED", flush=True)
     return 0 if has_passed else 1
 

@@ -1,10 +1,10 @@
 """One cluster with its recording clients, and the steps that all fault schedules share."""
 
+import multiprocessing
 import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from multiprocessing.connection import Connection as PipeEnd
 
 from clients import Connection
 from cluster import Cluster
@@ -109,11 +109,28 @@ class Run:
         except (TimeoutError, subprocess.SubprocessError) as error:
             self.cluster.record_expectation(str(error), False)
 
+    def send_final_reads(self, node: int, pipe: PipeEnd) -> None:
+        """Runs in a child process, and sends what the final reads of `node` add to the record."""
+        record = self.cluster.record
+        call_count, expectation_count = len(record.calls), len(record.expectations)
+        self.clients.read_final_state(node, self.clients.shown_height)
+        pipe.send(
+            (record.calls[call_count:], record.expectations[expectation_count:], self.clients.shown_height)
+        )
+
     def read_final_state(self) -> None:
+        """Reads each node in its own process, because one interpreter is slower than the nodes' replays."""
+        record, context, pipes = self.cluster.record, multiprocessing.get_context("fork"), []
         self.clients.stop_threads()
         self.clients.archive_shown_blocks()
-        self.cluster.record.healed_at = time.monotonic()
-        read_node = partial(self.clients.read_final_state, final_height=self.clients.shown_height)
-        with ThreadPoolExecutor() as executor:
-            list(executor.map(read_node, self.get_honest_nodes()))
+        record.healed_at = time.monotonic()
+        for node in self.get_honest_nodes():
+            receiver, sender = context.Pipe(duplex=False)
+            with sender:
+                context.Process(target=self.send_final_reads, args=(node, sender), daemon=True).start()
+            pipes.append(receiver)
+        for calls, expectations, height in [pipe.recv() for pipe in pipes]:
+            record.calls += calls
+            record.expectations += expectations
+            self.clients.observe_height(height)
         self.clients.archive_shown_blocks()

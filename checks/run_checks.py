@@ -24,8 +24,9 @@ MAX_PRINTED_VIOLATIONS = 5
 RECORD_FILE_NAME = "record.json.gz"
 
 
-def record_scenario(name: str, binaries: Binaries, directory: Path, block_interval: str) -> Record:
-    layout, schedule = SCENARIOS[name]
+def record_scenario(binaries: Binaries, directory: Path, block_interval: str) -> Path:
+    """Runs the scenario that has the name of `directory`, and returns the path of its record."""
+    layout, schedule = SCENARIOS[directory.name]
     cluster = Cluster(binaries, directory, layout, reserve_port_range(), block_interval)
     run = Run(cluster)
     try:
@@ -35,11 +36,11 @@ def record_scenario(name: str, binaries: Binaries, directory: Path, block_interv
         cluster.stop_processes()
         run.clients.stop_threads()
     cluster.record.write_file(directory / RECORD_FILE_NAME)
-    return cluster.record
+    return directory / RECORD_FILE_NAME
 
 
-def judge_record(name: str, record: Record) -> bool:
-    """Prints the verdicts, and returns whether all checks passed and all mutations were reported."""
+def judge_record(name: str, record: Record) -> list[str]:
+    """Prints the verdicts. Returns the first violation of each check, or the unreported mutations."""
     history = History(record)
     transaction_count = sum(len(ids) for _, ids in history.blocks.values())
     lines = [
@@ -49,34 +50,34 @@ def judge_record(name: str, record: Record) -> bool:
         *(f"    {item.description}" for item in record.expectations if item.is_met),
         *(f"  not checked: {omission}" for omission in record.omissions),
     ]
-    has_passed = True
+    failures: list[str] = []
     for check in list_checks(history):
         violations = list(check(history))
-        has_passed &= not violations
+        failures += [f"{name}: {check.__name__}: {violation}" for violation in violations[:1]]
         lines.append(
             f"  {check.__name__}: {f'FAILED, {len(violations)} violations' if violations else 'passed'}"
         )
         lines += [f"    {violation}" for violation in violations[:MAX_PRINTED_VIOLATIONS]]
-    if has_passed:
+    if not failures:
         results = run_mutations(history)
-        has_passed = all(results.values())
-        lines.append(f"  mutations: {sum(results.values())} of {len(results)} reported")
-        lines += [
-            f"    FAILED to report {mutation}" for mutation, is_found in results.items() if not is_found
-        ]
+        failures = [f"{name}: FAILED to report {item}" for item, is_found in results.items() if not is_found]
+        lines += [f"  mutations: {sum(results.values())} of {len(results)} reported", *failures]
     print("\n".join(lines), flush=True)
-    return has_passed
+    return failures
 
 
-def run_scenario(name: str, binaries: Binaries, output_directory: Path, block_interval: str) -> bool:
-    # A full collection traverses the whole record, and pauses every client beyond its connect timeout.
-    gc.set_threshold(*gc.get_threshold()[:2], 10**9)
-    directory = output_directory / name
-    has_passed = judge_record(name, record_scenario(name, binaries, directory, block_interval))
-    if has_passed:
-        for home in directory.glob("*-*/"):
+def judge_scenario(record_path: Path) -> list[str]:
+    """Returns the failures. Without any, it deletes the homes of the nodes."""
+    failures = judge_record(record_path.parent.name, read_record(record_path))
+    if not failures:
+        for home in record_path.parent.glob("*-*/"):
             shutil.rmtree(home)
-    return has_passed
+    return failures
+
+
+def disable_full_collections() -> None:
+    """A full collection traverses the whole record, and pauses every client beyond its connect timeout."""
+    gc.set_threshold(*gc.get_threshold()[:2], 10**9)
 
 
 def main() -> int:
@@ -89,19 +90,27 @@ def main() -> int:
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
     if arguments.record:
-        return 0 if judge_record(str(arguments.record), read_record(arguments.record)) else 1
+        disable_full_collections()
+        return 1 if judge_record(str(arguments.record), read_record(arguments.record)) else 0
     if not all(path and path.is_file() for path in (arguments.jonquil, arguments.chaos)):
         parser.error("expected the paths of the jonquil and jonquil-chaos binaries")
     binaries = Binaries(arguments.jonquil.resolve(), arguments.chaos.resolve())
     output_directory = Path(tempfile.mkdtemp(prefix="jonquil-checks-"))
-    with ProcessPoolExecutor(arguments.jobs) as executor:
-        futures = [
-            executor.submit(run_scenario, name, binaries, output_directory, arguments.block_interval)
+    with (
+        ProcessPoolExecutor(
+            arguments.jobs, initializer=disable_full_collections, max_tasks_per_child=1
+        ) as recorders,
+        ProcessPoolExecutor(initializer=disable_full_collections, max_tasks_per_child=1) as judges,
+    ):
+        recordings = [
+            recorders.submit(record_scenario, binaries, output_directory / name, arguments.block_interval)
             for name in dict.fromkeys(arguments.scenario or SCENARIOS)
         ]
-        results = [future.result() for future in as_completed(futures)]
-    print(f"{'PASSED' if all(results) else 'FAILED'}; the records and logs are in {output_directory}")
-    return 0 if all(results) else 1
+        verdicts = [judges.submit(judge_scenario, future.result()) for future in as_completed(recordings)]
+        failures = [failure for future in verdicts for failure in future.result()]
+    summary = f"{'FAILED' if failures else 'PASSED'}; the records and logs are in {output_directory}"
+    print(*failures, summary, sep="\n")
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":

@@ -9,9 +9,13 @@ const STEP_BYTES: usize = 2 << 20;
 const MIN_COMMIT_BYTES: usize = 8 << 10;
 /// One group of segments is probed in this many steps, so a lost file of a year's log is found in about a day.
 const PROBE_STEP_COUNT: u64 = 256;
+/// Passes start at least this many steps apart, which is a minute, so a short log does not keep the disk busy.
+const MIN_PASS_STEP_COUNT: u64 = 240;
 
 pub(crate) struct Scrubber {
     step_count: u64,
+    /// The first step at which the next pass from the last height may start.
+    next_pass_step: u64,
     /// The heights below this one are next.
     height: Height,
     /// What earlier steps have read beyond their budget.
@@ -23,7 +27,7 @@ impl Scrubber {
     pub(crate) fn new(blocks: &BlockReader, seed: u64) -> Self {
         let last_height = blocks.get_last_height().unwrap_or_default();
         let block_count = (last_height - blocks.get_lowest_height().unwrap_or_default().0 + 1).0;
-        Self { step_count: 0, height: last_height - seed % block_count, debt_bytes: 0 }
+        Self { step_count: 0, next_pass_step: 0, height: last_height - seed % block_count, debt_bytes: 0 }
     }
 
     pub(crate) fn run_step(&mut self, blocks: &BlockReader) {
@@ -36,6 +40,13 @@ impl Scrubber {
             tracing::warn!("cannot probe a group of segments: {error}");
         }
         self.debt_bytes = self.debt_bytes.saturating_sub(STEP_BYTES);
+        if self.height == Height(u64::MAX) {
+            if self.step_count < self.next_pass_step {
+                return;
+            }
+            self.next_pass_step = self.step_count + MIN_PASS_STEP_COUNT;
+            self.height = self.height - 1;
+        }
         while self.debt_bytes < STEP_BYTES {
             self.height = blocks.find_available_height(self.height - 1);
             if self.height == Height(0) {
