@@ -38,6 +38,15 @@ The queue and the parallel jobs were not measured separately.
 **Both targets were missed.** One validator stopped at 80,000 tx/s with idle threads. That matches the saturated window, whose initial rate counted at most four cores: 139,500 tx/s for 0.56 s, of which 37%, per 0.35 s to a commit.
 In the flood the others are no longer refused, but wait longer, because the chain now runs at the limit of its CPU time. The slow queue had throttled it by accident.
 
+With an initial rate that counts all cores, commit bbd55ea alternated with the same earlier build:
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 120,000 tx/s to one validator for 10 s | Refused | 72-75% | 0 |
+| | p99 of the accepted | 1,122; 1,106; 1,081 | 745, 713, 614 |
+| A crash (`--benchmark C5`); nothing refused | p99 of cancels | 688, 582, 590 | 545, 532, 516 |
+| | p99 of reads | 173, 140, 121 | 63, 73, 43 |
+
 ## Tuning in `predict`
 
 Four validators with slow execution, one run each. The goodput moves by about 5% without a trend, so no constant was changed for it.

@@ -89,5 +89,17 @@ The other must resolve everything, and may lack 1% only if a cancel was overdue.
 
 The check that an added validator uses datagrams passed only while its links were too new to report a fallback: the test's port reservation held the node's UDP port. The node now gets the next port.
 
-With three to six black-box scenarios at a time, their nodes read 120 to 420 MB/s from the disk, nearly all for scrubbing, and the host withheld 40% of the CPU time. Replays then missed their deadlines.
-Read-ahead for the scrubber did not help. CI now runs one scenario at a time. A pause between the passes over a short log was not tried.
+## Replays that missed their deadline
+
+With three to six black-box scenarios at a time, their nodes read 120 to 420 MB/s from the disk, nearly all for scrubbing, and the host withheld 40% of the CPU time. The final replays then missed their 30 s.
+
+| Change | Result |
+|---|---|
+| Read-ahead for the scrubber | No gain |
+| One scenario at a time | 43 minutes, and `liars` still failed. The disk was the wrong guess |
+| One process for each node's final reads | `liars`, `followers` and `disks` passed together in 4.5 minutes, beside compilers, with their data in memory and the same nodes |
+
+The failed record had shown the cause: 28 replays in one Python interpreter received 400 to 1,400 notifications a second in all, and 7 threads made 300 calls a second. The deadline measured the
+interpreter's lock. The calls, their deadline and the number of concurrent replays are unchanged. Judging, half of a scenario's time, now runs beside the next scenario.
+
+Scrub passes now also start at least a minute apart. A longer pause would hide the scrubber's cost from benchmarks of two minutes. Its gain was not measured by itself.
