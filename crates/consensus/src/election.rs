@@ -9,14 +9,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use jonquil_types::{
-    Certificate, Hash, Height, ReputationEntry, Round, ValidatorIndex, ValidatorSet, hash_value,
+    Certificate, Hash, Height, ReputationEntry, Round, RulesVersion, ValidatorIndex, ValidatorSet, hash_value,
 };
 
 use crate::FIRST_PLAIN_ROUND;
 
-/// A Byzantine region proposes at most this many blocks in a row, each of which can be empty and almost a propose
-/// timeout late.
-const MAX_RUN_LENGTH: usize = 2;
+/// A run lasts the window divided by this, about 160 ms, in which the chain regains the time that the change of region
+/// has cost. Each block of a Byzantine region's run can be empty and almost a propose timeout late.
+const RUNS_PER_WINDOW: usize = 3;
+/// Before rules version 5, every run has this length.
+const MIN_RUN_LENGTH: usize = 2;
 /// Substitutes come from a pool only while each of them gets at most this many turns per rotation on average.
 const MAX_TURNS_PER_SUBSTITUTE: usize = 3;
 /// Consecutive certificates, beyond `count_byzantine_turns`, that must lack a validator before it is skipped.
@@ -111,8 +113,16 @@ fn arrange_turns(regions: &[Vec<ValidatorIndex>], run_length: usize) -> Vec<(usi
 
 impl Rotation {
     pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
+        Self::with_rules(validators, height_window, RulesVersion::LATEST)
+    }
+
+    pub fn with_rules(validators: &ValidatorSet, height_window: u64, rules_version: RulesVersion) -> Self {
         let (regions, fault_tolerance) = (validators.group_by_region(), validators.get_fault_tolerance());
-        let turns = arrange_turns(&regions, fault_tolerance.clamp(1, MAX_RUN_LENGTH));
+        let max_run_length = match rules_version >= RulesVersion::V5 {
+            true => MIN_RUN_LENGTH.max(height_window as usize / RUNS_PER_WINDOW),
+            false => MIN_RUN_LENGTH,
+        };
+        let turns = arrange_turns(&regions, fault_tolerance.clamp(1, max_run_length));
         let turn_count = count_byzantine_turns(&turns, &regions, fault_tolerance);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
         let thresholds = Thresholds {

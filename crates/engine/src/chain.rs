@@ -7,7 +7,7 @@ use std::time::Duration;
 use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::{
     Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Height, ReputationEntry, Round,
-    RulesVersion, SignedVote, Timestamp, ValidatorIndex,
+    RulesVersion, SignedVote, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in the first round of a height.
@@ -15,9 +15,15 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 /// The growth is linear, because lying proposers can fail many rounds in a row to widen the tolerance.
 const CLOCK_TOLERANCE_PER_ROUND: Duration = Duration::from_millis(500);
 pub(crate) const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);
+/// No block of an epoch precedes its first window, which therefore has the election of the earlier releases.
+const FIRST_WINDOW_VERSION: RulesVersion = RulesVersion::V4;
 
 pub(crate) struct Chain {
+    validators: ValidatorSet,
+    /// The rotation of the newest schedule.
     rotation: Rotation,
+    /// The rules version of the tip, from which `rotation` follows.
+    rotation_version: RulesVersion,
     genesis_id: BlockId,
     /// First height of the latest epoch, which the chain may not have reached.
     first_height: Height,
@@ -35,13 +41,15 @@ fn get_block_time(block: Option<&Block>) -> Timestamp {
 
 impl Chain {
     pub(crate) fn new(committee: &Committee, height_window: u64, recent_blocks: Vec<CertifiedBlock>) -> Self {
-        let rotation = Rotation::new(&committee.validators, height_window);
+        let rotation = Rotation::with_rules(&committee.validators, height_window, FIRST_WINDOW_VERSION);
         let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
         let schedules =
             (0..height_window).map(|offset| rotation.build_schedule(first_height + offset, &[])).collect();
         let quorum = committee.validators.get_quorum();
         let mut chain = Self {
+            validators: committee.validators.clone(),
             rotation,
+            rotation_version: FIRST_WINDOW_VERSION,
             genesis_id,
             first_height,
             height_window,
@@ -61,6 +69,10 @@ impl Chain {
     pub(crate) fn append_block(&mut self, certified: CertifiedBlock) {
         let block = &certified.block;
         if block.get_height() >= self.first_height {
+            let version = block.get_rules_version();
+            if std::mem::replace(&mut self.rotation_version, version) != version {
+                self.rotation = Rotation::with_rules(&self.validators, self.height_window, version);
+            }
             self.schedules.remove(0);
             self.schedules.push(
                 self.rotation.build_schedule(

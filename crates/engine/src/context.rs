@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, MonotonicTime, Now, PublicKey, Topology,
-    ValidatorHistory, ValidatorIndex, compute_height_window,
+    Certificate, ChangeProof, Committee, Epoch, Genesis, Header, Height, MonotonicTime, Now, PublicKey,
+    Topology, ValidatorHistory, ValidatorIndex, compute_height_window,
 };
 
 use crate::link_delays::LinkDelays;
@@ -14,6 +14,7 @@ use crate::metrics::EngineMetrics;
 use crate::peer_table::needs_removed_peers;
 use crate::peers::Peers;
 use crate::quarantine::Quarantine;
+use crate::slot_grid::SlotGrid;
 use crate::{Action, BootState, EngineConfig, HaltReason, Message, Misbehavior, PeerTable};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     pub(crate) is_shedding: bool,
     /// Until then the node lacks the gossip of the new blocks, which it missed while it was shedding.
     pub(crate) gossip_gap_ends_at: MonotonicTime,
+    slot_grid: SlotGrid,
     retired_height: Height,
     seed: u64,
     genesis_interval: Duration,
@@ -88,6 +90,7 @@ impl Context {
             checkpoint_height: Height(0),
             is_shedding: false,
             gossip_gap_ends_at: MonotonicTime(0),
+            slot_grid: SlotGrid::new(block_interval),
             retired_height: peer_table.get_history().find_retired_height(),
             seed,
             topology,
@@ -233,6 +236,20 @@ impl Context {
         }
     }
 
+    /// Takes a valid block whose proposal arrived at `arrived_at`. That bounds a block time which is ahead of the clocks.
+    pub(crate) fn record_proposal_time(&mut self, header: &Header, arrived_at: MonotonicTime) {
+        let (delays, now) = (&self.link_delays, self.link_delays.read_median_clock(self.now));
+        let latest_time =
+            now.wall - (now.monotonic - arrived_at) - delays.get_round_trip(header.proposer) / 2;
+        let stated_time = delays.convert_time(header.proposer, header.time, self.now);
+        self.slot_grid.record_block(header.height, stated_time.min(latest_time));
+    }
+
+    /// Returns the index and the start of the slot in which the proposal of `height` is due.
+    pub(crate) fn find_slot(&self, height: Height) -> Option<(u64, MonotonicTime)> {
+        self.slot_grid.find_slot(height, self.link_delays.read_median_clock(self.now))
+    }
+
     pub(crate) fn halt_node(&mut self, reason: HaltReason) {
         self.is_halted = true;
         self.actions.push(Action::Halt(reason));
@@ -262,6 +279,7 @@ impl Context {
         }
         self.topology = Arc::new(Topology::new(&table.get_committee().validators));
         self.link_delays = LinkDelays::new(self.topology.clone(), table.get_own_index());
+        self.slot_grid = SlotGrid::new(self.block_interval);
         let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));
         self.actions.push(Action::SetPeers(self.peer_table.clone()));
         old_table

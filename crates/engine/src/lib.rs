@@ -18,7 +18,6 @@ mod follower;
 mod future_messages;
 mod ingress;
 mod interface;
-#[cfg_attr(not(test), allow(dead_code, reason = "the proposal slots will read the results"))]
 mod link_delays;
 mod message;
 mod metrics;
@@ -27,6 +26,7 @@ mod peers;
 mod pipeline;
 mod quarantine;
 mod signer;
+mod slot_grid;
 mod speeds;
 mod sync;
 mod verifier;

@@ -1,10 +1,11 @@
 //! Spreads admitted transactions: from the origin to two relays in each group, and from there to its group.
-//! The number of frames depends on the tick, and on the load only once the frames are large.
+//! Batches are timed to reach each proposer just before its block, and go to it directly too. The number of frames depends on the tick, and on the load only once the frames are large.
 //!
 //! Delivery is best effort, and block repair covers what gossip loses. One origin's pending transactions are released
 //! only in their order. The crate is deterministic and free of I/O.
 
 mod backup;
+mod batch_schedule;
 mod message;
 mod publisher;
 mod relay;
@@ -23,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use self::backup::BackupRelay;
+pub use self::batch_schedule::ProposalSlot;
 pub use self::message::{Batch, Delivery, Digest, GossipAction, GossipMessage, Pull};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
@@ -148,7 +150,7 @@ impl Gossip {
         }
     }
 
-    /// Queues a transaction that the local mempool has admitted, for the next tick.
+    /// Queues a transaction that the local mempool has admitted, for the next batch.
     pub fn publish_transaction(&mut self, transaction: Transaction, now: Now) {
         if self.streams.len() > 1 {
             self.publisher.enqueue_transaction(transaction, now);
@@ -195,9 +197,16 @@ impl Gossip {
         is_avoided.clone_into(&mut self.publisher.is_avoided);
     }
 
-    /// A relay serves `proposers` before the other members of its group.
-    pub fn set_upcoming_proposers(&mut self, proposers: Vec<ValidatorIndex>) {
-        self.relay.upcoming_proposers = proposers;
+    /// Takes the next proposals in ascending order. Until it has any, batches follow the wall clock's ticks.
+    pub fn set_proposal_slots(&mut self, slots: Vec<ProposalSlot>, block_interval: Duration, now: Now) {
+        self.relay.upcoming_proposers = slots.iter().map(|slot| slot.proposer).collect();
+        self.publisher.schedule.set_slots(slots, block_interval);
+        self.publisher.schedule_queue(now);
+    }
+
+    /// Returns the time of the oldest `publish_transaction` that is in no batch yet.
+    pub fn get_oldest_queue_time(&self) -> Option<MonotonicTime> {
+        self.publisher.queued_at
     }
 
     /// `from` is the authenticated sender. `reachable` is indexed by validator.
@@ -281,7 +290,8 @@ impl Gossip {
     /// Returns when `handle_timeout` is next due, or `None` when idle.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let stream_deadline = self.stream_deadlines.first().map(|entry| entry.0);
-        let deadlines = [self.publisher.deadline, self.relay.deadline, self.backup.deadline, stream_deadline];
+        let deadlines =
+            [self.publisher.get_deadline(), self.relay.deadline, self.backup.deadline, stream_deadline];
         deadlines.into_iter().flatten().min()
     }
 

@@ -44,6 +44,8 @@ pub enum GossipMessage {
     Reply(Vec<Arc<Batch>>),
     /// Sent from the origin to a second relay, which forwards the batch unless `primary` does so in time.
     Backup { batch: Arc<Batch>, primary: ValidatorIndex },
+    /// Sent from the origin to the proposer for whose block the batch was cut, unless that is one of its relays.
+    Direct(Arc<Batch>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -158,7 +160,9 @@ impl GossipMessage {
 
     pub fn get_batches(&self) -> &[Arc<Batch>] {
         match self {
-            Self::Publish(batch) | Self::Backup { batch, .. } => std::slice::from_ref(batch),
+            Self::Publish(batch) | Self::Direct(batch) | Self::Backup { batch, .. } => {
+                std::slice::from_ref(batch)
+            }
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &[],
         }
@@ -166,7 +170,9 @@ impl GossipMessage {
 
     pub fn get_batches_mut(&mut self) -> &mut [Arc<Batch>] {
         match self {
-            Self::Publish(batch) | Self::Backup { batch, .. } => std::slice::from_mut(batch),
+            Self::Publish(batch) | Self::Direct(batch) | Self::Backup { batch, .. } => {
+                std::slice::from_mut(batch)
+            }
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &mut [],
         }

@@ -11,6 +11,7 @@ use jonquil_types::{
     Transaction, ValidatorIndex,
 };
 
+use crate::batch_schedule::{BatchSchedule, ScheduledBatch};
 use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
 use crate::relay::{Relay, RelayRole, iter_backup_candidates};
 use crate::stream::PULL_DELAY;
@@ -64,10 +65,12 @@ struct SentBatch {
 }
 
 pub(crate) struct Publisher {
-    tick: Duration,
+    pub(crate) schedule: BatchSchedule,
     key: SigningKey,
     previous_digest: Option<Digest>,
     queue: VecDeque<Transaction>,
+    /// When the oldest transaction of `queue` was added.
+    pub(crate) queued_at: Option<MonotonicTime>,
     history: VecDeque<SentBatch>,
     history_bytes: usize,
     /// The batches of `history` before this index have no pending transaction.
@@ -82,10 +85,7 @@ pub(crate) struct Publisher {
     /// The bytes that the own zone has published since `published_at`.
     zone_bytes: usize,
     published_at: MonotonicTime,
-    /// The wall-clock tick that ends at `deadline`. Origins with equal ticks choose equal relays.
-    tick_index: u64,
-    /// When the next batch is due.
-    pub(crate) deadline: Option<MonotonicTime>,
+    next_batch: Option<ScheduledBatch>,
 }
 
 fn find_zone(validator: ValidatorIndex, topology: &Topology) -> usize {
@@ -95,10 +95,11 @@ fn find_zone(validator: ValidatorIndex, topology: &Topology) -> usize {
 impl Publisher {
     pub(crate) fn new(tick: Duration, key: SigningKey, validator_count: usize) -> Self {
         Self {
-            tick,
+            schedule: BatchSchedule::new(tick),
             key,
             previous_digest: None,
             queue: VecDeque::new(),
+            queued_at: None,
             history: VecDeque::new(),
             history_bytes: 0,
             settled_count: 0,
@@ -112,52 +113,64 @@ impl Publisher {
             overdue_at: MonotonicTime(0),
             zone_bytes: 0,
             published_at: MonotonicTime(0),
-            tick_index: 0,
-            deadline: None,
+            next_batch: None,
         }
     }
 
+    pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.next_batch.as_ref().map(|batch| batch.due_at)
+    }
+
     pub(crate) fn enqueue_transaction(&mut self, transaction: Transaction, now: Now) {
-        if self.queue.is_empty() {
-            self.schedule_batch(Duration::ZERO, now);
+        if self.queued_at.is_none() {
+            self.queued_at = Some(now.monotonic);
+            self.schedule_queue(now);
         }
         self.queue.push_back(transaction);
     }
 
-    /// Sets the deadline to the end of the tick that is in progress after `delay`.
-    fn schedule_batch(&mut self, delay: Duration, now: Now) {
-        let (tick_micros, wall_micros) = (self.tick.as_micros() as u64, (now.wall + delay).0);
-        self.tick_index = wall_micros / tick_micros;
-        self.deadline =
-            Some(now.monotonic + delay + Duration::from_micros(tick_micros - wall_micros % tick_micros));
+    /// Sets the time at which `queue` is sent, unless it is empty.
+    pub(crate) fn schedule_queue(&mut self, now: Now) {
+        if let Some(queued_at) = self.queued_at {
+            let aligned_batch = self.schedule.find_aligned_batch(queued_at, self.published_at);
+            self.next_batch =
+                Some(aligned_batch.unwrap_or_else(|| self.schedule.find_tick_end(queued_at, now)));
+        }
+    }
+
+    fn schedule_empty_batch(&mut self, delay: Duration, now: Now) {
+        self.next_batch = Some(self.schedule.find_tick_end(now.monotonic + delay, now));
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Now, own_relay: &mut Relay, context: &mut Context) {
-        if !context.is_due(self.deadline) {
-            return;
-        }
+        let Some(scheduled) = self.next_batch.take_if(|batch| batch.due_at <= context.now) else { return };
+        self.queued_at = None;
         self.empty_batch_count = if self.queue.is_empty() { self.empty_batch_count + 1 } else { 0 };
         let mut rank = context.membership.own_index.to_usize() % self.count_relays(context.now);
         loop {
             let groups = context.membership.topology.get_groups().iter();
             let relays: Vec<_> = groups
-                .filter_map(|group| self.choose_relay(group, rank % MAX_RELAYS_PER_GROUP, context))
+                .filter_map(|group| {
+                    self.choose_relay(group, rank % MAX_RELAYS_PER_GROUP, &scheduled, context)
+                })
                 .collect();
-            self.send_batch(&relays, own_relay, context);
+            self.send_batch(&relays, &scheduled.proposers, own_relay, context);
             rank += 1;
             if self.queue.is_empty() {
                 break;
             }
         }
-        self.deadline = None;
         if self.empty_batch_count == 0 {
             self.overdue_at = context.now + PULL_DELAY;
         }
         if self.empty_batch_count + 1 == TRAILING_BATCH_COUNT {
             // This selects the end of a tick that is closest to `overdue_at`.
-            self.schedule_batch((self.overdue_at - context.now).saturating_sub(self.tick / 2), now);
+            self.schedule_empty_batch(
+                (self.overdue_at - context.now).saturating_sub(self.schedule.tick / 2),
+                now,
+            );
         } else if self.empty_batch_count < TRAILING_BATCH_COUNT {
-            self.schedule_batch(TRAILING_BATCH_INTERVAL, now);
+            self.schedule_empty_batch(TRAILING_BATCH_INTERVAL, now);
         } else {
             self.broadcast_trailing_batches(context);
         }
@@ -178,12 +191,12 @@ impl Publisher {
     /// A receiver whose replies were all lost waits until a batch shows that the gap has committed. A silent origin
     /// therefore sends one more, once per silence.
     pub(crate) fn announce_settlement(&mut self, now: Now) {
-        if self.deadline.is_none()
+        if self.next_batch.is_none()
             && self.settled_count == self.history.len()
             && self.history.back().is_some_and(|sent| sent.batch.pending_predecessor_count > 0)
         {
             self.empty_batch_count = TRAILING_BATCH_COUNT - 1;
-            self.schedule_batch(Duration::ZERO, now);
+            self.schedule_empty_batch(Duration::ZERO, now);
         }
     }
 
@@ -213,7 +226,7 @@ impl Publisher {
     /// whose estimates differ still share the first relays.
     fn count_relays(&mut self, now: MonotonicTime) -> usize {
         let tick_count = (now - std::mem::replace(&mut self.published_at, now))
-            .div_duration_f64(self.tick)
+            .div_duration_f64(self.schedule.tick)
             .round()
             .max(1.0);
         let previous_bytes = std::mem::take(&mut self.zone_bytes) / tick_count as usize;
@@ -222,7 +235,13 @@ impl Publisher {
     }
 
     /// Sends as much of the queue as one batch holds.
-    fn send_batch(&mut self, relays: &[ValidatorIndex], own_relay: &mut Relay, context: &mut Context) {
+    fn send_batch(
+        &mut self,
+        relays: &[ValidatorIndex],
+        proposers: &[ValidatorIndex],
+        own_relay: &mut Relay,
+        context: &mut Context,
+    ) {
         let (mut transactions, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_OWN_BATCH_BYTES - MAX_TRANSACTION_BYTES
             && let Some(transaction) = self.queue.pop_front()
@@ -241,15 +260,20 @@ impl Publisher {
         };
         let batch = Arc::new(batch.add_signature(&self.key, committee));
         let digest = *self.previous_digest.insert(batch.compute_digest());
+        let find_backup = |&primary: &ValidatorIndex| {
+            let members = iter_backup_candidates(primary, topology).filter(|member| member != own_index);
+            Some((self.find_usable_relay(members, context)?, primary))
+        };
+        let backups: BTreeMap<_, _> =
+            relays.iter().filter(|it| *it != own_index).filter_map(find_backup).collect();
+        let proposers = proposers.iter().filter(|it| !relays.contains(it) && !backups.contains_key(it));
+        context.send_message(proposers.copied(), GossipMessage::Direct(batch.clone()));
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
-        for &primary in relays {
-            if primary == *own_index {
-                own_relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);
-            } else {
-                let members = iter_backup_candidates(primary, topology).filter(|member| member != own_index);
-                let backup = self.find_usable_relay(members, context);
-                context.send_message(backup, GossipMessage::Backup { batch: batch.clone(), primary });
-            }
+        for (backup, primary) in backups {
+            context.send_message([backup], GossipMessage::Backup { batch: batch.clone(), primary });
+        }
+        if relays.contains(own_index) {
+            own_relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);
         }
         let relays = relays.to_vec();
         context.statistics.gossip_published_batches += 1;
@@ -264,20 +288,23 @@ impl Publisher {
         });
     }
 
-    /// Returns the scheduled member of `group` or the next usable one.
+    /// Returns the scheduled member of `group` or the next usable one. A proposer of `scheduled` needs its uplink itself.
     /// The role rotates with each tick, because a relay uploads all that it gets once per member.
     fn choose_relay(
         &self,
         group: &[ValidatorIndex],
         rank: usize,
+        scheduled: &ScheduledBatch,
         context: &Context,
     ) -> Option<ValidatorIndex> {
         let Membership { topology, own_index, .. } = context.membership;
         let zone = find_zone(*own_index, topology);
-        let start = (self.tick_index % group.len() as u64) as usize
+        let start = (scheduled.tick_index % group.len() as u64) as usize
             + zone * (group.len() / ZONE_COUNT + 1)
             + rank * (group.len() / MAX_RELAYS_PER_GROUP).max(1);
-        self.find_usable_relay(group.iter().copied().cycle().skip(start).take(group.len()), context)
+        let members = group.iter().copied().cycle().skip(start).take(group.len());
+        let others = members.clone().filter(|member| !scheduled.proposers.contains(member));
+        self.find_usable_relay(others.chain(members), context)
     }
 
     /// Returns the first reachable one of `members`, and an avoided or suspended one as a last resort.

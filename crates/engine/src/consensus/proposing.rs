@@ -1,6 +1,7 @@
 //! Decides when this validator proposes, and builds its block.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_consensus::Step;
 use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
@@ -18,6 +19,8 @@ use crate::pipeline::BlockPipeline;
 
 /// A validator verifies gossip eagerly from this many heights before its turn.
 const EAGER_HEIGHT_COUNT: u64 = 3;
+/// The longest time for which a due proposal waits for the signature checks of the batches that were in time.
+const MAX_VERIFICATION_WAIT: Duration = Duration::from_millis(20);
 
 /// A proposal that this validator is elected for and has not signed.
 struct ProposalSlot {
@@ -37,14 +40,19 @@ impl ProposalSlot {
     }
 }
 
-/// One interval after the parent's time, and no later than one interval after the parent's
-/// arrival, so that a false block time cannot delay the proposal.
-fn compute_due_time(slot: &ProposalSlot, Parts { context, pipeline, .. }: &Parts) -> MonotonicTime {
+/// Returns the start of the height's slot, but at most one interval after the parent's arrival, from which the propose
+/// timeout counts. If gossip from before that is still unverified, the result is later.
+fn compute_due_time(
+    slot: &ProposalSlot,
+    unverified_since: Option<MonotonicTime>,
+    context: &Context,
+) -> MonotonicTime {
     let latest = slot.parent_arrived_at + context.block_interval;
-    let Some(parent) = slot.get_parent(pipeline) else {
-        return latest;
-    };
-    latest.min(context.now.monotonic + (parent.get_header().time + context.block_interval - context.now.wall))
+    let due_at = context.find_slot(slot.height).map_or(latest, |(_, start)| start.min(latest));
+    if unverified_since.is_some_and(|time| time + context.config.mempool.min_age <= due_at) {
+        return due_at + MAX_VERIFICATION_WAIT;
+    }
+    due_at
 }
 
 /// Includes the last window of committed blocks, which the execution worker may have executed but not yet applied.
@@ -53,8 +61,9 @@ fn list_fee_ancestors(branch: &[Arc<Block>], pipeline: &BlockPipeline) -> Vec<Ar
 }
 
 impl Consensus {
-    /// Signs the proposal that is due, if any, and returns whether it did.
-    pub(crate) fn try_propose(&mut self, parts: &mut Parts) -> bool {
+    /// Signs the proposal that is due, if any, and returns whether it did. `unverified_since` is the arrival of the oldest
+    /// gossip that awaits its signature check.
+    pub(crate) fn try_propose(&mut self, unverified_since: Option<MonotonicTime>, parts: &mut Parts) -> bool {
         self.current.proposal_due_at = None;
         let Some(slot) = self.find_current_slot(parts).or_else(|| self.find_early_slot(parts)) else {
             return false;
@@ -62,7 +71,7 @@ impl Consensus {
         let valid_vote = self.find_valid_vote(&slot, parts.pipeline);
         let valid_block =
             valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
-        let mut due_at = compute_due_time(&slot, parts);
+        let mut due_at = compute_due_time(&slot, unverified_since, parts.context);
         if valid_vote.is_some() && valid_block.is_none() {
             // Its prevoters may all have crashed before they stored it, so the fetch may never end.
             let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round_offset);

@@ -48,11 +48,13 @@ pub struct Engine {
 }
 
 /// Whether `event` changes only the ingress, and so enables no step of another part.
-fn is_ingress_event(event: &Event) -> bool {
+fn is_ingress_event(event: &Event, is_upcoming_proposer: bool) -> bool {
     match event {
         Event::Submit { .. } => true,
         Event::Message { message, .. } => matches!(message.as_message(), Message::Gossip(_)),
         Event::FeesChecked(report) => !matches!(report, FeeReport::Proposal { .. }),
+        // A proposal may wait for it.
+        Event::TransactionsVerified { source: TransactionSource::Gossip { .. }, .. } => !is_upcoming_proposer,
         Event::TransactionsVerified { source, .. } => !matches!(source, TransactionSource::Repair { .. }),
         _ => false,
     }
@@ -124,7 +126,7 @@ impl Engine {
             return;
         }
         self.context.now = self.clock_filter.filter_reading(now, self.pipeline.get_chain().get_tip_time());
-        let is_ingress_event = is_ingress_event(&event);
+        let is_ingress_event = is_ingress_event(&event, self.is_upcoming_proposer);
         self.route_event(event);
         if !is_ingress_event {
             while !self.context.is_halted() && self.advance_parts() {}
@@ -318,7 +320,9 @@ impl Engine {
             pipeline.finish_restore(history.into_recent_blocks(), context);
             self.start_height(self.context.now.monotonic);
         } else {
-            return !context.is_halted() && self.call_consensus(Consensus::try_propose);
+            let unverified_since = self.ingress.get_oldest_unverified_time();
+            return !context.is_halted()
+                && self.call_consensus(|it, parts| it.try_propose(unverified_since, parts));
         }
         true
     }
@@ -389,6 +393,7 @@ impl Engine {
     fn handle_timeout(&mut self) {
         let is_tick = self.next_tick_at <= self.context.now.monotonic;
         self.call_consensus(Consensus::forward_due_votes);
+        self.ingress.align_batches(self.pipeline.get_chain(), &self.context);
         self.call_ingress(|it, conditions, context| it.handle_timeout(is_tick, conditions, context));
         let Self { context, ingress, pipeline, .. } = self;
         pipeline.handle_timeout(ingress.get_mempool_mut(), context);

@@ -15,7 +15,7 @@ mod unverified;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership};
+use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership, ProposalSlot};
 use jonquil_mempool::{FairQueue, Mempool, PostDatedShares};
 use jonquil_types::{
     Address, Counters, Height, MonotonicTime, Round, SigningKey, Transaction, TransactionId, ValidatorIndex,
@@ -45,6 +45,8 @@ const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
 const ORIGIN_RATE_SLACK: f64 = 4.0;
 /// A transaction that becomes valid later than this holds back no gossip, because it could do so for minutes.
 const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
+/// A batch leaves this much earlier than the median delay requires, for jitter and for its encoding and decoding.
+const BATCH_MARGIN: Duration = Duration::from_millis(7);
 
 /// Returns whether a gossiped transaction is received. Fault tests use it to lose some.
 pub type GossipFilter = Box<dyn FnMut(&Transaction) -> bool + Send>;
@@ -113,7 +115,7 @@ fn get_origin(validator: ValidatorIndex, context: &Context) -> ValidatorIndex {
 
 fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
     let config = context.config.gossip.scale_tick(context.get_topology().get_validator_count());
-    mempool.set_local_origin(get_origin(context.get_own_index(), context), config.tick);
+    mempool.set_local_origin(get_origin(context.get_own_index(), context));
     let membership = Membership {
         committee: context.get_peer_table().get_committee().clone(),
         topology: context.get_topology().clone(),
@@ -163,8 +165,26 @@ impl Ingress {
     pub(crate) fn follow_election(&mut self, chain: &Chain, is_slow: &[bool]) {
         let pairs = chain.get_next_schedule().get_skipped().iter().zip(is_slow);
         self.gossip.avoid_relays(&Vec::from_iter(pairs.map(|(is_skipped, is_slow)| is_skipped | is_slow)));
+    }
+
+    /// Tells gossip when a batch must leave for each of the next proposals.
+    pub(crate) fn align_batches(&mut self, chain: &Chain, context: &Context) {
         let schedules = (0..).map_while(|offset| chain.get_schedule(chain.get_next_height() + offset));
-        self.gossip.set_upcoming_proposers(schedules.map(|it| it.get_proposer(Round(0))).collect());
+        let slots = schedules.filter_map(|schedule| {
+            let (index, start) = context.find_slot(schedule.get_height())?;
+            let proposer = schedule.get_proposer(Round(0));
+            let lead_time = context.link_delays.get_round_trip(proposer) / 2
+                + context.config.mempool.min_age
+                + BATCH_MARGIN;
+            let is_upcoming = context.now.monotonic < start + context.block_interval;
+            is_upcoming.then_some(ProposalSlot { index, proposer, send_deadline: start - lead_time })
+        });
+        self.gossip.set_proposal_slots(slots.collect(), context.block_interval, context.now);
+    }
+
+    /// Returns the arrival of the oldest gossip that is in a signature job or due for one.
+    pub(crate) fn get_oldest_unverified_time(&self) -> Option<MonotonicTime> {
+        self.unverified.get_oldest_arrival_time()
     }
 
     /// The receivers drop the gossip of the old epoch, so the new one starts with the own pending transactions.
@@ -238,6 +258,7 @@ impl Ingress {
         if self.gossip.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
             let mut actions = Vec::new();
             self.gossip.handle_timeout(context.now, context.peers.get_reachable(), &mut actions);
+            self.mempool.set_unpublished_since(self.gossip.get_oldest_queue_time());
             self.perform_gossip_actions(actions, conditions, context);
         }
     }
@@ -308,6 +329,7 @@ impl Ingress {
 
     /// Runs after each event.
     pub(crate) fn start_due_jobs(&mut self, is_upcoming_proposer: bool, context: &mut Context) {
+        self.mempool.set_unpublished_since(self.gossip.get_oldest_queue_time());
         self.unverified.start_jobs(is_upcoming_proposer, &mut self.mempool, context);
         if is_upcoming_proposer {
             self.mempool.prepare_selection(PREPARATION_STEP_COUNT);

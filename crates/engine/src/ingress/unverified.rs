@@ -1,4 +1,4 @@
-//! Verifies gossip lazily, in large batches. Until then reconstruction finds it in the mempool's unverified
+//! Verifies gossip as it arrives, because its block follows within milliseconds. Meanwhile reconstruction finds it in the mempool's unverified
 //! store, so a slow verifier causes no repair, and what commits in the meantime is not verified twice.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,11 +13,12 @@ use jonquil_types::{
 use crate::context::Context;
 use crate::{Action, Misbehavior, TransactionSource};
 
-/// While no job runs, one starts once this many signatures wait and the first has waited this long. A signature
-/// costs about 6 µs in a job of 512, 5 µs in one of 1,024 and 4 µs in one of 2,048.
-const JOB_DELAYS: [(usize, Duration); 3] =
-    [(1024, Duration::from_millis(12)), (512, Duration::from_millis(20)), (1, Duration::from_millis(50))];
-/// A job ends with the gossip batch that reaches either size. With this many signatures it starts at once.
+/// The first job waits this long for the batches that arrive together with its own, except on an upcoming proposer.
+const JOB_DELAY: Duration = Duration::from_millis(1);
+/// Signatures for about 4 ms of one core, without and with a vectorized verifier. So many start a job beside the running ones.
+/// Smaller jobs would finish a block's gossip sooner, but cost more per signature.
+const PARALLEL_JOB_SIGNATURES: [usize; 2] = [192, 768];
+/// A job ends with the gossip batch that reaches either size.
 const MAX_JOB_SIGNATURES: usize = 2048;
 const MAX_JOB_BYTES: usize = 2 << 20;
 /// This many jobs are enough to occupy the verification threads.
@@ -46,6 +47,8 @@ type JobResults = Vec<Result<VerifiedTransaction, TransactionId>>;
 struct Job {
     /// Each batch with its number of transactions in the job.
     batches: Vec<(HeldBatch, usize)>,
+    /// No batch of this job or of a later one was released earlier.
+    waiting_since: MonotonicTime,
     /// The committed height when the job started.
     height: Height,
     /// Set while the job waits for an earlier one, so that the pool receives each origin's batches in order.
@@ -162,17 +165,29 @@ impl UnverifiedGossip {
     }
 
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        let (_, delay) = JOB_DELAYS.into_iter().find(|(count, _)| self.transaction_count >= *count)?;
-        Some(self.waiting_since.filter(|_| self.jobs.is_empty())? + delay)
+        Some(self.waiting_since.filter(|_| self.jobs.is_empty())? + JOB_DELAY)
+    }
+
+    /// Excludes the batches that wait for a missing one or for space in the pool.
+    pub(super) fn get_oldest_arrival_time(&self) -> Option<MonotonicTime> {
+        self.jobs.first_key_value().map(|(_, job)| job.waiting_since).or(self.waiting_since)
     }
 
     /// An upcoming proposer `is_eager`, because it can select only what it has verified.
     pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut Context) {
+        let min_size = PARALLEL_JOB_SIGNATURES[usize::from(context.config.has_vectorized_verifier)];
+        let thread_count = context.config.core_count.saturating_sub(1).clamp(1, MAX_JOB_COUNT);
         while self.transaction_count >= MAX_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
+            || self.transaction_count >= min_size && self.jobs.len() < thread_count
             || self.get_deadline().is_some_and(|deadline| is_eager || deadline <= context.now.monotonic)
         {
             let (mut batches, mut transactions) = (Vec::new(), Vec::new());
-            for mut batch in self.take_batches(mempool, context.get_committee().validators.get_count()) {
+            let waiting_since = self.waiting_since.unwrap_or(context.now.monotonic);
+            let idle_count = thread_count.saturating_sub(self.jobs.len()).max(1);
+            let job_size = (self.transaction_count / idle_count).clamp(min_size, MAX_JOB_SIGNATURES);
+            for mut batch in
+                self.take_batches(job_size, mempool, context.get_committee().validators.get_count())
+            {
                 let mut remaining = std::mem::take(&mut batch.transactions);
                 if batch.height != mempool.get_committed_height() {
                     remaining = mempool.filter_unverified(remaining);
@@ -184,7 +199,7 @@ impl UnverifiedGossip {
                 self.job_count += 1;
                 self.jobs.insert(
                     self.job_count,
-                    Job { batches, height: mempool.get_committed_height(), results: None },
+                    Job { batches, waiting_since, height: mempool.get_committed_height(), results: None },
                 );
                 context.metrics.verification_batches += 1;
                 let source = TransactionSource::Gossip { job_number: self.job_count, is_urgent: is_eager };
@@ -207,7 +222,7 @@ impl UnverifiedGossip {
     /// once its work exceeds both an equal share of the window and what all origins have left of two windows.
     /// One origin can thus have a whole window, as its credit allows, and all together fewer than three. It is also paused
     /// while it has its share of the pool's capacity.
-    fn take_batches(&mut self, mempool: &Mempool, validator_count: usize) -> Vec<HeldBatch> {
+    fn take_batches(&mut self, job_size: usize, mempool: &Mempool, validator_count: usize) -> Vec<HeldBatch> {
         let (origin_works, window) =
             (self.sum_origin_works(mempool), self.total_window.unwrap_or(f64::INFINITY));
         let mut total_work: u64 = origin_works.iter().sum();
@@ -218,7 +233,7 @@ impl UnverifiedGossip {
         let (mut batches, mut taken_count, mut taken_bytes) = (Vec::new(), 0, 0);
         for (origin, queue) in queues {
             let mut origin_work = origin_works.get(origin.to_usize()).copied().unwrap_or(0);
-            while taken_count < MAX_JOB_SIGNATURES && taken_bytes < MAX_JOB_BYTES {
+            while taken_count < job_size && taken_bytes < MAX_JOB_BYTES {
                 let max_work = (window / validator_count as f64).max(2.0 * window - total_work as f64);
                 let has_space = origin_work as f64 <= max_work
                     && mempool.has_gossip_space(*origin, job_count + taken_count, job_bytes + taken_bytes);

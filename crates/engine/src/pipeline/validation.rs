@@ -81,6 +81,10 @@ impl BlockPipeline {
         let checked =
             is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
+        // The header of a block with older rules may name any proposer.
+        if fresh_round.is_some() {
+            context.record_proposal_time(block.get_header(), candidate.arrived_at);
+        }
         mempool.record_undecided(&checked);
         let candidate = self.track_candidate(key, context.now);
         candidate.work = checked.get_work();

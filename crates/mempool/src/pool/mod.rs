@@ -80,7 +80,7 @@ pub struct MempoolConfig {
     pub max_post_dated_count: usize,
     /// Replaces `max_bytes` for post-dated transactions.
     pub max_post_dated_bytes: usize,
-    /// How long the proposer holds a gossiped transaction before it selects it. Local ones wait twice as long.
+    /// How long the proposer holds a transaction before it selects it. Local ones also wait for their gossip batch.
     #[serde(with = "humantime_serde")]
     pub min_age: Duration,
     /// How far in the future `valid_from` may be.
@@ -162,7 +162,7 @@ pub struct Mempool {
     uniform_cost: Option<u32>,
     seed: u64,
     own_index: Option<ValidatorIndex>,
-    gossip_tick: Duration,
+    unpublished_since: Option<MonotonicTime>,
     arrival_count: u64,
     queues: AccountQueues,
     deferred: DeferredList,
@@ -211,7 +211,7 @@ impl Mempool {
             uniform_cost: None,
             seed,
             own_index: None,
-            gossip_tick: Duration::ZERO,
+            unpublished_since: None,
             arrival_count: 0,
             queues: AccountQueues::new(seed),
             deferred: DeferredList::new(),
@@ -278,10 +278,14 @@ impl Mempool {
         transaction.get_profile().map_or_else(|| (self.classify)(transaction.get_payload()), |it| it.priority)
     }
 
-    /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip,
-    /// and its transactions wait up to `gossip_tick` before they start to spread.
-    pub fn set_local_origin(&mut self, own_index: ValidatorIndex, gossip_tick: Duration) {
-        (self.own_index, self.gossip_tick) = (Some(own_index), gossip_tick);
+    /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip.
+    pub fn set_local_origin(&mut self, own_index: ValidatorIndex) {
+        self.own_index = Some(own_index);
+    }
+
+    /// Excludes from selection the local transactions that arrived at or after `time`, which gossip has not sent yet.
+    pub fn set_unpublished_since(&mut self, time: Option<MonotonicTime>) {
+        self.unpublished_since = time;
     }
 
     pub fn get_committed_height(&self) -> Height {

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::iter;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -397,9 +396,9 @@ impl<'a> Selection<'a> {
     }
 
     fn has_min_age(&self, entry: &Entry) -> bool {
-        let Mempool { config, own_index, gossip_tick, .. } = self.mempool;
-        // A local transaction first waits for the gossip tick, which a gossiped one has behind it.
-        let tick_wait = if *own_index == Some(entry.origin) { *gossip_tick } else { Duration::ZERO };
-        entry.arrived_at + config.min_age + tick_wait <= self.now
+        let Mempool { config, own_index, unpublished_since, .. } = self.mempool;
+        let is_unpublished = *own_index == Some(entry.origin)
+            && unpublished_since.is_some_and(|time| time <= entry.arrived_at);
+        !is_unpublished && entry.arrived_at + config.min_age <= self.now
     }
 }

@@ -109,7 +109,7 @@ impl Fixture {
     pub fn new(config: MempoolConfig) -> Self {
         let classify = |payload: &[u8]| if payload == HIGH { Priority::High } else { Priority::Normal };
         let mut mempool = Mempool::new(config, classify, 7);
-        mempool.set_local_origin(ValidatorIndex(OWN_INDEX), std::time::Duration::from_millis(20));
+        mempool.set_local_origin(ValidatorIndex(OWN_INDEX));
         Self { mempool, time_ms: 0 }
     }
 

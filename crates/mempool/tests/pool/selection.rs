@@ -12,11 +12,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::fixture::*;
 
 #[test]
-fn local_transaction_waits_one_gossip_tick_more_than_min_age() {
+fn local_transaction_waits_for_its_batch_besides_min_age() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.insert_new(&sign_payload(1, 1, NORMAL));
     fixture.try_insert(&sign_payload(2, 2, NORMAL), OWN_INDEX).unwrap();
-    assert_eq!([4, 5, 24, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1, 2]);
+    fixture.mempool.set_unpublished_since(Some(Default::default()));
+    assert_eq!([4, 5, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1]);
+    fixture.mempool.set_unpublished_since(None);
+    assert_eq!(fixture.select_at(25, 9).len(), 2);
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn post_dated_flood_of_many_signers_leaves_space_to_another_client() {
     let mut fixture = Fixture::new(10_000);
     let config = MempoolConfig { max_post_dated_count: 500, ..MempoolConfig::default() };
     fixture.ingress.mempool = Mempool::new(config, |_| Priority::Normal, 0);
-    fixture.ingress.mempool.set_local_origin(ValidatorIndex(0), Duration::ZERO);
+    fixture.ingress.mempool.set_local_origin(ValidatorIndex(0));
     let mut submit_post_dated = |client, account| {
         fixture.submitter.client = client;
         let transaction = sign_transaction(ChainId::default(), account, 0, Timestamp(60_000_000), b"");

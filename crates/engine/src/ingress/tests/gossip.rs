@@ -110,11 +110,11 @@ fn origin_above_its_rate_is_dropped_but_replays_do_not_count() {
 
 #[test]
 fn jobs_that_finish_out_of_order_enter_the_pool_in_order() {
-    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..4096, b""));
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..2560, b""));
     transactions.chunks(512).for_each(|chunk| fixture.deliver_transactions(1, chunk));
     let [first_job, second_job] = fixture.context.drain_actions().try_into().unwrap();
     fixture.perform_action(second_job);
-    assert_eq!((fixture.list_pending(&transactions).len(), count_held(&fixture, &transactions)), (0, 4096));
+    assert_eq!((fixture.list_pending(&transactions).len(), count_held(&fixture, &transactions)), (0, 2560));
     fixture.perform_action(first_job);
     assert_eq!(fixture.list_pending(&transactions), transactions);
 }
