@@ -46,3 +46,11 @@ so both were removed. The threads alone have not been timed.
 
 It cost 305 to 445 µs above an idle node before these changes, and 317 to 428 after. The target is 150. In a profile on a shared machine, the RPC, engine and signature threads
 each had about a third, and a third of their sum was in the kernel. A call passes between threads four times, and each time wakes one.
+
+Spacing small signature jobs 3 ms apart had limited a caller that awaits each answer to 333 calls/s. A job of one signature now counts as a sixth. Three alternating runs on a busy machine with IFMA, with a fee:
+
+| Build | One caller, calls/s | 32 callers, µs per call above an idle node |
+|---|---|---|
+| da41a81 | 837, 357, 422 | 386, 345, 432 |
+| Spaced jobs | 296, 316, 325 | 401, 344, 314 |
+| With the exception | 410, 395, 1,018 | 290, 444, 264 |

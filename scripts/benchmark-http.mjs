@@ -36,13 +36,17 @@ for (const [label, count, send] of [
 
 if (callCount > 0) {
   const idle = await measureTimes(() => sleep(3000));
-  const transactions = signPayments(callCount);
-  const busy = await measureTimes(async () => {
-    for (const transaction of transactions) await callMethod(url, "sendTransaction", { transaction });
-  });
-  const formatCost = (cpuMs) => ((cpuMs * 1000) / callCount).toFixed();
-  console.log(
-    `sendTransaction: ${((callCount * 1000) / busy.elapsedMs).toFixed()} calls/s, ${formatCost(busy.cpuMs)} µs of CPU time,`,
-    `${formatCost(busy.cpuMs - (idle.cpuMs * busy.elapsedMs) / idle.elapsedMs)} µs above an idle node`,
-  );
+  for (const callerCount of [1, 32]) {
+    const transactions = signPayments(callCount).values();
+    const sendRemaining = async () => {
+      for (const transaction of transactions) await callMethod(url, "sendTransaction", { transaction });
+    };
+    const busy = await measureTimes(() => Promise.all(Array.from({ length: callerCount }, sendRemaining)));
+    const formatCost = (cpuMs) => ((cpuMs * 1000) / callCount).toFixed();
+    console.log(
+      `sendTransaction, ${callerCount} at a time: ${((callCount * 1000) / busy.elapsedMs).toFixed()} calls/s,`,
+      `${formatCost(busy.cpuMs)} µs of CPU time,`,
+      `${formatCost(busy.cpuMs - (idle.cpuMs * busy.elapsedMs) / idle.elapsedMs)} µs above an idle node`,
+    );
+  }
 }

@@ -23,6 +23,9 @@ const ISOLATION_DURATION: Duration = Duration::from_secs(5);
 const SMALL_JOB_INTERVAL: Duration = Duration::from_millis(3);
 /// So many of them may follow each other at once, so that a light load does not wait.
 const SMALL_JOB_BURST: u32 = 8;
+/// So many jobs of one signature count as one small job. They have no fixed cost, and a caller that awaits each answer
+/// would otherwise get only one per interval.
+const SINGLE_JOBS_PER_INTERVAL: u32 = 6;
 
 pub(super) type Verdict = Result<VerifiedTransaction, TransactionId>;
 
@@ -120,7 +123,8 @@ impl SignatureJobs {
             return;
         }
         if !draft.is_full() && !draft.is_isolated {
-            self.small_job_budget.add_cost(self.small_job_interval, context.now.monotonic);
+            let divisor = if draft.tickets.len() == 1 { SINGLE_JOBS_PER_INTERVAL } else { 1 };
+            self.small_job_budget.add_cost(self.small_job_interval / divisor, context.now.monotonic);
         }
         let JobDraft { is_isolated, tickets, transactions, .. } = draft;
         self.next_number += 1;

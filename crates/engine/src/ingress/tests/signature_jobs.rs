@@ -38,12 +38,22 @@ fn jobs_run_in_parallel_and_their_results_keep_the_order_of_submission() {
 
 #[test]
 fn calls_after_a_burst_of_small_jobs_share_the_next_job() {
-    let (mut fixture, transactions) = (Fixture::with_threads(2), sign_payloads(0, 0..20, b""));
-    transactions.chunks(1).for_each(|call| _ = fixture.submit_transactions(call));
+    let (mut fixture, transactions) = (Fixture::with_threads(2), sign_payloads(0, 0..40, b""));
+    transactions.chunks(2).for_each(|call| _ = fixture.submit_transactions(call));
     assert_eq!(fixture.answers.len(), 8);
     fixture.context.now.monotonic = fixture.context.now.monotonic + Duration::from_millis(3);
     fixture.run_due_timeouts();
     assert_eq!((fixture.answers.len(), fixture.context.metrics.verification_batches), (20, 9));
+}
+
+#[test]
+fn caller_that_sends_one_transaction_per_millisecond_never_waits_for_a_job() {
+    let mut fixture = Fixture::with_threads(2);
+    for (index, call) in sign_payloads(0, 0..100, b"").chunks(1).enumerate() {
+        fixture.submit_transactions(call);
+        assert_eq!(fixture.answers.len(), index + 1);
+        fixture.context.now.monotonic = fixture.context.now.monotonic + Duration::from_millis(1);
+    }
 }
 
 #[test]
