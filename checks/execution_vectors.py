@@ -48,7 +48,7 @@ def replay_blocks(blocks: list[Json]) -> Replay:
         {item["transaction"]: build_transaction(item) for item, _ in items},
         {it["height"]: it["time"] for it in blocks},
         {
-            it["height"]: read_settings(Reader(bytes.fromhex(it["parameters"])))
+            it["height"]: read_settings(Reader(bytes.fromhex(it["parameters"])[1:]))
             for it in blocks
             if it["parameters"]
         },

@@ -37,6 +37,8 @@ class Committee:
     """In epoch 0, the chain ID."""
     public_keys: tuple[bytes, ...]
     epoch: int = 0
+    names: tuple[str, ...] = ()
+    governance_keys: tuple[bytes | None, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -126,7 +128,14 @@ def build_committee(genesis: Json) -> Committee:
     encoding += bytes.fromhex(genesis["state_root"]) + struct.pack("<I", len(validators))
     for validator, public_key in zip(validators, public_keys, strict=True):
         encoding += encode_string(validator["name"]) + public_key + encode_string(validator["region"])
-    return Committee(hash_value("genesis", encoding), public_keys)
+    keys = tuple(
+        decode_address(it["governance_key"]) if it.get("governance_key") else None for it in validators
+    )
+    if any(keys):
+        encoding += struct.pack("<I", len(keys)) + b"".join(b"\1" + key if key else b"\0" for key in keys)
+    return Committee(
+        hash_value("genesis", encoding), public_keys, 0, tuple(it["name"] for it in validators), keys
+    )
 
 
 def build_signed_bytes(tag: bytes, chain_id: bytes, message: bytes) -> bytes:

@@ -51,7 +51,6 @@ def encode_settings(settings: Settings) -> bytes:
 
 
 def read_settings(reader: Reader) -> Settings:
-    require_valid(reader.read_integer("B") == 1, "the change has neither keys nor parameters")
     interval = reader.read_fields("<Q")[0] if reader.read_integer("B") else None
     items, assets, markets, rules = Reader(reader.read(reader.read_integer())), [], [], []
     fee = fee_account = deposit = step_fee = None

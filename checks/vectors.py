@@ -3,6 +3,7 @@
 import json
 from base64 import b64decode
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from nacl.signing import SigningKey
@@ -13,6 +14,7 @@ import execution_vectors
 import formats
 import links
 import transactions
+import validator_sets
 from formats import Committee, InvalidAnswerError, Json
 
 DIRECTORY = Path(__file__).resolve().parents[1] / "vectors"
@@ -114,6 +116,19 @@ def verify_decisions(committee: Committee, case: Json) -> Json:
     return {"firstHeight": first_height}
 
 
+def follow_changes(case: Json) -> Json:
+    first = committee = formats.build_committee(case["genesis"])
+    for proof in case["proofs"]:
+        committee = validator_sets.verify_change_proof(committee, proof).next_committee
+    # This verifier omits the regions, so it compares the other fields of the set.
+    validators = (case["expected"] or case["genesis"])["validators"]
+    expected = formats.build_committee(case["genesis"] | {"validators": validators})
+    require_equal(
+        case["name"], committee, replace(expected, epoch=committee.epoch, epoch_id=committee.epoch_id)
+    )
+    return {"chainId": first.epoch_id.hex(), "epochId": committee.epoch_id.hex(), "validators": validators}
+
+
 def check_vectors() -> None:
     committee = formats.build_committee(read_vectors("genesis.json"))
     check_signing(committee, read_vectors("signing.json"))
@@ -122,6 +137,7 @@ def check_vectors() -> None:
         read_vectors("block_proofs.json")["blockProofs"], lambda case: verify_decisions(committee, case)
     )
     check_cases(read_vectors("history.json")["history"], lambda case: verify_page(committee, case))
+    check_cases(read_vectors("changes.json")["changes"], follow_changes)
     for comparison in execution_vectors.list_comparisons(read_vectors("execution.json")["blocks"]):
         require_equal(*comparison)
 

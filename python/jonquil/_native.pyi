@@ -62,7 +62,7 @@ class _Settings(TypedDict, total=False):
     max_account_orders: int
     block_interval: float
 
-def describe_change(change: str | PathLike[str]) -> str: ...
+def describe_change(change: str | PathLike[str], *, checkpoint: str | PathLike[str] | None = None) -> str: ...
 
 @final
 class SigningKey:
@@ -75,7 +75,13 @@ class SigningKey:
     @staticmethod
     def derive_test_account(index: int, *, seed: int = 0) -> SigningKey: ...
     def write_file(self, path: str | PathLike[str]) -> None: ...
-    def sign_change(self, change: str | PathLike[str], output: str | PathLike[str]) -> str: ...
+    def sign_change(
+        self,
+        change: str | PathLike[str],
+        output: str | PathLike[str],
+        *,
+        checkpoint: str | PathLike[str] | None = None,
+    ) -> str: ...
     @property
     def address(self) -> str: ...
 
@@ -215,6 +221,14 @@ class NativeClient:
     def get_units(self) -> Call[Units]: ...
     def propose_parameter_change(
         self, output: str | PathLike[str], **settings: Unpack[_Settings]
+    ) -> Call[str]: ...
+    def propose_validator_change(
+        self,
+        output: str | PathLike[str],
+        *,
+        add: Sequence[str | PathLike[str]] = ...,
+        remove: Sequence[str] = ...,
+        governance_keys: dict[str, str] | None = None,
     ) -> Call[str]: ...
     def describe_change(self, change: str | PathLike[str]) -> Call[str]: ...
     def submit_change(

@@ -110,3 +110,33 @@ def test_client_follows_the_removal_of_a_validator(tmp_path: Path, recipient: st
         with jonquil.Client(localnet.genesis, localnet.endpoints[0], trusted_checkpoint=path) as restarted:
             assert restarted.get_account(recipient).get_balance().free == 5
             assert restarted.get_block(1).block_id == client.get_block(1).block_id
+
+
+def test_adopted_governance_key_replaces_the_voting_key(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")
+        client, change = stack.enter_context(localnet.create_client()), tmp_path / "change.json"
+        keys = [jonquil.SigningKey.read_file(f"{home}/validator.key") for home in localnet.homes]
+        governance_key, checkpoint = localnet.allocate_key(), tmp_path / "checkpoint.json"
+
+        def submit_with_keys(*signers: jonquil.SigningKey) -> int:
+            approvals = [tmp_path / f"{key.address}.approval" for key in signers]
+            for key, approval in zip(signers, approvals, strict=True):
+                key.sign_change(change, approval)
+            return client.submit_change(change, approvals).fee
+
+        description = client.propose_validator_change(
+            change, governance_keys={"validator-0": governance_key.address}
+        )
+        assert f'("validator-0") to {governance_key.address}' in description
+        checkpoint.write_text(client.fetch_checkpoint())
+        assert jonquil.describe_change(change, checkpoint=checkpoint) == description
+        submit_with_keys(governance_key, *keys[:3])
+
+        client.propose_parameter_change(change, fee=3)
+        checkpoint.write_text(client.fetch_checkpoint())
+        with pytest.raises(ValueError, match="only with its governance key"):
+            keys[0].sign_change(change, tmp_path / "refused.approval", checkpoint=checkpoint)
+        with pytest.raises(ValueError, match="only with its governance key"):
+            submit_with_keys(*keys[:3])
+        assert submit_with_keys(governance_key, *keys[1:3]) == 3

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use jonquil_client::record_checks::{check_new_records, check_region_list};
 use jonquil_client::units::Units;
 use jonquil_exchange::{ChainParameters, QUOTE_ASSET, compute_asset_totals};
 use jonquil_node::{
@@ -24,7 +25,7 @@ use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::genesis_parameters::GenesisParameters;
 use crate::output::{build_row, format_table, print_output};
 use crate::parameters::format_markets;
-use crate::record_checks::{check_new_records, check_region_list};
+use crate::validators::format_governance_key;
 
 pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
     jonquil genesis assemble --parameters chain.toml --allocations balances.csv --records records/*.json";
@@ -133,7 +134,14 @@ fn print_summary(
 ) -> Result<()> {
     let (chain_id, fault_tolerance) = (genesis.compute_chain_id(), genesis.validators.get_fault_tolerance());
     let validator_rows = records.iter().enumerate().map(|(index, record)| {
-        build_row![index, record.public_key, record.peer_address, record.region, record.name]
+        build_row![
+            index,
+            record.public_key,
+            record.peer_address,
+            record.region,
+            record.name,
+            format_governance_key(record.governance_key)
+        ]
     });
     let (units, deposit) = (Units::new(parameters), parameters.deposit);
     let deposit_text = units.get_asset_unit(QUOTE_ASSET).format_amount(deposit);
@@ -142,7 +150,10 @@ fn print_summary(
         .map(|(asset, total)| build_row![asset, units.get_asset_unit(asset).format_amount(*total)]);
     let mut text = format!(
         "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations; deposit per state entry: {deposit_text}",
-        format_table(["validator", "public key", "peer address", "region", "name"], validator_rows),
+        format_table(
+            ["validator", "public key", "peer address", "region", "name", "governance key"],
+            validator_rows
+        ),
         format_table(["asset", "total"], total_rows),
     );
     if !units.get_asset_unit(QUOTE_ASSET).symbol.is_empty() {

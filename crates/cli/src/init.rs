@@ -10,7 +10,7 @@ use jonquil_node::{
     NodeConfig, RECORD_FILE_NAME, create_identity, read_private_key_file, replace_file, replace_json_file,
     write_key_file,
 };
-use jonquil_types::{SigningKey, ValidatorRecord};
+use jonquil_types::{PublicKey, SigningKey, ValidatorRecord};
 use serde_json::json;
 use toml_edit::{Array, DocumentMut, table, value};
 
@@ -34,6 +34,9 @@ pub struct RecordArguments {
     /// Address that the other validators dial
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: String,
+    /// Address of an offline key from `keys generate`, which approves changes instead of the voting key
+    #[arg(long, value_name = "ADDRESS")]
+    governance_key: Option<PublicKey>,
 }
 
 #[derive(Debug, Args)]
@@ -45,7 +48,7 @@ pub struct InitArguments {
     record: Option<RecordArguments>,
     /// Create the home of a follower, which has no key
     #[arg(long, requires = "upstreams")]
-    #[arg(conflicts_with_all = ["name", "region", "peer_address", "import_key", "peer_listen"])]
+    #[arg(conflicts_with_all = ["name", "region", "peer_address", "governance_key", "import_key", "peer_listen"])]
     follower: bool,
     /// Feeds of the nodes to follow, in order of preference, separated by commas; with the prefix tls:// for a TLS proxy
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "name")]
@@ -73,12 +76,13 @@ pub struct InitArguments {
 
 impl RecordArguments {
     pub fn sign_record(&self, key: &SigningKey) -> Result<ValidatorRecord> {
-        Ok(ValidatorRecord::sign_fields(
+        let record = ValidatorRecord::sign_fields(
             key,
             self.name.clone(),
             self.region.clone(),
             self.peer_address.clone(),
-        )?)
+        )?;
+        Ok(ValidatorRecord { governance_key: self.governance_key, ..record }.sign_record(key)?)
     }
 }
 

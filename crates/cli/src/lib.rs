@@ -20,7 +20,6 @@ mod output;
 mod parameters;
 mod process;
 mod query;
-mod record_checks;
 mod recover;
 mod session;
 mod status;

@@ -40,7 +40,7 @@ pub enum ParametersCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
-    /// Approve a change with a validator key. Needs no network
+    /// Print a change and approve it. Needs no network
     #[command(after_help = "Example:\n  \
         jonquil parameters sign change.json --key alpha/validator.key --output alpha.approval")]
     Sign(SignArguments),

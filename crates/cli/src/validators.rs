@@ -3,19 +3,21 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use jonquil_client::changes::describe_change;
+use jonquil_client::changes::describe_change_offline;
+use jonquil_client::set_proposals::{SetProposal, list_warnings};
 use jonquil_node::{load_keyless_home, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
-use jonquil_types::{Committee, PublicKey, ValidatorChange, ValidatorSet};
+use jonquil_types::{Committee, PublicKey};
 use serde_json::json;
 
-use crate::approvals::{SignArguments, SubmitArguments, sign_change, submit_change};
+use crate::approvals::{
+    ReviewArguments, SignArguments, SubmitArguments, print_change, sign_change, submit_change,
+};
 use crate::files::read_json_file;
 use crate::genesis::read_records;
 use crate::output::{build_row, format_table};
-use crate::record_checks::{check_new_records, list_common_regions};
 use crate::session::{Session, SessionOptions};
 
 pub const EXAMPLE: &str = "Example:\n  jonquil validators propose --add epsilon/validator.json --output change.json\n  \
@@ -33,11 +35,16 @@ pub enum ValidatorsCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
-    /// Write a change of the current set. To rotate a key, remove the old one and add the new one
+    /// Write a change of the current set or of its governance keys. To rotate a voting key, remove the old one and add the new one
     #[command(after_help = "Example:\n  \
         jonquil validators propose --remove delta --add delta-2/validator.json --output change.json")]
     Propose(ProposeArguments),
-    /// Approve a change with a validator key. Needs no network
+    /// Print a change of validators or parameters without signing it. Needs no network
+    #[command(
+        after_help = "Example:\n  jonquil validators describe change.json --checkpoint checkpoint.json"
+    )]
+    Describe(ReviewArguments),
+    /// Print a change and approve it. Needs no network
     #[command(after_help = "Example:\n  \
         jonquil validators sign change.json --key alpha/validator.key --output alpha.approval")]
     Sign(SignArguments),
@@ -58,7 +65,7 @@ pub enum ValidatorsCommand {
 }
 
 #[derive(Debug, Args)]
-#[command(group = ArgGroup::new("keys").args(["add", "remove"]).multiple(true).required(true))]
+#[command(group = ArgGroup::new("keys").args(["add", "remove", "governance_key"]).multiple(true).required(true))]
 pub struct ProposeArguments {
     /// The validator.json of each validator to add
     #[arg(long, value_name = "FILE", num_args = 1..)]
@@ -66,6 +73,9 @@ pub struct ProposeArguments {
     /// The name or the public key of each validator to remove
     #[arg(long, value_name = "VALIDATOR", num_args = 1..)]
     remove: Vec<String>,
+    /// Give a current validator a new governance key. Its current approval key and the new key must both sign
+    #[arg(long, value_name = "VALIDATOR=ADDRESS", num_args = 1.., value_parser = parse_assignment)]
+    governance_key: Vec<(String, PublicKey)>,
     /// File for the change
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -77,12 +87,23 @@ fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
     let Committee { epoch, epoch_id, first_height, validators, .. } = committee;
     let entries = || validators.iter_indexes().zip(validators.as_slice());
     let rows = entries().map(|(index, it)| {
-        build_row![index, it.name.escape_debug(), it.region.escape_debug(), it.public_key]
+        build_row![
+            index,
+            it.name.escape_debug(),
+            it.region.escape_debug(),
+            it.public_key,
+            format_governance_key(it.governance_key)
+        ]
     });
-    let (table, quorum) =
-        (format_table(["index", "name", "region", "public key"], rows), validators.get_quorum());
+    let (table, quorum) = (
+        format_table(["index", "name", "region", "public key", "governance key"], rows),
+        validators.get_quorum(),
+    );
     let list: Vec<_> = entries()
-        .map(|(index, it)| json!({"index": index, "name": it.name, "region": it.region, "publicKey": it.public_key}))
+        .map(|(index, it)| {
+            json!({"index": index, "name": it.name, "region": it.region, "publicKey": it.public_key,
+            "governanceKey": it.governance_key})
+        })
         .collect();
     session.print_result(
         &json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list}),
@@ -90,50 +111,30 @@ fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
     )
 }
 
-fn find_public_key(validators: &ValidatorSet, text: &str) -> Result<PublicKey> {
-    let public_key = text.parse().ok();
-    let matches: Vec<_> = validators
-        .as_slice()
-        .iter()
-        .filter(|it| public_key.map_or(it.name == text, |key| it.public_key == key))
-        .collect();
-    match matches[..] {
-        [validator] => Ok(validator.public_key),
-        [] => bail!("no current validator has the name or key {text:?}"),
-        _ => bail!("{} validators have the name {text:?}; pass a public key", matches.len()),
-    }
+pub fn format_governance_key(key: Option<PublicKey>) -> String {
+    key.map_or("none".to_owned(), |key| key.to_string())
+}
+
+fn parse_assignment(text: &str) -> Result<(String, PublicKey)> {
+    let (validator, key) = text.rsplit_once('=').context("expected VALIDATOR=ADDRESS")?;
+    Ok((validator.trim().to_owned(), key.trim().parse()?))
 }
 
 async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Result<()> {
-    let records = read_records(&arguments.add)?;
-    let history = session.client.get_validator_history().await?;
-    let committee = history.get_latest();
-    let removed = arguments.remove.iter().map(|text| find_public_key(&committee.validators, text));
-    let added = records.iter().cloned().map(Into::into).collect();
-    let change = ValidatorChange::new(committee, removed.collect::<Result<_>>()?, added);
-    let next = change.build_next_set(committee)?;
-    let (count, next_quorum) = (next.get_count(), next.get_quorum());
-    let remaining_count = count - change.added.len();
-    check_new_records(&records, &next.as_slice()[..remaining_count])?;
-    if remaining_count < next_quorum {
-        eprintln!(
-            "warning: {remaining_count} validators remain and the next quorum is {next_quorum}: the chain will wait \
-             for the added validators, so sync and start them first"
-        );
-    }
-    let current_regions = list_common_regions(&committee.validators, &next);
-    let next_regions = list_common_regions(&next, &committee.validators);
-    if current_regions != next_regions {
-        eprintln!(
-            "warning: the region order of the proposer rotation changes from {current_regions:?} to {next_regions:?}; \
-             to restore it, remove and add the validators of the later regions again"
-        );
-    }
+    let proposal = SetProposal {
+        added: read_records(&arguments.add)?,
+        removed: arguments.remove.clone(),
+        governance_keys: arguments.governance_key.clone(),
+    };
+    let (change, committee) = session.client.propose_validator_change(&proposal).await?;
+    list_warnings(&change, &committee)?.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let count = change.build_next_set(&committee)?.get_count();
+    let description = describe_change_offline(&change, Some(&committee))?;
     write_json_file(&arguments.output, &change)?;
     let approval_count = committee.validators.get_quorum();
     session.print_result(
         &json!({"changeHash": change.compute_hash(), "requiredApprovalCount": approval_count, "nextValidatorCount": count}),
-        format!("{}needs {approval_count} approvals, and leaves {count} validators", describe_change(&change)?),
+        format!("{description}needs {approval_count} approvals, and leaves {count} validators"),
     )
 }
 
@@ -169,6 +170,7 @@ pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
         ValidatorsCommand::Propose(arguments) => {
             propose_change(&Session::new(&arguments.session)?, &arguments).await
         }
+        ValidatorsCommand::Describe(arguments) => print_change(&arguments),
         ValidatorsCommand::Sign(arguments) => sign_change(&arguments),
         ValidatorsCommand::Submit(arguments) => {
             let (session, committee) = submit_change(&arguments).await?;

@@ -2,13 +2,14 @@
 //!
 //! An error downcasts to [`crate::ClientError`] if a call failed, and to [`std::io::Error`] if a file is unreadable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jonquil_exchange::{ChainParameters, QUOTE_ASSET, Setting, decode_settings};
 use jonquil_types::{
-    Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, ValidatorChange,
+    Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, Validator,
+    ValidatorChange, ValidatorIndex,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,18 +44,93 @@ pub fn approve_change(change: &ValidatorChange, key: &SigningKey) -> Approval {
 
 /// Has only the integers of the settings, because their units are in the state. See [`Client::describe_change`].
 pub fn describe_change(change: &ValidatorChange) -> Result<String> {
-    describe_in_units(change, None)
+    format_change(change, None, None)
+}
+
+/// [`describe_change`] that, given a trusted `checkpoint`, requires that the change applies to it and names its validators.
+pub fn describe_change_offline(change: &ValidatorChange, checkpoint: Option<&Committee>) -> Result<String> {
+    format_change(change, checkpoint, None)
+}
+
+/// Returns the description of `change` and its approval by `key`. With a `checkpoint`, `key` must be able to approve.
+pub fn review_and_approve_change(
+    change: &ValidatorChange,
+    key: &SigningKey,
+    checkpoint: Option<&Committee>,
+) -> Result<(String, Approval)> {
+    let description = describe_change_offline(change, checkpoint)?;
+    checkpoint.map(|committee| find_approver(change, committee, key.get_public_key())).transpose()?;
+    Ok((description, approve_change(change, key)))
+}
+
+fn find_validator(committee: &Committee, public_key: PublicKey) -> Option<&Validator> {
+    committee.validators.get_validator(committee.validators.find_index(public_key)?)
 }
 
 /// The file may come from anyone, so its text is escaped.
-fn describe_in_units(change: &ValidatorChange, current: Option<&ChainParameters>) -> Result<String> {
-    let removed = change.removed.iter().map(|key| format!("remove {key}\n"));
-    let added = change.added.iter().map(|it| {
-        format!("add {} as {:?} in {:?} at {:?}\n", it.public_key, it.name, it.region, it.peer_address)
-    });
-    let parameters = change.parameters.as_ref().map(|it| describe_settings(it, current)).transpose()?;
-    let lines: String = removed.chain(added).chain(parameters).collect();
-    Ok(format!("change {} of epoch {} ({})\n{lines}", change.compute_hash(), change.epoch, change.epoch_id))
+fn format_change(
+    change: &ValidatorChange,
+    committee: Option<&Committee>,
+    current: Option<&ChainParameters>,
+) -> Result<String> {
+    let find_current = |public_key| find_validator(committee?, public_key);
+    let format_validator = |public_key| {
+        let added_name = change.added.iter().find(|it| it.public_key == public_key).map(|it| &it.name);
+        match find_current(public_key).map(|it| &it.name).or(added_name) {
+            Some(name) => format!("{public_key} ({name:?})"),
+            None => public_key.to_string(),
+        }
+    };
+    let mut text =
+        format!("change {} of epoch {} ({})\n", change.compute_hash(), change.epoch, change.epoch_id);
+    text.extend(change.removed.iter().map(|key| format!("remove {}\n", format_validator(*key))));
+    for it in &change.added {
+        let has_key =
+            change.get_assignments().iter().any(|assignment| assignment.public_key == it.public_key);
+        let suffix = if has_key { "" } else { ", without a governance key" };
+        text += &format!(
+            "add {} as {:?} in {:?} at {:?}{suffix}\n",
+            it.public_key, it.name, it.region, it.peer_address
+        );
+    }
+    for it in change.get_assignments() {
+        text += &format!(
+            "set the governance key of {} to {}\n",
+            format_validator(it.public_key),
+            it.governance_key
+        );
+    }
+    text.extend(change.parameters.as_ref().map(|it| describe_settings(it, current)).transpose()?);
+    if let Some(committee) = committee {
+        for index in change.list_required_approvers(committee)? {
+            let validator = &committee.validators.as_slice()[index.to_usize()];
+            let (name, key) = (&validator.name, validator.get_approval_key());
+            text +=
+                &format!("{name:?} must approve with its current key {key}, which then approves no more\n");
+        }
+    }
+    Ok(text)
+}
+
+/// Returns the validator for which `key` approves, or `None` if it is only a governance key that `change` assigns.
+fn find_approver(
+    change: &ValidatorChange,
+    committee: &Committee,
+    key: PublicKey,
+) -> Result<Option<ValidatorIndex>> {
+    let mut validators = committee.validators.iter_indexes().zip(committee.validators.as_slice());
+    let signer = validators.find(|(_, it)| it.get_approval_key() == key).map(|(index, _)| index);
+    if signer.is_some() || change.get_assignments().iter().any(|it| it.governance_key == key) {
+        return Ok(signer);
+    }
+    match find_validator(committee, key) {
+        Some(it) => bail!(
+            "{key} is the voting key of {:?}, which approves only with its governance key {}",
+            it.name,
+            it.get_approval_key()
+        ),
+        None => bail!("{key} is not a validator's voting key or governance key"),
+    }
 }
 
 fn assemble_change(
@@ -63,19 +139,31 @@ fn assemble_change(
     committee: &Committee,
 ) -> Result<SignedChange> {
     change.build_next_set(committee)?;
-    let mut approvals = BTreeMap::new();
+    let (expected_hash, mut approvals, mut signing_keys) =
+        (change.compute_hash(), BTreeMap::new(), BTreeSet::new());
     for path in paths {
         let (Approval { change_hash, public_key, signature }, name) = (read_json_file(path)?, path.display());
-        ensure!(change_hash == change.compute_hash(), "{name} approves another change, {change_hash}");
-        let signer = committee.validators.find_index(public_key);
+        ensure!(change_hash == expected_hash, "{name} approves another change, {change_hash}");
         let signer =
-            signer.with_context(|| format!("{name} is signed by {public_key}, which is not a validator"))?;
+            find_approver(&change, committee, public_key).with_context(|| format!("cannot use {name}"))?;
         let check = change.build_approval_check(public_key, Signature(signature));
         ensure!(check.is_valid(), "{name} has an invalid signature");
-        approvals.insert(signer, check.signature);
+        approvals.extend(signer.map(|signer| (signer, check.signature)));
+        signing_keys.insert(public_key);
     }
     let signed = SignedChange { change, approvals: approvals.into_iter().collect() };
     signed.verify_approvals(committee)?;
+    // No rule of the chain. Only the new key can undo its assignment, so its operator must be able to sign with it.
+    for assignment in signed.change.get_assignments() {
+        let key = assignment.governance_key;
+        if let Some(Validator { name, governance_key, .. }) = find_validator(committee, assignment.public_key)
+        {
+            ensure!(
+                *governance_key == Some(key) || signing_keys.contains(&key),
+                "the new governance key {key} of {name:?} must also sign the change, as a proof of possession"
+            );
+        }
+    }
     Ok(signed)
 }
 
@@ -110,13 +198,7 @@ impl Client {
     /// Describes a change of the current epoch, with its amounts also in display units.
     pub async fn describe_change(&self, change: &ValidatorChange) -> Result<String> {
         let current = self.get_parameters().await?.value;
-        let epoch = self.get_verifier().get_epoch();
-        ensure!(
-            change.epoch == epoch,
-            "the change is for epoch {}, but the chain is in epoch {epoch}",
-            change.epoch
-        );
-        describe_in_units(change, Some(&current))
+        format_change(change, Some(self.fetch_validator_changes().await?.get_latest()), Some(&current))
     }
 
     /// Execution ignores a whole change if it needs an empty book that has got an order since its submission.

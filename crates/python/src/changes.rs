@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use jonquil_client::changes;
 use jonquil_client::proposals::{AssetProposal, MarketProposal, Proposal};
+use jonquil_client::set_proposals::SetProposal;
 use jonquil_exchange::{AssetDefinition, AssetId, MarketId};
+use jonquil_types::ValidatorRecord;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -77,10 +79,32 @@ pub fn build_proposal(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Proposa
     Ok(proposal)
 }
 
-/// Return the hash, the epoch and the settings of the file `change` as text, for a review before signing.
+pub fn build_set_proposal(
+    add: &[PathBuf],
+    remove: Vec<String>,
+    governance_keys: Option<&Bound<'_, PyDict>>,
+) -> PyResult<SetProposal> {
+    let added = add.iter().map(|path| ValidatorRecord::read_file(path).map_err(build_value_error));
+    let governance_keys = governance_keys
+        .into_iter()
+        .flatten()
+        .map(|(validator, key)| Ok((validator.extract()?, convert_argument("governance_keys", &key)?)));
+    Ok(SetProposal {
+        added: added.collect::<PyResult<_>>()?,
+        removed: remove,
+        governance_keys: governance_keys.collect::<PyResult<_>>()?,
+    })
+}
+
+/// Return the hash, the epoch and the content of the file `change` as text, for a review before signing.
+///
+/// With the file `checkpoint`, the change must apply to that validator set, whose names are shown.
 #[pyfunction]
-pub fn describe_change(change: PathBuf) -> PyResult<String> {
-    changes::read_json_file(&change)
-        .and_then(|change| changes::describe_change(&change))
-        .map_err(|error| convert_file_error(&error))
+#[pyo3(signature = (change, *, checkpoint=None))]
+pub fn describe_change(change: PathBuf, checkpoint: Option<PathBuf>) -> PyResult<String> {
+    let describe_files = || {
+        let checkpoint = checkpoint.as_deref().map(changes::read_json_file).transpose()?;
+        changes::describe_change_offline(&changes::read_json_file(&change)?, checkpoint.as_ref())
+    };
+    describe_files().map_err(|error| convert_file_error(&error))
 }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::TryFutureExt;
+use jonquil_client::set_proposals::list_warnings;
 use jonquil_client::{
     BlockDetail, Client, ClientConfig, ClientError, HistoryRange, Outcome, Verified, changes,
 };
@@ -14,7 +15,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::call::Call;
-use crate::changes::build_proposal;
+use crate::changes::{build_proposal, build_set_proposal};
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::{ReadResult, Returned, Submitted, convert_error};
 use crate::executor::Executor;
@@ -312,6 +313,28 @@ impl NativeClient {
                 client.propose_parameter_change(|current| proposal.build_change(current)).await?;
             write_json_file(&output, &change)?;
             changes::describe_change(&change)
+        })
+    }
+
+    /// Write a change of the validator set to `output`, and describe it.
+    ///
+    /// `add` lists `validator.json` files, and `remove` names or voting keys. `governance_keys` maps either to an address.
+    #[pyo3(signature = (output, *, add=Vec::new(), remove=Vec::new(), governance_keys=None))]
+    fn propose_validator_change(
+        &self,
+        py: Python<'_>,
+        output: PathBuf,
+        add: Vec<PathBuf>,
+        remove: Vec<String>,
+        governance_keys: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Call> {
+        let proposal = build_set_proposal(&add, remove, governance_keys)?;
+        self.start_call(py, async move |client| {
+            let (change, committee) = client.propose_validator_change(&proposal).await?;
+            write_json_file(&output, &change)?;
+            let mut text = changes::describe_change_offline(&change, Some(&committee))?;
+            text.extend(list_warnings(&change, &committee)?.iter().map(|it| format!("warning: {it}\n")));
+            anyhow::Ok(text)
         })
     }
 

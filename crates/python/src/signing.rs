@@ -6,7 +6,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use jonquil_client::changes::{approve_change, describe_change, read_json_file};
+use jonquil_client::changes::{read_json_file, review_and_approve_change};
 use jonquil_client::{
     DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing, reserve_lifetime,
 };
@@ -109,11 +109,15 @@ impl SigningKey {
         write_key_file(&path, &self.0).map_err(|error| convert_file_error(&error))
     }
 
-    /// Approve the file `change` with this validator key, write the approval to `output`, and describe the change.
-    fn sign_change(&self, change: PathBuf, output: PathBuf) -> PyResult<String> {
+    /// Approve the file `change` with this key, write the approval to `output`, and describe the change.
+    ///
+    /// With the file `checkpoint`, the change must apply to that validator set, and this key must approve for it.
+    #[pyo3(signature = (change, output, *, checkpoint=None))]
+    fn sign_change(&self, change: PathBuf, output: PathBuf, checkpoint: Option<PathBuf>) -> PyResult<String> {
         let write_approval = |change| {
-            let description = describe_change(&change)?;
-            write_json_file(&output, &approve_change(&change, &self.0)).map(|()| description)
+            let checkpoint = checkpoint.as_deref().map(read_json_file).transpose()?;
+            let (description, approval) = review_and_approve_change(&change, &self.0, checkpoint.as_ref())?;
+            write_json_file(&output, &approval).map(|()| description)
         };
         read_json_file(&change).and_then(write_approval).map_err(|error| convert_file_error(&error))
     }

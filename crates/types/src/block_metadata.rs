@@ -140,8 +140,14 @@ impl BorshDeserialize for BlockMetadata {
 }
 
 fn decode_before_version_5(reader: &mut impl io::Read) -> io::Result<BlockMetadata> {
-    let (certificate, mut reputation, validator_change): (_, Vec<ReputationEntry>, _) =
-        BorshDeserialize::deserialize_reader(reader)?;
+    let (certificate, mut reputation, validator_change): (
+        _,
+        Vec<ReputationEntry>,
+        Option<Arc<SignedChange>>,
+    ) = BorshDeserialize::deserialize_reader(reader)?;
+    if validator_change.as_ref().is_some_and(|signed| signed.change.is_version_2()) {
+        return Err(io::Error::other("a change of version 2 requires rules version 5"));
+    }
     let version_entry =
         reputation.pop_if(|entry| RulesVersion(entry.absence_count).to_entry() == Some(*entry));
     let rules_version = version_entry.map_or(RulesVersion::V1, |entry| RulesVersion(entry.absence_count));

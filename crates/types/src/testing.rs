@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::{
     AddedValidator, Ballot, Block, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, ChainId,
-    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Lock, Round, SessionPosition, Signature,
-    SignedChange, SigningKey, Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex,
+    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Lock, PublicKey, Round, SessionPosition,
+    Signature, SignedChange, SigningKey, Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex,
     ValidatorSet, ValidityWindow, Vote,
 };
 
@@ -51,6 +51,7 @@ pub fn build_genesis(
         name: format!("validator-{index}"),
         public_key: derive_validator_key(seed, ValidatorIndex(index as u16)).get_public_key(),
         region: REGION_NAMES[index * REGION_NAMES.len() / validator_count].to_owned(),
+        governance_key: None,
     };
     let validators: Vec<_> = (0..validator_count).map(build_validator).collect();
     let validators = ValidatorSet::try_from(validators).expect("validator_count is within the limits");
@@ -100,10 +101,10 @@ pub fn sign_session_transaction(
         .expect("payload is within the size limit, and after precedes valid_from")
 }
 
-/// Returns the key of `validator` if `derive_validator_key` made it from `seed` and an index below 2,048.
-fn find_validator_key(seed: u64, validator: &Validator) -> SigningKey {
+/// Returns the secret of `public_key` if `derive_validator_key` made it from `seed` and an index below 2,048.
+fn find_validator_key(seed: u64, public_key: PublicKey) -> SigningKey {
     let mut keys = (0..2048).map(|index| derive_validator_key(seed, ValidatorIndex(index)));
-    keys.find(|key| key.get_public_key() == validator.public_key).expect("the key is derived from seed")
+    keys.find(|key| key.get_public_key() == public_key).expect("the key is derived from seed")
 }
 
 /// Describes the validator with derived key number `key_index`.
@@ -119,22 +120,33 @@ pub fn build_added_validator(seed: u64, key_index: u16, peer_address: String) ->
 fn sign_as_quorum(
     seed: u64,
     committee: &Committee,
+    select_key: fn(&Validator) -> PublicKey,
     sign: impl Fn(ValidatorIndex, &SigningKey) -> Signature,
 ) -> Vec<(ValidatorIndex, Signature)> {
     let validators = &committee.validators;
     let signers = validators.iter_indexes().zip(validators.as_slice()).take(validators.get_quorum());
-    signers.map(|(index, validator)| (index, sign(index, &find_validator_key(seed, validator)))).collect()
+    signers
+        .map(|(index, validator)| (index, sign(index, &find_validator_key(seed, select_key(validator)))))
+        .collect()
 }
 
 /// Signs `change` with the derived keys of the first quorum of `committee`.
 pub fn approve_change(seed: u64, committee: &Committee, change: ValidatorChange) -> SignedChange {
-    SignedChange { approvals: sign_as_quorum(seed, committee, |_, key| change.sign_approval(key)), change }
+    SignedChange {
+        approvals: sign_as_quorum(seed, committee, Validator::get_approval_key, |_, key| {
+            change.sign_approval(key)
+        }),
+        change,
+    }
 }
 
 /// Signs `vote` with the derived keys of the first quorum of `committee`.
 pub fn certify_vote(seed: u64, committee: &Committee, vote: Vote) -> Certificate {
     let sign_vote = |signer, key: &SigningKey| vote.sign_as(signer, key, committee.epoch_id).signature;
-    Certificate { vote, signatures: sign_as_quorum(seed, committee, sign_vote) }
+    Certificate {
+        vote,
+        signatures: sign_as_quorum(seed, committee, |validator| validator.public_key, sign_vote),
+    }
 }
 
 /// Builds an empty block at `height` with the default result, and certifies it as `committee`.

@@ -1,5 +1,6 @@
 //! A change of the validator set or of the parameters, its approval by the operators, and the proof that it was committed.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +13,18 @@ use crate::{
     ValidatorIndex, ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes, check_label,
     check_peer_address, encode_value, hash_value, verify_signatures,
 };
+
+/// Begins a change of version 2. Version 1 begins with the epoch, which is below `MAX_EPOCH`.
+const VERSION_2_MARKER: Epoch = Epoch(u32::MAX);
+
+/// Gives a validator of the next set a governance key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GovernanceAssignment {
+    /// The validator's voting key.
+    pub public_key: PublicKey,
+    pub governance_key: PublicKey,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,10 +47,13 @@ pub struct ValidatorChange {
     pub removed: Vec<PublicKey>,
     /// These follow the remaining validators in the next set.
     pub added: Vec<AddedValidator>,
-    /// A change has either keys or parameters. They are encoded only after two empty lists, so the encoding of a
-    /// change with keys does not mention them.
+    /// A change has either keys or parameters. Version 1 encodes the parameters only after two empty lists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parameters: Option<ParameterChange>,
+    /// `None` in version 1, which only a set without governance keys accepts. The proof of a version 2 change has its
+    /// approvals, so voting keys cannot forge it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub governance_keys: Option<Vec<GovernanceAssignment>>,
 }
 
 /// A change with the signatures that are claimed to authorize it.
@@ -49,13 +65,15 @@ pub struct SignedChange {
 }
 
 /// Proves to anyone who knows the set of `change.epoch` that this epoch ended at the height of `header`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChangeProof {
     pub change: ValidatorChange,
     /// The hash of the rest of the block's metadata.
     pub remainder_hash: Hash,
     pub header: Header,
     pub certificate: Certificate,
+    /// As in [`SignedChange`]. For a change of version 1 it is empty and not encoded.
+    pub approvals: Vec<(ValidatorIndex, Signature)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,8 +96,20 @@ pub enum ChangeError {
     InvalidSet(#[from] ValidatorSetError),
     #[error("the change has {signer_count} approvals, but needs {quorum}: more than 2/3 of the validators")]
     NoQuorum { signer_count: usize, quorum: usize },
-    #[error("an approval is repeated, out of order, or not a validator's signature of this change")]
+    #[error(
+        "an approval is repeated, out of order, or not a signature of this change by a validator's approval key"
+    )]
     InvalidApproval,
+    #[error(
+        "the change replaces the approval key {approval_key} of validator {name:?}, so that key must approve it"
+    )]
+    MissingConsent { name: String, approval_key: PublicKey },
+    #[error("governance_keys lists {0} twice, or it is not a validator of the next set")]
+    InvalidAssignment(PublicKey),
+    #[error(
+        "the validator set has governance keys, so a change needs the field governance_keys; propose it with a current release"
+    )]
+    OutdatedVersion,
     #[error("invalid change proof: {0}")]
     InvalidProof(#[from] CertificateError),
     #[error("two different changes are certified for epoch {0}: a third or more of its keys are faulty")]
@@ -104,21 +134,38 @@ impl AddedValidator {
             .and(check_label("region", region))
             .and(check_peer_address(peer_address))
             .map_err(|error| ChangeError::InvalidField(*public_key, error.to_string()))?;
-        Ok(Validator { name: name.clone(), public_key: *public_key, region: region.clone() })
+        Ok(Validator {
+            name: name.clone(),
+            public_key: *public_key,
+            region: region.clone(),
+            governance_key: None,
+        })
     }
 }
 
 impl BorshSerialize for ValidatorChange {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(self.epoch, self.epoch_id, &self.removed, &self.added), writer)?;
-        if self.count_keys() == 0 { BorshSerialize::serialize(&self.parameters, writer) } else { Ok(()) }
+        let fields = (self.epoch, self.epoch_id, &self.removed, &self.added);
+        match &self.governance_keys {
+            Some(keys) => {
+                BorshSerialize::serialize(&(VERSION_2_MARKER, fields, &self.parameters, keys), writer)
+            }
+            None if self.count_keys() == 0 => BorshSerialize::serialize(&(fields, &self.parameters), writer),
+            None => BorshSerialize::serialize(&fields, writer),
+        }
     }
 }
 
 impl BorshDeserialize for ValidatorChange {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (epoch, epoch_id, removed, added) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut change = Self { epoch, epoch_id, removed, added, parameters: None };
+        let epoch = Epoch::deserialize_reader(reader)?;
+        if epoch == VERSION_2_MARKER {
+            let (epoch, epoch_id, removed, added, parameters, keys) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self { epoch, epoch_id, removed, added, parameters, governance_keys: Some(keys) });
+        }
+        let (epoch_id, removed, added) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut change = Self { epoch, epoch_id, removed, added, parameters: None, governance_keys: None };
         if change.count_keys() == 0 {
             change.parameters = BorshDeserialize::deserialize_reader(reader)?;
         }
@@ -126,9 +173,52 @@ impl BorshDeserialize for ValidatorChange {
     }
 }
 
+impl BorshSerialize for ChangeProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(
+            &(&self.change, self.remainder_hash, &self.header, &self.certificate),
+            writer,
+        )?;
+        if self.change.is_version_2() { BorshSerialize::serialize(&self.approvals, writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for ChangeProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (change, remainder_hash, header, certificate): (ValidatorChange, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let approvals = if change.is_version_2() { Vec::deserialize_reader(reader)? } else { Vec::new() };
+        Ok(Self { change, remainder_hash, header, certificate, approvals })
+    }
+}
+
 impl ValidatorChange {
+    /// Selects version 1 where `committee` accepts it, because clients of every release can follow that.
     pub fn new(committee: &Committee, removed: Vec<PublicKey>, added: Vec<AddedValidator>) -> Self {
-        Self { epoch: committee.epoch, epoch_id: committee.epoch_id, removed, added, parameters: None }
+        let governance_keys = committee.validators.has_governance_keys().then(Vec::new);
+        Self {
+            epoch: committee.epoch,
+            epoch_id: committee.epoch_id,
+            removed,
+            added,
+            parameters: None,
+            governance_keys,
+        }
+    }
+
+    /// `public_key` is the voting key of a validator of the next set.
+    pub fn assign_governance_key(&mut self, public_key: PublicKey, governance_key: PublicKey) {
+        self.governance_keys
+            .get_or_insert_default()
+            .push(GovernanceAssignment { public_key, governance_key });
+    }
+
+    pub fn get_assignments(&self) -> &[GovernanceAssignment] {
+        self.governance_keys.as_deref().unwrap_or_default()
+    }
+
+    pub fn is_version_2(&self) -> bool {
+        self.governance_keys.is_some()
     }
 
     pub fn from_parameters(committee: &Committee, parameters: ParameterChange) -> Self {
@@ -164,12 +254,17 @@ impl ValidatorChange {
         if self.epoch.0 >= MAX_EPOCH {
             return Err(ChangeError::EpochLimit);
         }
+        if committee.validators.has_governance_keys() && !self.is_version_2() {
+            return Err(ChangeError::OutdatedVersion);
+        }
+        let assignments = self.get_assignments();
         match (&self.parameters, self.count_keys()) {
+            (None, 0) if !assignments.is_empty() => {}
             (None, 1..=MAX_CHANGED_VALIDATORS) => {}
             (None, key_count) => return Err(ChangeError::InvalidKeyCount(key_count)),
-            (Some(parameters), 0) => parameters.check_limits(self.epoch)?,
+            (Some(parameters), 0) if assignments.is_empty() => parameters.check_limits(self.epoch)?,
             (Some(_), _) => {
-                return Err(ChangeError::InvalidParameters("it also adds or removes keys".into()));
+                return Err(ChangeError::InvalidParameters("it also changes keys".into()));
             }
         }
         let mut validators = committee.validators.as_slice().to_vec();
@@ -180,7 +275,62 @@ impl ValidatorChange {
         for added in &self.added {
             validators.push(added.to_validator()?);
         }
+        let mut assigned_keys = BTreeSet::new();
+        for &GovernanceAssignment { public_key, governance_key } in assignments {
+            let validator = validators.iter_mut().find(|validator| validator.public_key == public_key);
+            let validator = validator.filter(|_| assigned_keys.insert(public_key));
+            validator.ok_or(ChangeError::InvalidAssignment(public_key))?.governance_key =
+                Some(governance_key);
+        }
         Ok(validators.try_into()?)
+    }
+
+    /// Returns the validators whose approval key this change replaces. It is valid only with the approval of each.
+    ///
+    /// A governance key belongs to a voting key and also to a name, so a rotation of the voting key cannot drop it.
+    pub fn list_required_approvers(&self, committee: &Committee) -> Result<Vec<ValidatorIndex>, ChangeError> {
+        let (current, next) = (&committee.validators, self.build_next_set(committee)?);
+        let added = &next.as_slice()[next.get_count() - self.added.len()..];
+        let is_replaced = |old: &Validator| {
+            let with_key = next.as_slice().iter().filter(|new| new.public_key == old.public_key);
+            let with_name = added.iter().filter(|new| old.governance_key.is_some() && new.name == old.name);
+            with_key.chain(with_name).any(|new| new.governance_key != old.governance_key)
+        };
+        Ok(current
+            .iter_indexes()
+            .filter(|index| is_replaced(&current.as_slice()[index.to_usize()]))
+            .collect())
+    }
+
+    /// Checks that the change applies to `committee`, and that more than 2/3 of it and every required approver signed it.
+    pub(crate) fn verify_approvals(
+        &self,
+        approvals: &[(ValidatorIndex, Signature)],
+        committee: &Committee,
+    ) -> Result<(), ChangeError> {
+        let (required_approvers, validators) =
+            (self.list_required_approvers(committee)?, &committee.validators);
+        let (signer_count, quorum) = (approvals.len(), validators.get_quorum());
+        if signer_count < quorum {
+            return Err(ChangeError::NoQuorum { signer_count, quorum });
+        }
+        let build_check = |(signer, signature): &(ValidatorIndex, Signature)| {
+            Some(self.build_approval_check(validators.get_validator(*signer)?.get_approval_key(), *signature))
+        };
+        let is_valid = approvals.is_sorted_by(|left, right| left.0 < right.0)
+            && (approvals.iter().map(build_check).collect::<Option<Vec<_>>>())
+                .is_some_and(|checks| !verify_signatures(&checks).contains(&false));
+        if !is_valid {
+            return Err(ChangeError::InvalidApproval);
+        }
+        let is_missing = |index: &ValidatorIndex| approvals.binary_search_by_key(index, |it| it.0).is_err();
+        required_approvers.into_iter().find(is_missing).map_or(Ok(()), |index| {
+            let validator = &validators.as_slice()[index.to_usize()];
+            Err(ChangeError::MissingConsent {
+                name: validator.name.clone(),
+                approval_key: validator.get_approval_key(),
+            })
+        })
     }
 
     /// Returns the committee that follows `committee` if the block at `height` commits this change. It has no
@@ -204,21 +354,9 @@ impl ValidatorChange {
 }
 
 impl SignedChange {
-    /// Checks that the change applies to `committee`, and that more than 2/3 of it signed the change.
+    /// Checks that the change applies to `committee`, and that more than 2/3 of it and every required approver signed it.
     pub fn verify_approvals(&self, committee: &Committee) -> Result<(), ChangeError> {
-        self.change.build_next_set(committee)?;
-        let (signer_count, quorum) = (self.approvals.len(), committee.validators.get_quorum());
-        if signer_count < quorum {
-            return Err(ChangeError::NoQuorum { signer_count, quorum });
-        }
-        let build_check = |(signer, signature): &(ValidatorIndex, Signature)| {
-            let public_key = committee.validators.get_validator(*signer)?.public_key;
-            Some(self.change.build_approval_check(public_key, *signature))
-        };
-        let is_valid = self.approvals.is_sorted_by(|left, right| left.0 < right.0)
-            && (self.approvals.iter().map(build_check).collect::<Option<Vec<_>>>())
-                .is_some_and(|checks| !verify_signatures(&checks).contains(&false));
-        if is_valid { Ok(()) } else { Err(ChangeError::InvalidApproval) }
+        self.change.verify_approvals(&self.approvals, committee)
     }
 }
 
@@ -226,8 +364,10 @@ impl ChangeProof {
     /// Returns `None` unless the block has a change.
     pub fn from_block(CertifiedBlock { block, certificate }: &CertifiedBlock) -> Option<Self> {
         let metadata = block.get_metadata();
+        let SignedChange { change, approvals } = &**metadata.validator_change.as_ref()?;
         Some(Self {
-            change: metadata.validator_change.as_ref()?.change.clone(),
+            change: change.clone(),
+            approvals: if change.is_version_2() { approvals.clone() } else { Vec::new() },
             remainder_hash: metadata.compute_remainder_hash(),
             header: block.get_header().clone(),
             certificate: certificate.clone(),

@@ -175,11 +175,14 @@ impl ValidatorHistory {
         Err(ChangeError::ConflictingProofs(epoch))
     }
 
-    /// Like [`Self::add_proof`], for a proof whose signatures are already verified.
+    /// Like [`Self::add_proof`], for a proof whose certificate is already verified.
     pub fn add_verified_proof(&mut self, proof: &ChangeProof) -> Result<bool, ChangeError> {
         let latest = self.get_latest();
         if proof.change.epoch < latest.epoch {
             return Ok(false);
+        }
+        if proof.change.is_version_2() {
+            proof.change.verify_approvals(&proof.approvals, latest)?;
         }
         let mut next = proof.change.build_next_committee(latest, proof.header.height)?;
         next.proofs_hash = (latest.epoch == Epoch(0) || latest.proofs_hash.is_some())

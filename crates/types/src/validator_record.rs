@@ -24,6 +24,8 @@ pub struct ValidatorRecord {
     pub region: String,
     /// The `host:port` that the other validators dial.
     pub peer_address: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub governance_key: Option<PublicKey>,
     /// The signature of the other fields by `public_key`. It proves possession of the secret key.
     #[serde(with = "hex")]
     pub proof: [u8; 64],
@@ -39,6 +41,8 @@ pub enum RecordError {
     InvalidAddress(String),
     #[error("proof is not a signature of these fields by {0}; a record cannot be edited, only signed again")]
     InvalidProof(PublicKey),
+    #[error("the governance key {0} is the voting key or has small order")]
+    InvalidGovernanceKey(PublicKey),
     #[error("validator record {path}: {reason}")]
     File { path: String, reason: String },
 }
@@ -69,11 +73,15 @@ impl ValidatorRecord {
         region: String,
         peer_address: String,
     ) -> Result<Self, RecordError> {
-        let mut record =
-            Self { name, public_key: key.get_public_key(), region, peer_address, proof: [0; 64] };
-        record.proof =
-            key.sign_message(SignatureDomain::ValidatorRecord, RECORD_CHAIN_ID, &record.encode_fields()).0;
-        record.verify_fields().map(|()| record)
+        let public_key = key.get_public_key();
+        Self { name, public_key, region, peer_address, governance_key: None, proof: [0; 64] }.sign_record(key)
+    }
+
+    /// Replaces `proof`. `key` is the secret of `public_key`.
+    pub fn sign_record(mut self, key: &SigningKey) -> Result<Self, RecordError> {
+        self.proof =
+            key.sign_message(SignatureDomain::ValidatorRecord, RECORD_CHAIN_ID, &self.encode_fields()).0;
+        self.verify_fields().map(|()| self)
     }
 
     /// Reads a JSON file, and verifies it.
@@ -93,6 +101,9 @@ impl ValidatorRecord {
         check_label("name", &self.name)?;
         check_label("region", &self.region)?;
         check_peer_address(&self.peer_address)?;
+        if let Some(key) = self.governance_key.filter(|key| *key == self.public_key || key.is_small_order()) {
+            return Err(RecordError::InvalidGovernanceKey(key));
+        }
         let signed_bytes =
             build_signed_bytes(SignatureDomain::ValidatorRecord, RECORD_CHAIN_ID, &self.encode_fields());
         let check =
@@ -102,11 +113,18 @@ impl ValidatorRecord {
     }
 
     pub fn to_validator(&self) -> Validator {
-        Validator { name: self.name.clone(), public_key: self.public_key, region: self.region.clone() }
+        Validator {
+            name: self.name.clone(),
+            public_key: self.public_key,
+            region: self.region.clone(),
+            governance_key: self.governance_key,
+        }
     }
 
     fn encode_fields(&self) -> Vec<u8> {
-        encode_value(&(self.to_validator(), &self.peer_address))
+        let mut bytes = encode_value(&(self.to_validator(), &self.peer_address));
+        bytes.extend(self.governance_key.iter().flat_map(|key| key.0));
+        bytes
     }
 }
 
@@ -118,7 +136,8 @@ mod tests {
     fn proof_covers_every_field() {
         let key = SigningKey::from_bytes([1; 32]);
         let record = ValidatorRecord::sign_fields(&key, "Zürich A".into(), "europe".into(), "[::1]:1".into());
-        let edits: [fn(&mut ValidatorRecord); 5] = [
+        let edits: [fn(&mut ValidatorRecord); 6] = [
+            |record| record.governance_key = Some(SigningKey::from_bytes([2; 32]).get_public_key()),
             |record| record.name.push('x'),
             |record| record.region.push('x'),
             |record| record.peer_address.push('0'),

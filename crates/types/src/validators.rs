@@ -1,6 +1,7 @@
 //! The validator set and its thresholds. Each validator has one vote.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,18 @@ use crate::{PublicKey, ValidatorIndex};
 #[serde(deny_unknown_fields)]
 pub struct Validator {
     pub name: String,
+    /// The voting key.
     pub public_key: PublicKey,
     /// Hint for relay groups and the proposer rotation. A false label costs only time.
     pub region: String,
+    /// Approves changes instead of the voting key. [`ValidatorSet`] encodes it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub governance_key: Option<PublicKey>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+/// All of its voting keys and governance keys are distinct, so one signature never counts for two validators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Validator>")]
 pub struct ValidatorSet(Vec<Validator>);
 
@@ -39,7 +46,8 @@ impl TryFrom<Vec<Validator>> for ValidatorSet {
             return Err(ValidatorSetError::InvalidCount(validators.len()));
         }
         let mut public_keys = BTreeSet::new();
-        for public_key in validators.iter().map(|validator| validator.public_key) {
+        for public_key in validators.iter().flat_map(|it| [Some(it.public_key), it.governance_key]).flatten()
+        {
             if public_key.is_small_order() {
                 return Err(ValidatorSetError::SmallOrderKey(public_key));
             }
@@ -51,7 +59,29 @@ impl TryFrom<Vec<Validator>> for ValidatorSet {
     }
 }
 
+impl Validator {
+    /// Returns the only key that approves changes for this validator.
+    pub fn get_approval_key(&self) -> PublicKey {
+        self.governance_key.unwrap_or(self.public_key)
+    }
+}
+
+/// The list of governance keys follows only if there is one, so a genesis without any keeps its chain ID.
+impl BorshSerialize for ValidatorSet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.0, writer)?;
+        if self.has_governance_keys() {
+            BorshSerialize::serialize(&Vec::from_iter(self.0.iter().map(|it| it.governance_key)), writer)?;
+        }
+        Ok(())
+    }
+}
+
 impl ValidatorSet {
+    pub fn has_governance_keys(&self) -> bool {
+        self.0.iter().any(|validator| validator.governance_key.is_some())
+    }
+
     pub fn as_slice(&self) -> &[Validator] {
         &self.0
     }

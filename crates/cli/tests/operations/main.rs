@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md`, on real processes.
 
 #[cfg(target_os = "linux")]
+mod governance_keys;
 mod health;
 mod monitoring;
 mod network;

@@ -184,10 +184,15 @@ impl Network {
     }
 
     pub fn create_homes_with_interval(block_interval: &str) -> Self {
-        let mut workspace = Workspace::new();
+        let workspace = Workspace::new();
         let operators: Vec<_> = (0..VALIDATOR_COUNT)
             .map(|index| Operator::create_home(&workspace, &format!("v{index}")))
             .collect();
+        Self::install_genesis(workspace, operators, block_interval)
+    }
+
+    /// `operators` have the homes `v0` to `v3`.
+    pub fn install_genesis(mut workspace: Workspace, operators: Vec<Operator>, block_interval: &str) -> Self {
         let alice = get_text(&workspace.run_json("keys generate alice.key")["address"]);
         let parameters = format!(
             "chain_name = 'example'\nblock_interval = '{block_interval}'\nasset_count = 2\nmarket_count = 1\nfee = 0\nfee_account = '{alice}'"

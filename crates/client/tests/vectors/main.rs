@@ -3,6 +3,7 @@
 //! `UPDATE_VECTORS=1 cargo test -p jonquil-client --test vectors` rewrites them after a change of format.
 
 mod block_proofs;
+mod changes;
 mod execution;
 mod history;
 mod proofs;

@@ -181,7 +181,12 @@ fn small_order_keys_cannot_sign_transactions_or_be_validators() {
         assert!(borsh::from_slice::<Transaction>(&prefixed).unwrap_err().to_string().contains("small-order"));
 
         let public_key = PublicKey(encoding);
-        let validators = vec![Validator { name: "name".into(), public_key, region: "region".into() }];
+        let validators = vec![Validator {
+            name: "name".into(),
+            public_key,
+            region: "region".into(),
+            governance_key: None,
+        }];
         let json = serde_json::to_string(&validators).unwrap();
         assert_eq!(ValidatorSet::try_from(validators), Err(ValidatorSetError::SmallOrderKey(public_key)));
         assert!(serde_json::from_str::<ValidatorSet>(&json).unwrap_err().to_string().contains("small order"));
