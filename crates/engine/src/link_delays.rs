@@ -33,6 +33,8 @@ pub(crate) struct LinkDelays {
     links: Vec<Link>,
     /// The median of the members' newest samples, by group.
     round_trips: Vec<Duration>,
+    /// Each validator's own `round_trips`, or nothing before its first reply.
+    reported_round_trips_ms: Vec<Vec<u16>>,
     /// The median `Sample::clock_origin`, including the own one.
     median_clock_origin: Option<Timestamp>,
 }
@@ -54,7 +56,8 @@ impl LinkDelays {
         let round_trips =
             groups.map(|group| INITIAL_REMOTE_ROUND_TRIP * u32::from(!group.contains(&own_index))).collect();
         let links = vec![Link::default(); topology.get_validator_count()];
-        Self { topology, own_index, links, round_trips, median_clock_origin: None }
+        let reported_round_trips_ms = vec![Vec::new(); links.len()];
+        Self { topology, own_index, links, round_trips, reported_round_trips_ms, median_clock_origin: None }
     }
 
     /// Returns the recipients of a `Message::DelayProbe` with the time `now`: the peers that have become reachable, or
@@ -109,6 +112,27 @@ impl LinkDelays {
     /// engine threads.
     pub(crate) fn get_round_trip(&self, validator: ValidatorIndex) -> Duration {
         self.round_trips[self.topology.get_group_index(validator)] * u32::from(validator != self.own_index)
+    }
+
+    pub(crate) fn list_round_trips_ms(&self) -> Vec<u16> {
+        self.round_trips.iter().map(|round_trip| round_trip.as_millis() as u16).collect()
+    }
+
+    pub(crate) fn record_reported_round_trips(&mut self, peer: ValidatorIndex, round_trips_ms: Vec<u16>) {
+        if round_trips_ms.len() == self.round_trips.len() {
+            self.reported_round_trips_ms[peer.to_usize()] = round_trips_ms;
+        }
+    }
+
+    /// Returns how much later a message of `origin` arrives here through `intermediary` than directly. A false report
+    /// changes only the results for its own sender as `origin`.
+    #[expect(dead_code, reason = "the complaints will use it")]
+    pub(crate) fn estimate_detour(&self, origin: ValidatorIndex, intermediary: ValidatorIndex) -> Duration {
+        let (direct, last_hop) = (self.get_round_trip(origin), self.get_round_trip(intermediary));
+        let reported =
+            self.reported_round_trips_ms[origin.to_usize()].get(self.topology.get_group_index(intermediary));
+        let first_hop = reported.map_or(direct + last_hop, |it| Duration::from_millis((*it).into()));
+        (first_hop + last_hop).saturating_sub(direct) / 2
     }
 
     /// Returns `now` with the median of the reachable validators' clocks as its wall time.

@@ -59,10 +59,11 @@ pub enum Message {
     DelayProbe {
         sent_at: MonotonicTime,
     },
-    /// `wall_time` is on the sender's clock.
+    /// `wall_time` is on the sender's clock. `round_trips_ms` has the sender's round trip to each group.
     DelayReply {
         probed_at: MonotonicTime,
         wall_time: Timestamp,
+        round_trips_ms: Vec<u16>,
     },
 }
 

@@ -26,7 +26,7 @@ pub enum Behavior {
     LateEmptyProposal,
     /// Proposes late, and only transactions of its own.
     CensoringProposal,
-    /// Proposes slightly late and omits a fixed half of the transactions, which draws no complaint.
+    /// Proposes slightly late and omits a fixed half of the transactions.
     MarginalProposal,
     /// Sends its proposal to too few validators for a quorum.
     UnspreadProposal,
@@ -132,10 +132,20 @@ pub enum Behavior {
     RelayFlood,
     /// Proposes the transactions of client sessions in any order, including refused and superseded ones.
     ReorderedSession,
+    /// Proposes in time, and omits the cancels and all other priority transactions.
+    OmittedCancels,
+    /// Proposes in time, and lists the priority transactions last.
+    InvertedPriority,
+    /// Sends some honest validators transactions that no other gets, and only promises repairs.
+    PrivateGossip,
+    /// Gossips many transactions to all but some honest validators.
+    HiddenGossip,
+    /// Proposes a transaction that the next proposer's group lacks, and only promises repairs.
+    SelectiveRepair,
 }
 
 impl Behavior {
-    /// Returns the behaviours that a seed may draw. Those after `Mixed` exhaust a resource or need client sessions.
+    /// Returns the behaviours that a seed may draw. Those after `Mixed` need a particular load or exhaust a resource.
     pub(crate) fn list_drawable() -> &'static [Self] {
         &Self::value_variants()[..=Self::Mixed as usize]
     }

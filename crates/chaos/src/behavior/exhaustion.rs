@@ -114,7 +114,7 @@ impl LyingEngine {
         }
     }
 
-    fn sign_batch(&self, transactions: Vec<Transaction>) -> Arc<Batch> {
+    pub(super) fn sign_batch(&self, transactions: Vec<Transaction>) -> Arc<Batch> {
         Arc::new(Batch::sign_transactions(transactions, None, self.own_index, &self.key, &self.committee))
     }
 

@@ -5,10 +5,12 @@
 //! Each submodule adds the methods of one family; `docs/lying-validators.md` lists the behaviours.
 
 mod catalog;
+mod censoring;
 mod certificates;
 mod exhaustion;
 mod floods;
 mod forging;
+mod framing;
 mod gossip;
 mod invalid_blocks;
 mod process;
@@ -357,6 +359,8 @@ impl LyingEngine {
             Behavior::GossipFlood => self.flood_gossip(),
             Behavior::PaddedShards => self.send_padded_shards(),
             Behavior::LargeBlockRequests => self.request_large_block(),
+            Behavior::PrivateGossip => self.send_private_gossip(),
+            Behavior::HiddenGossip => self.send_hidden_gossip(),
             Behavior::RelayFlood => self.flood_relays(),
             _ => {}
         }

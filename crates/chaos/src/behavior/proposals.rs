@@ -8,6 +8,7 @@ use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{Ballot, BlockId, BlockPosition, Proposal, Round, Vote, encode_value};
 use rand::RngExt;
 
+use super::censoring::has_priority;
 use super::forging::{Bodies, Draft, Forgery};
 use super::gossip::COLLIDING_PREFIX_BITS;
 use super::{Behavior, LyingEngine};
@@ -83,9 +84,18 @@ impl LyingEngine {
             Behavior::LargeBlockRequests => self.forge_large_block(draft)?,
             Behavior::ReorderedSession => self.forge_session_order(draft)?,
             Behavior::MarginalProposal => {
-                draft.transactions.retain(|transaction| transaction.get_id().0[0] % 2 == 0);
+                draft.omit_transactions(|transaction| transaction.get_id().0[0] % 2 == 1);
                 Forgery { delay: MARGINAL_DELAY, ..self.build_forgery(draft) }
             }
+            Behavior::OmittedCancels => {
+                draft.omit_transactions(has_priority);
+                self.build_forgery(draft)
+            }
+            Behavior::InvertedPriority => {
+                draft.invert_priority();
+                self.build_forgery(draft)
+            }
+            Behavior::SelectiveRepair => self.forge_selective_block(draft)?,
             Behavior::UnspreadProposal => {
                 let recipients = self.split_at_quorum().0.get(1..)?.to_vec();
                 Forgery { recipients, bodies: Bodies::Withheld, ..self.build_forgery(draft) }

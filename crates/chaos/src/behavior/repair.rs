@@ -50,6 +50,7 @@ impl LyingEngine {
                 outgoing.delay += TRICKLE_DELAY;
                 self.record_fault();
             }
+            (Behavior::PrivateGossip | Behavior::SelectiveRepair, message) => self.defer_repair(message),
             (Behavior::WrongIndex, message) => self.mislabel_content(message),
             _ => {}
         }

@@ -269,10 +269,13 @@ impl Engine {
                 self.read_probes.insert_claim(epoch, nonce, claim, context)
             }
             Message::DelayProbe { sent_at } => {
-                let reply = Message::DelayReply { probed_at: sent_at, wall_time: context.now.wall };
+                let round_trips_ms = context.link_delays.list_round_trips_ms();
+                let reply =
+                    Message::DelayReply { probed_at: sent_at, wall_time: context.now.wall, round_trips_ms };
                 context.send_message(vec![from], reply);
             }
-            Message::DelayReply { probed_at, wall_time } => {
+            Message::DelayReply { probed_at, wall_time, round_trips_ms } => {
+                context.link_delays.record_reported_round_trips(from, round_trips_ms);
                 context.link_delays.record_reply(from, probed_at, wall_time, context.now)
             }
             Message::SyncRequest(request) => sync::serve_request(from, request, context),

@@ -138,7 +138,9 @@ impl Mempool {
 
     /// Returns `own` after the commit of its predecessor, which is `None` if the pool lacked it.
     fn follow_predecessor(&self, own: Availability, predecessor: Option<Availability>) -> Availability {
-        let timely_predecessor = predecessor.filter(|it| it.arrived_at <= own.arrived_at);
+        // Another origin may have withheld the predecessor from some proposers.
+        let timely_predecessor =
+            predecessor.filter(|it| it.origin == own.origin && it.arrived_at <= own.arrived_at);
         let height = timely_predecessor.map_or(self.committed_height, |it| it.blocked_height);
         Availability { blocked_height: own.blocked_height.max(height), ..own }
     }

@@ -87,7 +87,7 @@ impl Entry {
     }
 
     pub fn get_availability(&self) -> Availability {
-        Availability { arrived_at: self.arrived_at, blocked_height: self.blocked_height }
+        Availability { origin: self.origin, arrived_at: self.arrived_at, blocked_height: self.blocked_height }
     }
 
     pub fn get_sort_key(&self) -> SortKey {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId, ValidatorIndex};
 
 use super::containers::Slot;
 use super::entry::{Entry, Location, get_id_head};
@@ -21,6 +21,7 @@ pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Since when a proposer with this pool could have included a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Availability {
+    pub origin: ValidatorIndex,
     pub arrived_at: MonotonicTime,
     /// Up to this height it may have waited for a predecessor that has committed since.
     pub blocked_height: Height,
