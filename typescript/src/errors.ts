@@ -1,0 +1,79 @@
+/** The base of every error except those for invalid arguments. */
+export class JonquilError extends Error {
+  override name = "JonquilError";
+  /** The node that caused the error, if any. */
+  endpoint?: string;
+}
+
+export type RetryHint = "never" | "otherNode" | "later";
+
+export interface RpcErrorObject {
+  code: number;
+  message: string;
+  data?: { name?: string; retry?: string; retryAfterMs?: number };
+}
+
+/** An error that a node has answered with. */
+export class RpcError extends JonquilError {
+  override name = "RpcError";
+  readonly code: number;
+  /** Such as `ChainStalled`. Later releases add kinds. */
+  readonly kind: string;
+  readonly retry: RetryHint;
+  readonly retryAfterMs: number;
+
+  constructor({ code, message, data }: RpcErrorObject) {
+    const kind = typeof data?.name === "string" && /^\w+$/.test(data.name) ? data.name : "Unknown";
+    super(`${kind}: ${JSON.stringify(message)}`);
+    this.code = code;
+    this.kind = kind;
+    this.retry = data?.retry === "never" || data?.retry === "otherNode" ? data.retry : "later";
+    this.retryAfterMs = typeof data?.retryAfterMs === "number" ? data.retryAfterMs : 0;
+  }
+}
+
+/** No connection could be opened, so the request was not sent. */
+export class UnreachableError extends JonquilError {
+  override name = "UnreachableError";
+}
+
+/** The request was sent, but the connection closed or a timeout passed before the response. */
+export class NoResponseError extends JonquilError {
+  override name = "NoResponseError";
+}
+
+/** An answer is false, the genesis is of another chain, or the bytes of a transaction are damaged. */
+export class VerificationError extends JonquilError {
+  override name = "VerificationError";
+}
+
+/** Two different blocks are certified at one height. */
+export class ConflictingCertificatesError extends VerificationError {
+  override name = "ConflictingCertificatesError";
+}
+
+/** A block of a retired validator set, or below the checkpoint, has no block proof. */
+export class UnprovableBlockError extends JonquilError {
+  override name = "UnprovableBlockError";
+}
+
+export class ClientClosedError extends JonquilError {
+  override name = "ClientClosedError";
+  override message = "the client is closed";
+}
+
+/** Whether no other endpoint can remedy `error`. */
+export function isFatalError(error: unknown): boolean {
+  return error instanceof ConflictingCertificatesError || error instanceof ClientClosedError;
+}
+
+export function assertVerified(condition: unknown, message: string): asserts condition {
+  if (!condition) throw new VerificationError(message);
+}
+
+/** Converts an exception from the processing of an untrusted answer. */
+export function toJonquilError(error: unknown): JonquilError {
+  return error instanceof JonquilError
+    ? error
+    : new VerificationError(`malformed answer: ${error}`, { cause: error });
+}

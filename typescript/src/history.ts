@@ -1,0 +1,102 @@
+/** Reads a list of an account page by page, and checks that no entry is missing. */
+
+import { assertVerified } from "./errors.js";
+import type { Address } from "./formats/borsh.js";
+import type { Position } from "./formats/receipt.js";
+import { viewListHeads } from "./queries.js";
+import type { Reader, StateResult } from "./reader.js";
+import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
+import { rejectUnknownOptions } from "./utilities.js";
+import {
+  type AccountList,
+  followLinks,
+  formatPosition,
+  type LinkedEntry,
+} from "./verification/account-lists.js";
+
+export interface HistoryOptions {
+  /** Both heights are inclusive. `getHeightAtTime` converts a time. */
+  fromHeight?: number;
+  toHeight?: number;
+  /** The entries per call, at most 1,000. */
+  pageSize?: number;
+}
+
+interface HistoryResult<B> {
+  heads?: StateResult;
+  /** The first entry above `toHeight`. */
+  successor?: B;
+  batches: B[];
+}
+
+/** Returns the entries of `batch`, newest first. */
+export async function verifyEntries<B, T>(
+  reader: Reader,
+  list: AccountList<B, T>,
+  address: Address,
+  batch: B,
+  source: Endpoint,
+) {
+  const header = await reader.verifier.verifyHeader(list.getBlock(batch), source);
+  return { header, entries: list.verifyBatch(header, batch, address).reverse() };
+}
+
+/** Yields the entries newest first. */
+export async function* iterateList<B, T>(
+  reader: Reader,
+  method: string,
+  list: AccountList<B, T>,
+  address: Address,
+  { fromHeight = 1, toHeight, pageSize = 100, ...otherOptions }: HistoryOptions,
+): AsyncGenerator<T, void> {
+  rejectUnknownOptions(otherOptions);
+  const isInRange = ({ height }: Position) => height >= Math.max(fromHeight, 1);
+  const fetchPage = (endpoint: Endpoint, bounds: object) =>
+    endpoint.callMethod<HistoryResult<B>>(
+      method,
+      { address, fromHeight, limit: pageSize, proofOnly: true, ...bounds },
+      BULK_TIMEOUT_FACTOR,
+    );
+
+  const verifyPage = async (start: Position, { batches }: HistoryResult<B>, source: Endpoint) => {
+    const entries: LinkedEntry<T>[] = [];
+    if (!isInRange(start)) return { entries, cursor: start };
+    for (const batch of batches)
+      entries.push(...(await verifyEntries(reader, list, address, batch, source)).entries);
+    return { entries, cursor: followLinks(start, entries) };
+  };
+
+  const findStart = async (head: Position, { successor }: HistoryResult<B>, source: Endpoint) => {
+    if (toHeight === undefined || head.height <= toHeight) return head;
+    const entry = successor && (await verifyEntries(reader, list, address, successor, source)).entries.at(-1);
+    assertVerified(
+      entry && entry.link.previous.height <= toHeight && toHeight < entry.position.height,
+      `the answer lacks the first entry above height ${toHeight}`,
+    );
+    return entry.link.previous;
+  };
+
+  let { value: page } = await reader.readLatest(async (endpoint, minHeight) => {
+    const result = await fetchPage(endpoint, { toHeight, minHeight });
+    assertVerified(result.heads, "the answer lacks heads");
+    const { header, value: heads } = await reader.verifyState(
+      viewListHeads(address),
+      result.heads,
+      endpoint,
+      minHeight,
+    );
+    return {
+      header,
+      value: await verifyPage(await findStart(heads[list.name], result, endpoint), result, endpoint),
+    };
+  });
+  for (;;) {
+    const { entries, cursor } = page;
+    yield* entries.filter(({ position }) => isInRange(position)).map(({ value }) => value);
+    if (!isInRange(cursor)) return;
+    const bounds = { cursor: formatPosition(cursor), minHeight: cursor.height };
+    page = await reader.pool.tryEndpoints(async (endpoint) =>
+      verifyPage(cursor, await fetchPage(endpoint, bounds), endpoint),
+    );
+  }
+}

@@ -1,0 +1,184 @@
+/** Verified reads with failover, on which the client, its streams and its submissions are built. */
+
+import { base64 } from "@scure/base";
+import { assertVerified, isFatalError } from "./errors.js";
+import type { Hash } from "./formats/borsh.js";
+import type { BlockHeader } from "./formats/consensus.js";
+import type { Settings } from "./options.js";
+import type { Query, StateView } from "./queries.js";
+import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
+import { EndpointPool } from "./transport/pool.js";
+import { Committee, computeChainId } from "./verification/committee.js";
+import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "./verification/confirmation.js";
+import { verifyTransactionIds } from "./verification/merkle.js";
+import { verifyRanges } from "./verification/state.js";
+import { type CertifiedAnswer, type Verified, Verifier } from "./verification/verifier.js";
+
+export interface StateResult extends CertifiedAnswer {
+  proof: string;
+}
+
+export interface TransactionResult {
+  status: string;
+  confirmation?: ConfirmationBatch;
+}
+
+interface HeightAtTimeResult {
+  block?: CertifiedAnswer;
+  nextBlock?: CertifiedAnswer;
+}
+
+export class Reader {
+  readonly chainId: Hash;
+  readonly pool: EndpointPool;
+  readonly verifier: Verifier;
+  #tipPoll?: Promise<void>;
+
+  constructor(readonly settings: Settings) {
+    const { genesis, checkpoint } = settings;
+    this.chainId = computeChainId(genesis);
+    this.pool = new EndpointPool(
+      settings,
+      async (endpoint) => !this.isOutdated(await this.#fetchTip(endpoint)),
+    );
+    const trusted = checkpoint
+      ? Committee.fromCheckpoint(genesis, checkpoint)
+      : Committee.fromGenesis(genesis);
+    this.verifier = new Verifier(trusted, this.pool);
+  }
+
+  get blockIntervalMs(): number {
+    return this.verifier.committee.blockIntervalUs / 1000;
+  }
+
+  isOutdated(header: BlockHeader): boolean {
+    return Date.now() - header.time / 1000 > this.settings.maxBlockAgeMs + this.blockIntervalMs;
+  }
+
+  /** Runs a read of the latest block or state. It repeats an outdated one if another endpoint proves a later block. */
+  async readLatest<T>(
+    read: (endpoint: Endpoint, minHeight: number) => Promise<Verified<T>>,
+  ): Promise<Verified<T>> {
+    const readFromEndpoint = async (endpoint: Endpoint) => {
+      const answer = await read(endpoint, this.verifier.highestHeight);
+      if (this.isOutdated(answer.header)) endpoint.beginSuspension();
+      return answer;
+    };
+    const answer = await this.pool.tryEndpoints(readFromEndpoint);
+    if (!this.isOutdated(answer.header)) return answer;
+    this.#tipPoll ??= this.#pollTips().finally(() => {
+      this.#tipPoll = undefined;
+    });
+    await this.#tipPoll;
+    return this.verifier.highestHeight > answer.header.height
+      ? this.pool.tryEndpoints(readFromEndpoint)
+      : answer;
+  }
+
+  /** Raises `highestHeight`. It waits until an endpoint proves a recent block, or all have answered or failed. */
+  #pollTips(): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const pollEndpoint = (endpoint: Endpoint) =>
+        this.#fetchTip(endpoint).then(
+          (header) => this.isOutdated(header) || resolve(),
+          (error) => isFatalError(error) && reject(error),
+        );
+      void Promise.all(this.pool.endpoints.map(pollEndpoint)).then(() => resolve());
+    });
+  }
+
+  async #fetchTip(endpoint: Endpoint, minHeight = this.verifier.highestHeight): Promise<BlockHeader> {
+    return this.verifier.verifyHeader(
+      await endpoint.callMethod("getBlock", { minHeight }),
+      endpoint,
+      minHeight,
+    );
+  }
+
+  async getLatestHeader(): Promise<BlockHeader> {
+    const answer = await this.readLatest(async (endpoint) => ({
+      header: await this.#fetchTip(endpoint),
+      value: undefined,
+    }));
+    return answer.header;
+  }
+
+  getHeader(height: number): Promise<BlockHeader> {
+    return this.pool.tryEndpoints(async (endpoint) => {
+      const result = await endpoint.callMethod<CertifiedAnswer>("getBlock", { height, minHeight: height });
+      return this.verifier.verifyHeader({ ...result, height }, endpoint);
+    });
+  }
+
+  getTransactionIds(height: number): Promise<Verified<Hash[]>> {
+    const params = { height, minHeight: height, detail: "transactionIds" };
+    return this.pool.tryEndpoints(async (endpoint) => {
+      const result = await endpoint.callMethod<CertifiedAnswer & { transactionIds: string[] }>(
+        "getBlock",
+        params,
+        BULK_TIMEOUT_FACTOR,
+      );
+      const header = await this.verifier.verifyHeader({ ...result, height }, endpoint);
+      return { header, value: verifyTransactionIds(header, result.transactionIds) };
+    });
+  }
+
+  /** Returns the last height whose block time is at most `time`, or 0. It is final if the header is above it. */
+  async getHeightAtTime(time: number): Promise<Verified<number>> {
+    const latest = await this.getLatestHeader();
+    if (latest.time <= time) return { header: latest, value: latest.height };
+    return this.pool.tryEndpoints(async (endpoint) => {
+      const { block, nextBlock } = await endpoint.callMethod<HeightAtTimeResult>("getHeightAtTime", {
+        time,
+        minHeight: latest.height,
+      });
+      assertVerified(nextBlock, "the answer lacks nextBlock");
+      const header = await this.verifier.verifyHeader(nextBlock, endpoint);
+      const previous = block ? await this.verifier.verifyHeader(block, endpoint) : { height: 0, time };
+      const isValid = previous.height + 1 === header.height && previous.time <= time && time < header.time;
+      assertVerified(isValid, `the blocks of the answer do not enclose time ${time}`);
+      return { header, value: previous.height };
+    });
+  }
+
+  readState<T>(query: Query<T>): Promise<Verified<T>> {
+    return this.readLatest(async (endpoint, minHeight) => {
+      const params = { ...query.params, minHeight, proofOnly: true };
+      const result = await endpoint.callMethod<StateResult>(
+        query.method,
+        params,
+        query.isBulk ? BULK_TIMEOUT_FACTOR : 1,
+      );
+      return this.verifyState(query, result, endpoint, minHeight);
+    });
+  }
+
+  async verifyState<T>(
+    view: StateView<T>,
+    result: StateResult,
+    source: Endpoint,
+    minHeight: number,
+  ): Promise<Verified<T>> {
+    const header = await this.verifier.verifyHeader(result, source, minHeight);
+    return {
+      header,
+      value: view.decodeRanges(...verifyRanges(header.stateRoot, view.ranges, base64.decode(result.proof))),
+    };
+  }
+
+  async verifyConfirmations(batch: ConfirmationBatch, source: Endpoint): Promise<Confirmation[]> {
+    return verifyReceipts(await this.verifier.verifyHeader(batch, source), batch);
+  }
+
+  /** `undefined` is only the claim of a node. With `isIncluded`, the caller has proof that such a claim is false. */
+  findConfirmation(id: Hash, validFrom = 0, isIncluded = false): Promise<Confirmation | undefined> {
+    return this.pool.tryEndpoints(async (endpoint) => {
+      const params = { id, validFrom, minHeight: this.verifier.highestHeight };
+      const { confirmation: batch } = await endpoint.callMethod<TransactionResult>("getTransaction", params);
+      const confirmations = batch ? await this.verifyConfirmations(batch, endpoint) : [];
+      const confirmation = confirmations.find(({ transactionId }) => transactionId === id);
+      assertVerified(confirmation || !(batch || isIncluded), `the answer does not confirm transaction ${id}`);
+      return confirmation;
+    });
+  }
+}

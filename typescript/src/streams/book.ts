@@ -1,0 +1,50 @@
+/** A local order book: a verified snapshot, and then the verified changes of every height. */
+
+import type { LevelChange, PriceLevel } from "../formats/events.js";
+import type { Side } from "../formats/payload.js";
+import { MAX_BOOK_DEPTH, type OrderBook, queryOrderBook } from "../queries.js";
+import type { Reader } from "../reader.js";
+import { iterateTopic, type Stream } from "./stream.js";
+import { buildMarketTopic } from "./topics.js";
+
+/** With fewer levels left of a side that has unknown ones, a new snapshot is read. */
+const MIN_KNOWN_LEVEL_COUNT = MAX_BOOK_DEPTH / 2;
+
+export async function* iterateBook(reader: Reader, market: number, signal?: AbortSignal): Stream<OrderBook> {
+  while (!signal?.aborted) {
+    const { header: first, value: book } = await reader.readState(queryOrderBook(market, MAX_BOOK_DEPTH));
+    // The caller may sort or truncate its copy.
+    const copyBook = () => ({ ...book, bids: [...book.bids], asks: [...book.asks] });
+    yield { header: first, value: copyBook() };
+    for await (const { header, value } of iterateTopic(
+      reader,
+      buildMarketTopic(market),
+      first.height + 1,
+      signal,
+    )) {
+      book.bids = applyChanges("buy", book.bids, book.hasMoreBids, value.levelChanges);
+      book.asks = applyChanges("sell", book.asks, book.hasMoreAsks, value.levelChanges);
+      if (book.hasMoreBids && book.bids.length < MIN_KNOWN_LEVEL_COUNT) break;
+      if (book.hasMoreAsks && book.asks.length < MIN_KNOWN_LEVEL_COUNT) break;
+      yield { header, value: copyBook() };
+    }
+  }
+}
+
+/** With `hasMore`, it ignores prices beyond the last level, because their neighbors are unknown. */
+function applyChanges(
+  bookSide: Side,
+  levels: PriceLevel[],
+  hasMore: boolean,
+  changes: LevelChange[],
+): PriceLevel[] {
+  const compareLevels = (left: PriceLevel, right: PriceLevel) =>
+    Number(left.price - right.price) * (bookSide === "buy" ? -1 : 1);
+  const lastKnown = hasMore ? levels.at(-1) : undefined;
+  const levelsByPrice = new Map(levels.map((level) => [level.price, level]));
+  for (const { side, ...level } of changes) {
+    if (side === bookSide && (!lastKnown || compareLevels(level, lastKnown) <= 0))
+      levelsByPrice.set(level.price, level);
+  }
+  return [...levelsByPrice.values()].filter(({ quantity }) => quantity > 0n).sort(compareLevels);
+}

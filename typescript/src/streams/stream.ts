@@ -1,0 +1,104 @@
+/** A verified stream. Its only state is the next height, so any node can resume it without a gap or duplicate. */
+
+import { isFatalError, NoResponseError, RpcError, UnprovableBlockError } from "../errors.js";
+import type { BlockHeader } from "../formats/consensus.js";
+import type { Reader } from "../reader.js";
+import type { Endpoint } from "../transport/endpoint.js";
+import { RETRY_DELAY_MS } from "../transport/pool.js";
+import { sleepFor } from "../utilities.js";
+import type { Verified } from "../verification/verifier.js";
+import { Subscription } from "./subscription.js";
+import type { Topic } from "./topics.js";
+
+export type Stream<T> = AsyncGenerator<Verified<T>, void>;
+
+export interface StreamOptions {
+  /** By default, the block after the latest one. */
+  fromHeight?: number;
+  /** Ends the stream, also while it waits. */
+  signal?: AbortSignal;
+}
+
+/** A node with outdated updates fails once it is this far behind a catch-up at `MIN_CATCH_UP_RATE`. */
+const MAX_CATCH_UP_DEFICIT_MS = 8000;
+/** Seconds of block time per second. */
+const MIN_CATCH_UP_RATE = 2;
+/** A node sends `idle` on the stream of an account after this much silence. */
+const IDLE_INTERVAL_MS = 2000;
+
+export async function* iterateTopic<T>(
+  reader: Reader,
+  topic: Topic<T>,
+  fromHeight: number,
+  signal?: AbortSignal,
+): Stream<T> {
+  const { pool, settings } = reader;
+  const tried = new Set<Endpoint>();
+  const lackingHeight = new Set<Endpoint>();
+  let nextHeight = fromHeight;
+  let failedAt: number | undefined;
+  while (!signal?.aborted) {
+    const endpoint = pool.selectEndpoint(tried);
+    try {
+      for await (const update of iterateSubscription(reader, topic, endpoint, nextHeight, signal)) {
+        if (signal?.aborted) return;
+        nextHeight = update.header.height + 1;
+        failedAt = undefined;
+        tried.clear();
+        lackingHeight.clear();
+        yield update;
+      }
+    } catch (cause) {
+      if (isFatalError(cause)) throw cause;
+      const error = endpoint.reportError(cause);
+      if (error instanceof UnprovableBlockError || (error instanceof RpcError && error.retry !== "later"))
+        lackingHeight.add(endpoint);
+      failedAt ??= performance.now();
+      if (!pool.isExhausted(tried.add(endpoint))) continue;
+      if (pool.isExhausted(lackingHeight) || performance.now() - failedAt > settings.streamTimeoutMs)
+        throw error;
+      await sleepFor(RETRY_DELAY_MS);
+    }
+  }
+}
+
+async function* iterateSubscription<T>(
+  reader: Reader,
+  topic: Topic<T>,
+  endpoint: Endpoint,
+  fromHeight: number,
+  signal?: AbortSignal,
+): Stream<T> {
+  const { requestTimeoutMs } = reader.settings;
+  const subscription = new Subscription(endpoint.getConnection(), topic, fromHeight, requestTimeoutMs);
+  const closeSubscription = () => subscription.close();
+  signal?.addEventListener("abort", closeSubscription);
+  try {
+    let previous: BlockHeader | undefined;
+    for (let deficitMs = 0; deficitMs <= MAX_CATCH_UP_DEFICIT_MS;) {
+      const startedAt = performance.now();
+      const notification = await subscription.receiveNotification(
+        requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs,
+      );
+      const waitMs = performance.now() - startedAt;
+      if (!notification) return;
+      if (notification.error) throw new RpcError(notification.error);
+      const update = await topic.verifyNotification(
+        reader,
+        notification,
+        endpoint,
+        previous ? previous.height + 1 : fromHeight,
+      );
+      const progressMs = (update.header.time - (previous?.time ?? 0)) / 1000;
+      deficitMs = reader.isOutdated(update.header)
+        ? Math.max(0, deficitMs + waitMs - progressMs / MIN_CATCH_UP_RATE)
+        : 0;
+      previous = update.header;
+      yield update;
+    }
+    throw new NoResponseError("the stream is outdated, and does not catch up");
+  } finally {
+    signal?.removeEventListener("abort", closeSubscription);
+    subscription.close();
+  }
+}

@@ -1,0 +1,134 @@
+/**
+ * The unresolved transactions of one client session, in signing order. A transaction that cannot execute is
+ * abandoned: new ones do not name it as their predecessor, and one that already does is sent behind a skip.
+ */
+
+import type { Hash } from "../formats/borsh.js";
+import { isRemoval } from "../formats/payload.js";
+import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
+import { readClock } from "../utilities.js";
+import type { Submission } from "./submission.js";
+
+export type SkipSigner = (window: ValidityWindow, after: number | undefined) => Promise<Transaction>;
+
+export interface Slot extends ValidityWindow {
+  isRemoval: boolean;
+  /** It is set once the transaction is signed. */
+  id?: Hash;
+  isAbandoned: boolean;
+  /** Whether the last answer of a node was `pending`. */
+  isAccepted: boolean;
+  predecessor?: Slot;
+  submission?: Submission;
+  /** `transactions` has the skip once it is signed, or nothing if the signer has failed. */
+  skip?: { after: number | undefined; transactions?: Transaction[] };
+}
+
+/** The longest wait of a cancel or revocation for earlier transactions that no node has accepted. */
+const MAX_REMOVAL_WAIT_MS = 400;
+/** The longest wait of any transaction for earlier ones that the caller has not submitted. */
+const MAX_SUBMISSION_WAIT_MS = 3000;
+
+export class SessionOrder {
+  slots: Slot[] = [];
+  /** The last confirmed transaction. */
+  #floor?: Transaction;
+  /** Only the client that opened the session has it. */
+  signSkip?: SkipSigner;
+
+  reserveSlot(window: ValidityWindow, isRemoval: boolean): Slot {
+    const predecessor = this.findPredecessor(window);
+    const slot = { ...window, isRemoval, predecessor, isAbandoned: false, isAccepted: false };
+    this.slots.push(slot);
+    return slot;
+  }
+
+  /** Returns the slot of `transaction`, which is retained again if it was abandoned. */
+  retainTransaction(transaction: Transaction): Slot {
+    const { id, validFrom, expiresAt } = transaction;
+    const index = this.slots.findLastIndex((slot) => slot.validFrom < validFrom || slot.id === id);
+    const known = this.slots[index];
+    if (known?.id === id)
+      return Object.assign(known, { isAbandoned: this.findSuccessorId(known) !== undefined });
+    const { payload } = transaction;
+    const slot = {
+      id,
+      validFrom,
+      expiresAt,
+      isRemoval: payload !== undefined && isRemoval(payload.operation),
+      isAbandoned: false,
+      isAccepted: false,
+    };
+    this.slots.splice(index + 1, 0, slot);
+    return slot;
+  }
+
+  /** Returns the last retained slot that begins before `window`. */
+  findPredecessor({ validFrom }: ValidityWindow): Slot | undefined {
+    const time = readClock();
+    return this.slots.findLast(
+      (slot) => slot.validFrom < validFrom && time < slot.expiresAt && !slot.isAbandoned,
+    );
+  }
+
+  /** An abandoned transaction counts while it awaits its outcome, because a node may hold it. */
+  hasUnresolvedPredecessor({ validFrom }: Slot): boolean {
+    return this.slots.some((slot) => slot.validFrom < validFrom && slot.submission?.isSettled === false);
+  }
+
+  recordConfirmation(transaction: Transaction): void {
+    if (transaction.validFrom > (this.#floor?.validFrom ?? -1)) this.#floor = transaction;
+  }
+
+  /** Returns a confirmed transaction that is the one of `slot` or follows it. No later block includes that of `slot`. */
+  findSuccessorId(slot: Slot): Hash | undefined {
+    return this.#floor && this.#floor.validFrom >= slot.validFrom ? this.#floor.id : undefined;
+  }
+
+  /** Returns the retained slots that have delayed a submitted successor for too long. */
+  listBlockers(now: number): Slot[] {
+    if (!this.signSkip) return [];
+    let [removalWaitMs, waitMs] = [0, 0];
+    return this.slots.toReversed().filter((slot) => {
+      if (slot.isAbandoned || slot.submission?.isSettled) return false;
+      if (!slot.submission) return removalWaitMs > MAX_REMOVAL_WAIT_MS || waitMs > MAX_SUBMISSION_WAIT_MS;
+      const ageMs = now - slot.submission.submittedAt;
+      waitMs = Math.max(waitMs, ageMs);
+      if (slot.isRemoval) removalWaitMs = Math.max(removalWaitMs, ageMs);
+      return !slot.isRemoval && !slot.isAccepted && removalWaitMs > MAX_REMOVAL_WAIT_MS;
+    });
+  }
+
+  /** Returns what must directly precede each send of `slot`, or `undefined` while that is being signed. */
+  getSkips(slot: Slot, onSigned: () => void): Transaction[] | undefined {
+    const { predecessor } = slot;
+    if (!this.signSkip || !predecessor?.isAbandoned || this.findSuccessorId(predecessor)) return [];
+    // The skip names the previous retained transaction, which a proposer could otherwise invalidate with it.
+    const after = this.findPredecessor(predecessor)?.validFrom;
+    if (!slot.skip || slot.skip.after !== after) {
+      const skip: Slot["skip"] = { after };
+      const { validFrom } = predecessor;
+      slot.skip = skip;
+      this.signSkip({ validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) }, after)
+        .then(
+          (transaction) => [transaction],
+          () => [],
+        )
+        .then((transactions) => {
+          skip.transactions = transactions;
+          onSigned();
+        });
+    }
+    return slot.skip.transactions;
+  }
+
+  /** Forgets the slots that await no outcome and can no longer execute. */
+  removeEndedSlots(time: number): void {
+    this.slots = this.slots.filter((slot) => {
+      const canExecute = time < slot.expiresAt && !this.findSuccessorId(slot);
+      if (canExecute || slot.submission?.isSettled === false) return true;
+      slot.predecessor = undefined;
+      return false;
+    });
+  }
+}

@@ -1,0 +1,95 @@
+/** Builds the window and the payload of a new transaction, and signs version 1. */
+
+import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import * as P from "micro-packed";
+import type { Address, Hash } from "../formats/borsh.js";
+import type { Signer } from "../formats/keys.js";
+import { type Delegation, encodePayload, type Operation } from "../formats/payload.js";
+import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
+import { checkInteger, readClock, rejectUnknownOptions } from "../utilities.js";
+
+export interface AccountOptions {
+  /** Signs as a trade key of another account. */
+  delegation?: Delegation;
+  /** The account whose allowance pays the fees and deposits. */
+  sponsor?: Address;
+}
+
+export interface SigningOptions {
+  /** A string is encoded as UTF-8. */
+  memo?: string | Uint8Array;
+  /** The time until the expiry, from now or else from `validFrom`. The default is 25 s. */
+  lifetimeMs?: number;
+  /** Post-dates the transaction, in Unix microseconds. */
+  validFrom?: number;
+}
+
+const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
+const DEFAULT_LIFETIME_MS = 25_000;
+
+/** A cancel voids the orders with a lower `validFrom` in any session, so all signers of the process share this. */
+let lastValidFrom = 0;
+const unsubmittedTransactions = new WeakSet<Transaction>();
+
+export function drawRandomU64(): bigint {
+  return P.U64LE.decode(randomBytes(8));
+}
+
+/** `validFrom` increases strictly, unless the clock has stepped back so far that a transaction would be delayed. */
+function reserveValidFrom(): number {
+  const now = readClock();
+  lastValidFrom = Math.max(now - CLOCK_SKEW_ALLOWANCE_US, lastValidFrom > now ? 0 : lastValidFrom + 1);
+  return lastValidFrom;
+}
+
+/** Validates everything that will be signed. */
+export function prepareTransaction(
+  operation: Operation,
+  {
+    delegation,
+    sponsor,
+    memo = "",
+    lifetimeMs = DEFAULT_LIFETIME_MS,
+    validFrom,
+    ...otherOptions
+  }: AccountOptions & SigningOptions,
+): { window: ValidityWindow; payloadBytes: Uint8Array } {
+  rejectUnknownOptions(otherOptions);
+  const allowanceUs = validFrom === undefined ? CLOCK_SKEW_ALLOWANCE_US : 0;
+  const maxLifetimeMs = (MAX_WINDOW_US - allowanceUs) / 1000;
+  if (!(lifetimeMs > 0 && lifetimeMs <= maxLifetimeMs)) {
+    throw new RangeError(`lifetimeMs must be above 0 and at most ${maxLifetimeMs}, found ${lifetimeMs}`);
+  }
+  const payloadBytes = encodePayload({
+    sponsor,
+    delegation,
+    operation,
+    memo: typeof memo === "string" ? utf8ToBytes(memo) : memo,
+  });
+  const start = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
+  return {
+    window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
+    payloadBytes,
+  };
+}
+
+export function recordSigning(transaction: Transaction): Transaction {
+  unsubmittedTransactions.add(transaction);
+  return transaction;
+}
+
+/** Returns true once for a transaction that this process has signed, and never for one that was restored from bytes. */
+export function claimFirstSubmission(transaction: Transaction): boolean {
+  return unsubmittedTransactions.delete(transaction);
+}
+
+/** Signs a version 1 transaction, which is independent of all others. It needs no client. */
+export async function signUnordered(
+  signer: Signer,
+  chainId: Hash,
+  operation: Operation,
+  { nonce = drawRandomU64(), ...options }: AccountOptions & SigningOptions & { nonce?: bigint } = {},
+): Promise<Transaction> {
+  const { window, payloadBytes } = prepareTransaction(operation, options);
+  return recordSigning(await signPayload(signer, chainId, { nonce }, window, payloadBytes));
+}

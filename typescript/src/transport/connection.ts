@@ -1,0 +1,136 @@
+/** JSON-RPC on one WebSocket. */
+
+import { type JonquilError, NoResponseError, RpcError, toJonquilError, UnreachableError } from "../errors.js";
+import type { Socket } from "./socket.js";
+
+export interface Subscriber<T> {
+  onNotification(notification: T, byteCount: number): void;
+  onClose(error: JonquilError): void;
+}
+
+interface PendingCall {
+  onResult(result: unknown): void;
+  onError(error: JonquilError): void;
+  timer: ReturnType<typeof setTimeout>;
+}
+
+export class Connection {
+  readonly createdAt = performance.now();
+  closeError?: JonquilError;
+  /** Counts the `sendTransactions` calls, which the node admits in this order. */
+  nextSequence = 0;
+  readonly #socket: Socket;
+  readonly #calls = new Map<number, PendingCall>();
+  readonly #subscribers = new Map<unknown, Subscriber<unknown>>();
+  /** The requests that wait for the handshake. It is `undefined` afterwards. */
+  #unsentRequests?: string[] = [];
+  #nextId = 0;
+  #isDraining = false;
+
+  constructor(
+    socket: Socket,
+    readonly connectTimeoutMs: number,
+  ) {
+    this.#socket = socket;
+    socket.addEventListener("open", () => {
+      for (const request of this.#unsentRequests ?? []) socket.send(request);
+      this.#unsentRequests = undefined;
+    });
+    socket.addEventListener("message", ({ data }) => {
+      try {
+        this.#handleMessage(String(data));
+      } catch (error) {
+        this.close(toJonquilError(error));
+      }
+    });
+    socket.addEventListener("error", ({ message }) =>
+      this.#failConnection(message || "the WebSocket failed"),
+    );
+    socket.addEventListener("close", ({ code, reason }) =>
+      this.#failConnection(`the WebSocket closed with status ${code} ${JSON.stringify(reason)}`),
+    );
+  }
+
+  get isUsable(): boolean {
+    return !this.closeError && !this.#isDraining;
+  }
+
+  /** A timeout closes the connection. `onResult` runs before the next message is handled. */
+  callMethod<T>(
+    method: string,
+    params: object,
+    timeoutMs: number,
+    onResult?: (result: T) => void,
+  ): Promise<T> {
+    return new Promise((resolve, reject) => {
+      if (this.closeError) throw this.closeError;
+      const id = this.#nextId++;
+      const request = JSON.stringify({ jsonrpc: "2.0", id, method, params });
+      const delayMs = timeoutMs + (this.#unsentRequests ? this.connectTimeoutMs : 0);
+      this.#calls.set(id, {
+        onResult(result) {
+          onResult?.(result as T);
+          resolve(result as T);
+        },
+        onError: reject,
+        timer: setTimeout(() => this.#failConnection(`${method} timed out after ${delayMs} ms`), delayMs),
+      });
+      if (this.#unsentRequests) this.#unsentRequests.push(request);
+      else this.#socket.send(request);
+    });
+  }
+
+  /** Calls `subscribe${topic}`, and returns the function that unsubscribes. */
+  async openSubscription<T>(
+    topic: string,
+    params: object,
+    timeoutMs: number,
+    subscriber: Subscriber<T>,
+  ): Promise<() => void> {
+    const id = await this.callMethod(`subscribe${topic}`, params, timeoutMs, (result) =>
+      this.#subscribers.set(result, subscriber),
+    );
+    return () => {
+      // A failure needs no handling, because notifications without a subscriber are dropped.
+      if (this.#subscribers.delete(id))
+        this.callMethod(`unsubscribe${topic}`, [id], timeoutMs).catch(() => {});
+    };
+  }
+
+  /** Closes the connection once its calls are answered. */
+  closeWhenIdle(): void {
+    this.#isDraining = true;
+    if (this.#calls.size === 0)
+      this.#failConnection("the connection was replaced after a failure of its node");
+  }
+
+  close(error: JonquilError): void {
+    if (this.closeError) return;
+    this.closeError = error;
+    this.#socket.close();
+    this.#socket.terminate?.();
+    for (const call of this.#calls.values()) {
+      clearTimeout(call.timer);
+      call.onError(error);
+    }
+    for (const subscriber of this.#subscribers.values()) subscriber.onClose(error);
+    this.#calls.clear();
+    this.#subscribers.clear();
+  }
+
+  #failConnection(reason: string): void {
+    this.close(this.#unsentRequests ? new UnreachableError(reason) : new NoResponseError(reason));
+  }
+
+  #handleMessage(text: string): void {
+    const { id, result, error, params } = JSON.parse(text);
+    if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, text.length);
+    const call = this.#calls.get(id);
+    if (!call) return;
+    if (error) call.onError(new RpcError(error));
+    else call.onResult(result);
+    clearTimeout(call.timer);
+    this.#calls.delete(id);
+    if (this.#isDraining) this.closeWhenIdle();
+  }
+}

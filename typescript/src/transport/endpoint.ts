@@ -1,0 +1,99 @@
+/** One node: its connection, and whether it is suspended. */
+
+import { openSocket } from "#socket";
+import {
+  ClientClosedError,
+  isFatalError,
+  type JonquilError,
+  RpcError,
+  toJonquilError,
+  UnprovableBlockError,
+  UnreachableError,
+} from "../errors.js";
+import type { Settings } from "../options.js";
+import { Connection } from "./connection.js";
+
+export const BULK_TIMEOUT_FACTOR = 8;
+const MIN_SUSPENSION_MS = 1000;
+const MAX_SUSPENSION_MS = 64_000;
+/** Limits the rate of reconnections to a node that keeps failing. */
+const MIN_CONNECTION_AGE_MS = 1000;
+
+export class Endpoint {
+  readonly name: string;
+  /** When the next probe is due. It is `undefined` unless the endpoint is suspended. */
+  suspendedUntil?: number;
+  #suspensionMs = MIN_SUSPENSION_MS;
+  #connection?: Connection;
+  #isClosed = false;
+  readonly #url: URL;
+  readonly #settings: Settings;
+
+  constructor(address: string, settings: Settings) {
+    this.#url = parseEndpoint(address.trim());
+    this.name = this.#url.origin + this.#url.pathname;
+    this.#settings = settings;
+  }
+
+  /** Returns the current connection, or begins to open one. */
+  getConnection(): Connection {
+    if (this.#isClosed) throw new ClientClosedError();
+    if (this.#connection?.isUsable) return this.#connection;
+    try {
+      const socket = openSocket(this.#url, this.#url.protocol === "wss:" ? this.#settings : {});
+      this.#connection = new Connection(socket, this.#settings.connectTimeoutMs);
+      return this.#connection;
+    } catch (cause) {
+      throw new UnreachableError(String(cause), { cause });
+    }
+  }
+
+  /** The result is untrusted, whatever `T` declares. */
+  async callMethod<T>(method: string, params: object, timeoutFactor = 1): Promise<T> {
+    return this.getConnection().callMethod(method, params, this.#settings.requestTimeoutMs * timeoutFactor);
+  }
+
+  /** Attributes `cause` to this node, and suspends it unless a healthy node gives the same error. */
+  reportError(cause: unknown): JonquilError {
+    const error = toJonquilError(cause);
+    if (!error.endpoint && !isFatalError(error)) {
+      error.endpoint = this.name;
+      error.message += ` (${this.name})`;
+    }
+    const isFaulty =
+      error instanceof RpcError
+        ? ["ChainStalled", "NodeBehind", "InternalError"].includes(error.kind)
+        : !(error instanceof UnprovableBlockError);
+    if (isFaulty) this.beginSuspension();
+    return error;
+  }
+
+  /** Also replaces the connection, so that a load balancer can select another backend. */
+  beginSuspension(): void {
+    const now = performance.now();
+    if (this.#connection && now - this.#connection.createdAt > MIN_CONNECTION_AGE_MS)
+      this.#connection.closeWhenIdle();
+    if (now < (this.suspendedUntil ?? 0)) return;
+    this.suspendedUntil = now + this.#suspensionMs;
+    this.#suspensionMs = Math.min(2 * this.#suspensionMs, MAX_SUSPENSION_MS);
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#connection?.close(new ClientClosedError());
+  }
+}
+
+function parseEndpoint(address: string): URL {
+  const text = address.includes("://") ? address.replace(/^http/i, "ws") : `ws://${address}`;
+  if (!/^wss?:/i.test(text) || !URL.canParse(text)) {
+    throw new TypeError(
+      `expected host:port or an http, https, ws or wss URL, found ${JSON.stringify(address)}`,
+    );
+  }
+  const url = new URL(text);
+  if (url.username || url.password)
+    throw new TypeError(`the URL of ${url.host} has credentials; use the authorization option`);
+  url.searchParams.set("outcomes", "false");
+  return url;
+}

@@ -1,0 +1,82 @@
+/** Selects endpoints in order of preference, and fails over. */
+
+import { isFatalError, type JonquilError, NoResponseError, RpcError, UnreachableError } from "../errors.js";
+import type { Settings } from "../options.js";
+import { sleepFor } from "../utilities.js";
+import { Endpoint } from "./endpoint.js";
+
+/** The pause after every endpoint has failed once. */
+export const RETRY_DELAY_MS = 200;
+export const MAX_RETRY_DELAY_MS = 1000;
+const MAX_ROUND_COUNT = 3;
+
+export class EndpointPool {
+  readonly endpoints: Endpoint[];
+  readonly #probing = new Set<Endpoint>();
+  readonly #isCurrent: (endpoint: Endpoint) => Promise<boolean>;
+
+  /** `isCurrent` probes a suspended endpoint. */
+  constructor(settings: Settings, isCurrent: (endpoint: Endpoint) => Promise<boolean>) {
+    this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings));
+    this.#isCurrent = isCurrent;
+  }
+
+  /** Returns the best endpoint outside `tried`, and adds it there. A full `tried` is cleared first. */
+  selectEndpoint(tried: Set<Endpoint>): Endpoint {
+    if (this.isExhausted(tried)) tried.clear();
+    for (const endpoint of this.endpoints) {
+      if (performance.now() >= (endpoint.suspendedUntil ?? Infinity)) void this.#probeEndpoint(endpoint);
+    }
+    const selected = this.endpoints
+      .filter((endpoint) => !tried.has(endpoint))
+      .reduce((best, next) => ((next.suspendedUntil ?? 0) < (best.suspendedUntil ?? 0) ? next : best));
+    tried.add(selected);
+    return selected;
+  }
+
+  isExhausted(tried: Set<Endpoint>): boolean {
+    return tried.size === this.endpoints.length;
+  }
+
+  /** Returns the first result of `request`. After transient errors, it tries all endpoints again. */
+  async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>): Promise<T> {
+    for (let round = 1; ; round++) {
+      const errors: JonquilError[] = [];
+      for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
+        const endpoint = this.selectEndpoint(tried);
+        try {
+          return await request(endpoint);
+        } catch (error) {
+          if (isFatalError(error)) throw error;
+          errors.push(endpoint.reportError(error));
+        }
+      }
+      const delayMs = Math.min(...errors.map(getRetryDelay));
+      if (round === MAX_ROUND_COUNT || delayMs === Infinity) {
+        throw errors.find((error) => !(error instanceof UnreachableError)) ?? errors[0];
+      }
+      await sleepFor(delayMs);
+    }
+  }
+
+  /** Runs in the background, so that no request waits for a node that is still down. */
+  async #probeEndpoint(endpoint: Endpoint): Promise<void> {
+    if (this.#probing.has(endpoint)) return;
+    this.#probing.add(endpoint);
+    if (await this.#isCurrent(endpoint).catch(() => false)) endpoint.suspendedUntil = undefined;
+    else endpoint.beginSuspension();
+    this.#probing.delete(endpoint);
+  }
+
+  close(): void {
+    for (const endpoint of this.endpoints) endpoint.close();
+  }
+}
+
+/** Returns `Infinity` unless `error` is transient. */
+function getRetryDelay(error: JonquilError): number {
+  if (error instanceof RpcError && error.retry === "later") {
+    return Math.min(Math.max(error.retryAfterMs, RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
+  }
+  return error instanceof NoResponseError ? RETRY_DELAY_MS : Infinity;
+}

@@ -1,0 +1,35 @@
+/** Returns the local time in microseconds since the Unix epoch. */
+export function readClock(): number {
+  return Date.now() * 1000;
+}
+
+export function sleepFor(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+export function splitIntoChunks<T>(items: readonly T[], chunkLength: number): T[][] {
+  const length = Math.ceil(items.length / chunkLength);
+  return Array.from({ length }, (_, index) => items.slice(index * chunkLength, (index + 1) * chunkLength));
+}
+
+/** Returns the integers from `start` up to but excluding `end`. */
+export function listRange(start: number, end: number): number[] {
+  return Array.from({ length: end - start }, (_, offset) => start + offset);
+}
+
+/** Inserts an entry, and evicts the oldest one beyond `maxSize`. */
+export function setBounded<K, V>(map: Map<K, V>, key: K, value: V, maxSize: number): void {
+  map.set(key, value);
+  if (map.size > maxSize) map.delete(map.keys().next().value as K);
+}
+
+export function checkInteger(name: string, value: number, minValue: number): number {
+  if (Number.isSafeInteger(value) && value >= minValue) return value;
+  throw new RangeError(`${name} must be an integer of type number and at least ${minValue}, found ${value}`);
+}
+
+/** `otherOptions` is what remains of an options object after the known keys. */
+export function rejectUnknownOptions(otherOptions: object): void {
+  const [key] = Object.keys(otherOptions);
+  if (key) throw new TypeError(`unknown option ${JSON.stringify(key)}`);
+}

@@ -1,0 +1,200 @@
+/** Decides which headers are committed. Every other proof is checked against such a header. */
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { base64 } from "@scure/base";
+import {
+  assertVerified,
+  ConflictingCertificatesError,
+  isFatalError,
+  UnprovableBlockError,
+} from "../errors.js";
+import {
+  type BlockHeader,
+  type CertifiedHeader,
+  certifiedHeaderCoder,
+  toBlockHeader,
+} from "../formats/consensus.js";
+import { type ChangeProof, changeProofCoder } from "../formats/validators.js";
+import type { Endpoint } from "../transport/endpoint.js";
+import type { EndpointPool } from "../transport/pool.js";
+import { listRange, setBounded } from "../utilities.js";
+import {
+  blockProofCoder,
+  computeBlockLeaf,
+  MAX_PROVEN_HEIGHTS,
+  type ProvenLeaves,
+  verifyLeaves,
+} from "./block-proof.js";
+import type { Committee } from "./committee.js";
+
+/** A value that a proof ties to the block of `header`. */
+export interface Verified<T> {
+  header: BlockHeader;
+  value: T;
+}
+
+/** Any part of an untrusted answer that names a block. */
+export interface CertifiedAnswer {
+  height: number;
+  certifiedHeader: string;
+}
+
+const MAX_CACHED_HEADERS = 4096;
+const MAX_CACHED_BLOCK_PROOFS = 256;
+
+export class Verifier {
+  /** The highest verified height, below which no read of the latest state is accepted. */
+  highestHeight: number;
+  committee: Committee;
+  /** Up to this height a certificate proves nothing: its keys are retired, or it precedes the checkpoint. */
+  #retiredHeight: number;
+  readonly #endedEpochs: { committee: Committee; proof: ChangeProof }[] = [];
+  readonly #headers = new Map<number, BlockHeader>();
+  readonly #blockProofs = new Map<string, Promise<ProvenLeaves>>();
+  /** Lets concurrent answers of one endpoint share the verification of a certificate. */
+  readonly #verifications = new Map<string, Promise<BlockHeader>>();
+  readonly #pool: EndpointPool;
+
+  constructor(trusted: Committee, pool: EndpointPool) {
+    this.committee = trusted;
+    this.highestHeight = trusted.epoch > 0 ? trusted.firstHeight : 0;
+    this.#retiredHeight = trusted.firstHeight - 1;
+    this.#pool = pool;
+  }
+
+  /** Verifies the header of an answer of `source`, which must supply any change proofs that it needs. */
+  async verifyHeader(
+    { height, certifiedHeader }: CertifiedAnswer,
+    source: Endpoint,
+    minHeight = 0,
+  ): Promise<BlockHeader> {
+    const key = `${source.name} ${certifiedHeader}`;
+    let verification = this.#verifications.get(key);
+    if (!verification) {
+      const certified = certifiedHeaderCoder.decode(base64.decode(certifiedHeader));
+      verification = this.#verifyCertified(certified, source).finally(() => this.#verifications.delete(key));
+      this.#verifications.set(key, verification);
+    }
+    const header = await verification;
+    assertVerified(header.height === height, `expected height ${height}, found ${header.height}`);
+    assertVerified(
+      height >= minHeight,
+      `the answer is at height ${height}, below the minimum height ${minHeight}`,
+    );
+    return header;
+  }
+
+  /** Applies all change proofs that `source` has. */
+  async fetchChanges(source: Endpoint): Promise<void> {
+    for (;;) {
+      const fromEpoch = this.committee.epoch;
+      const page = await source.callMethod<{ epoch: number; proofs: string[] }>("getValidatorChanges", {
+        fromEpoch,
+      });
+      for (const encoded of page.proofs)
+        await this.#applyChange(changeProofCoder.decode(base64.decode(encoded)));
+      if (this.committee.epoch === fromEpoch || this.committee.epoch >= page.epoch) return;
+    }
+  }
+
+  async #applyChange(proof: ChangeProof): Promise<void> {
+    const { committee } = this;
+    if (proof.change.epoch < committee.epoch) return;
+    const next = await committee.verifyChange(proof);
+    if (this.committee !== committee) return;
+    this.committee = next;
+    this.#endedEpochs.push({ committee, proof });
+    if (!proof.change.parameters) {
+      const retired = this.#endedEpochs.findLast((epoch) => epoch.committee.isRetiredBy(next));
+      this.#retiredHeight = Math.max(this.#retiredHeight, retired?.proof.header.height ?? 0);
+    }
+    this.highestHeight = Math.max(this.highestHeight, proof.header.height);
+    this.#headers.clear();
+  }
+
+  async #verifyCertified(certified: CertifiedHeader, source: Endpoint): Promise<BlockHeader> {
+    const header = toBlockHeader(certified);
+    const { height } = header;
+    // A change proof that arrives during an iteration voids its result.
+    while (!hasSameDecision(header, this.#headers.get(height))) {
+      const { committee } = this;
+      const isValid =
+        height < this.#getMinAnchorHeight()
+          ? await this.#hasLeaf(header)
+          : await this.#hasQuorum(header, certified);
+      if (!isValid && this.committee === committee) await this.fetchChanges(source);
+      if (this.committee !== committee) continue;
+      assertVerified(
+        isValid,
+        `the block at height ${height} is not certified: the node is faulty, or of another chain than the genesis`,
+      );
+      if (!hasSameDecision(header, this.#headers.get(height) ?? header)) {
+        throw new ConflictingCertificatesError(`two different blocks are certified at height ${height}`);
+      }
+      setBounded(this.#headers, height, header, MAX_CACHED_HEADERS);
+    }
+    this.highestHeight = Math.max(this.highestHeight, height);
+    return header;
+  }
+
+  async #hasQuorum(header: BlockHeader, { certificate }: CertifiedHeader): Promise<boolean> {
+    if (certificate.vote.height !== header.height || !hasSameDecision(header, certificate.vote)) return false;
+    const epoch = this.#endedEpochs.find(({ proof }) => header.height <= proof.header.height);
+    if (!epoch) return this.committee.verifyCertificate(certificate);
+    if (header.height === epoch.proof.header.height)
+      return hasSameDecision(header, epoch.proof.certificate.vote);
+    return header.time <= epoch.proof.header.time && epoch.committee.verifyCertificate(certificate);
+  }
+
+  /**
+   * Returns the lowest height whose certificate suffices. A change proof fixes the last retired block, but retired keys
+   * signed that proof too, so it counts only until a later block is known.
+   */
+  #getMinAnchorHeight(): number {
+    return Math.min(this.highestHeight, this.#retiredHeight + 1);
+  }
+
+  /** Whether the block accumulator has `header`. One proof covers the adjacent heights, which streams and scans need next. */
+  async #hasLeaf(header: BlockHeader): Promise<boolean> {
+    const minHeight = this.#getMinAnchorHeight();
+    const pageStart = header.height - (header.height % MAX_PROVEN_HEIGHTS);
+    const key = `${this.committee.epoch} ${minHeight} ${pageStart}`;
+    const heights = listRange(pageStart, Math.min(pageStart + MAX_PROVEN_HEIGHTS, minHeight));
+    const request = this.#blockProofs.get(key) ?? this.#fetchBlockProof(heights, minHeight);
+    setBounded(this.#blockProofs, key, request, MAX_CACHED_BLOCK_PROOFS);
+    const { firstHeight, leaves } = await request.catch((cause) => {
+      this.#blockProofs.delete(key);
+      if (isFatalError(cause)) throw cause;
+      throw new UnprovableBlockError(`no endpoint proves the block at height ${header.height}: ${cause}`, {
+        cause,
+      });
+    });
+    const leaf = leaves.get(header.height);
+    if (!leaf) {
+      throw new UnprovableBlockError(
+        `height ${header.height} needs a block proof, but the accumulator starts at ${firstHeight}`,
+      );
+    }
+    return equalBytes(leaf, computeBlockLeaf(header));
+  }
+
+  #fetchBlockProof(heights: number[], minHeight: number): Promise<ProvenLeaves> {
+    return this.#pool.tryEndpoints(async (endpoint) => {
+      const result = await endpoint.callMethod<{ proof: string }>("getBlockProof", { heights, minHeight });
+      const proof = blockProofCoder.decode(base64.decode(result.proof));
+      assertVerified(
+        proof.anchor.header.height >= minHeight,
+        `the anchor of the block proof is below height ${minHeight}`,
+      );
+      await this.#verifyCertified(proof.anchor, endpoint);
+      const proven = verifyLeaves(proof);
+      const isComplete = heights.every((height) => height < proven.firstHeight || proven.leaves.has(height));
+      assertVerified(isComplete, "the block proof omits a requested height");
+      return proven;
+    });
+  }
+}
+
+function hasSameDecision(header: BlockHeader, other?: Pick<BlockHeader, "blockId" | "resultHash">): boolean {
+  return header.blockId === other?.blockId && header.resultHash === other.resultHash;
+}

@@ -1,0 +1,257 @@
+/** Reads, streams and validator set changes, with nodes that lie or lag. */
+
+import { beforeEach, describe, expect, test } from "vitest";
+import {
+  ClientClosedError,
+  ConflictingCertificatesError,
+  encodeAddress,
+  SigningKey,
+  UnprovableBlockError,
+  VerificationError,
+} from "../../dist/index.js";
+import { advanceClock, freezeClock } from "../support/clock.js";
+import { collectUpdates, waitUntil } from "../support/helpers.js";
+import { generateValidator, MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+
+const { address } = await SigningKey.deriveTestAccount(1);
+
+let chain;
+beforeEach(() => {
+  freezeClock();
+  chain = new MockChain();
+});
+
+describe("a read", () => {
+  test("is never below a height that the client has verified", async () => {
+    const lagging = await startNode(chain.createFork());
+    chain.commitBlock();
+    const node = await startNode(chain, { getAccount: () => lagging.getAccount() });
+    const client = createClient([node]);
+    await client.getBlock();
+    await expect(client.getBalance(address)).rejects.toThrow("below the minimum height 3");
+
+    const restarted = createClient([lagging, await startNode(chain)]);
+    restarted.raiseHighestHeight(client.highestHeight);
+    expect((await restarted.getBalance(address)).header.height).toBe(3);
+  });
+
+  test("of a new client passes any number of outdated nodes, and succeeds in a stall", async () => {
+    const outdated = await Promise.all([1, 2, 3, 4, 5].map(() => startNode(chain.createFork())));
+    advanceClock(60_000);
+    chain.commitBlock();
+    expect(
+      (await createClient([...outdated, await startNode(chain)]).getBalance(address)).header.height,
+    ).toBe(3);
+    const stalled = createClient(outdated);
+    expect(stalled.isOutdated((await stalled.getBalance(address)).header)).toBe(true);
+  });
+
+  test.each([
+    ["null", () => null],
+    ["a false height", () => ({ ...chain.proveState(), height: 1000 })],
+    ["text that is not JSON", (_, { socket }) => socket.send("<html>")],
+    ["an unknown error", () => Promise.reject(buildRpcError("FutureError", "otherNode"))],
+  ])("fails over after %s", async (_, getAccount) => {
+    const faulty = await startNode(chain, { getAccount });
+    await expect(createClient([faulty]).getBalance(address)).rejects.toThrow(faulty.endpoint);
+    const client = createClient([faulty, await startNode(chain)]);
+    expect((await client.getBalance(address)).value.free).toBe(0n);
+    expect(client.highestHeight).toBe(2);
+  });
+
+  test("times out", async () => {
+    const silent = await startNode(chain, { getAccount: () => new Promise(() => {}) });
+    await expect(
+      createClient([silent], { requestTimeoutMs: 20, connectTimeoutMs: 20 }).getBalance(address),
+    ).rejects.toThrow("timed out");
+  });
+
+  test("returns to the preferred node once that has recovered", async () => {
+    const preferred = await startNode(chain, { getAccount: () => null });
+    const client = createClient([preferred, await startNode(chain)]);
+    await client.getBalance(address);
+    preferred.overrides = {};
+    await waitUntil(async () => (await client.getBalance(address)) && preferred.countCalls("getAccount") > 1);
+    expect(preferred.calls.slice(0, 2).map(({ method }) => method)).toEqual(["getAccount", "getBlock"]);
+  });
+
+  test("reports a fork", async () => {
+    const fork = chain.createFork();
+    fork.commitBlock([{ id: chain.chainId }]);
+    chain.commitBlock();
+    const client = createClient([
+      await startNode(chain, { getAccount: () => fork.proveState() }),
+      await startNode(chain),
+    ]);
+    await client.getBlock();
+    await expect(client.getBalance(address)).rejects.toThrow(ConflictingCertificatesError);
+  });
+});
+
+describe("a change of the validator set", () => {
+  test("is followed over several pages, by concurrent reads", async () => {
+    for (let index = 0; index < 5; index++) chain.commitChange(1);
+    const client = createClient([await startNode(chain)]);
+    const headers = await Promise.all(chain.blocks.toReversed().map(({ height }) => client.getBlock(height)));
+    expect(headers.map(({ blockId }) => blockId).reverse()).toEqual(
+      chain.blocks.map(({ blockId }) => blockId.toString("hex")),
+    );
+    expect(await client.getValidators()).toMatchObject({
+      epoch: 5,
+      validators: chain.validators.map(({ name }) => ({ name })),
+    });
+  });
+
+  test("is rejected if its proof is altered at any byte", async () => {
+    chain.commitChange(1);
+    const proof = Buffer.from(chain.changeProofs[0], "base64");
+    const client = createClient([await startNode(chain)]);
+    for (let offset = 0; offset < proof.length; offset++) {
+      chain.changeProofs[0] = Buffer.from(proof.with(offset, proof[offset] ^ 1)).toString("base64");
+      await expect(client.getBlock()).rejects.toThrow(VerificationError);
+    }
+    expect(client.highestHeight).toBe(0);
+  });
+
+  test.each([
+    ["a later height", 1, 4],
+    ["another last block", 1, 3],
+    ["a block of their own epoch once they are retired", 4, 2],
+  ])("keeps the old keys from certifying %s", async (_, replacedCount, forgedCount) => {
+    const forged = chain.createFork();
+    for (let index = 0; index < forgedCount; index++) forged.commitBlock([{ id: chain.chainId }]);
+    chain.commitBlock();
+    chain.commitBlock();
+    chain.commitChange(replacedCount);
+    const node = await startNode(chain);
+    const client = createClient([node]);
+    chain.commitBlock();
+    await client.getBlock();
+    node.overrides = { getBlock: () => forged.tip.answer };
+    await expect(client.getBlock(forged.tip.height)).rejects.toThrow("is not certified");
+    node.overrides = {};
+    expect((await client.getBlock(forged.tip.height)).transactionCount).toBe(0);
+  });
+
+  test("makes a retired block unreadable without a block proof from a current certificate", async () => {
+    const forged = chain.createFork();
+    chain.commitChange(4);
+    for (let index = 0; index < 3; index++) forged.commitBlock();
+    const client = createClient([
+      await startNode(chain, { getBlockProof: ({ heights }) => ({ proof: forged.proveBlocks(heights) }) }),
+    ]);
+    await client.getBlock();
+    await expect(client.getBlock(1)).rejects.toThrow(UnprovableBlockError);
+  });
+
+  test("is known from a checkpoint, which rejects the old keys and proves earlier blocks", async () => {
+    const forged = chain.createFork();
+    for (let index = 0; index < 5; index++) forged.commitBlock();
+    chain.commitChange(4);
+    const validators = chain.validators.map(({ name, publicKey }) => ({
+      name,
+      public_key: encodeAddress(publicKey),
+      region: "local",
+    }));
+    const checkpoint = {
+      chain_id: chain.chainId,
+      epoch: 1,
+      epoch_id: chain.epochId.toString("hex"),
+      first_height: 4,
+      validators,
+    };
+    await expect(createClient([await startNode(forged)], { checkpoint }).getBlock()).rejects.toThrow(
+      VerificationError,
+    );
+    expect((await createClient([await startNode(chain)], { checkpoint }).getBlock(1)).height).toBe(1);
+  });
+
+  const governanceKeys = [0, 1, 2, 3].map(generateValidator);
+  const assignKey = (index) => ({
+    approvers: governanceKeys,
+    assignments: [[chain.validators[index], generateValidator()]],
+  });
+  test.each([
+    ["the governance keys", true, () => ({ approvers: governanceKeys })],
+    ["a validator for its own new governance key", true, () => assignKey(2)],
+    ["only the other validators for that key", false, () => assignKey(3)],
+    ["the voting keys", false, () => ({ approvers: chain.validators })],
+    ["nobody, in version 1", false, () => ({})],
+  ])("with the approval of %s is accepted: %s", async (_, isValid, buildOptions) => {
+    chain = new MockChain(4, governanceKeys);
+    chain.commitChange(1, buildOptions());
+    const reading = createClient([await startNode(chain)]).getValidators();
+    if (isValid) expect((await reading).epoch).toBe(1);
+    else await expect(reading).rejects.toThrow("lacks the approvals");
+  });
+});
+
+describe("a stream", () => {
+  /** `selectBlocks` gets the blocks from the requested height on. */
+  const startStreamNode = (selectBlocks = (blocks) => blocks) =>
+    startNode(chain, {
+      subscribeBlocks({ fromHeight }, { sendNotification }) {
+        for (const block of selectBlocks(chain.blocks.slice(fromHeight - 1)))
+          sendNotification(block.error ? block : { block: block.answer });
+      },
+    });
+  const expectAllHeights = async (stream) => {
+    const updates = await collectUpdates(stream, chain.tip.height);
+    expect(updates.map(({ header }) => header.blockId)).toEqual(
+      chain.blocks.map(({ blockId }) => blockId.toString("hex")),
+    );
+  };
+
+  test.each([
+    ["skips a height", (blocks) => [blocks[0], blocks[2]]],
+    ["repeats a height", (blocks) => [blocks[0], blocks[0]]],
+    ["sends another chain", () => new MockChain().blocks],
+    ["lacks a height", (blocks) => [blocks[0], { error: buildRpcError("HistoryPruned", "otherNode") }]],
+  ])("leaves a node that %s", async (_, selectBlocks) => {
+    chain.commitBlock();
+    await expectAllHeights(
+      createClient([await startStreamNode(selectBlocks), await startStreamNode()]).subscribeBlocks({
+        fromHeight: 1,
+      }),
+    );
+  });
+
+  test("leaves a silent node", async () => {
+    const client = createClient([await startStreamNode(() => []), await startStreamNode()], {
+      requestTimeoutMs: 500,
+    });
+    await expectAllHeights(client.subscribeBlocks({ fromHeight: 1 }));
+  });
+
+  test("throws if every node lacks the height", async () => {
+    const pruned = await startStreamNode(() => [{ error: buildRpcError("HistoryPruned", "otherNode") }]);
+    await expect(expectAllHeights(createClient([pruned]).subscribeBlocks({ fromHeight: 1 }))).rejects.toThrow(
+      "HistoryPruned",
+    );
+  });
+
+  test("unsubscribes while its consumer lags, and resumes without a gap", async () => {
+    for (let index = 0; index < 300; index++) chain.commitBlock();
+    const node = await startStreamNode();
+    const stream = await createClient([node]).subscribeBlocks({ fromHeight: 1 });
+    await stream.next();
+    await waitUntil(() => node.countCalls("unsubscribeBlocks") === 1);
+    const updates = await collectUpdates(stream, chain.tip.height);
+    expect(updates.map(({ header }) => header.height)).toEqual(
+      chain.blocks.slice(1).map(({ height }) => height),
+    );
+  });
+
+  test("ends at its signal, and throws when the client closes", async () => {
+    const node = await startStreamNode();
+    const [client, controller] = [createClient([node]), new AbortController()];
+    const aborted = (await client.subscribeBlocks({ signal: controller.signal })).next();
+    const closed = (await client.subscribeBlocks()).next();
+    await waitUntil(() => node.countCalls("subscribeBlocks") === 2);
+    controller.abort();
+    expect((await aborted).done).toBe(true);
+    client.close();
+    await expect(closed).rejects.toThrow(ClientClosedError);
+  });
+});

@@ -1,0 +1,403 @@
+/** Outcomes and sessions, with nodes that lie, refuse or drop. */
+
+import { beforeEach, describe, expect, test, vi } from "vitest";
+import { ClientClosedError, SigningKey, signUnordered, Transaction } from "../../dist/index.js";
+import { advanceClock, freezeClock } from "../support/clock.js";
+import { buildTransfer, waitUntil } from "../support/helpers.js";
+import { MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+
+const key = await SigningKey.deriveTestAccount(1);
+const transfer = buildTransfer(key);
+const place = { op: "place", market: 0, orderId: 1n, side: "buy", price: 1n, quantity: 1n };
+const cancel = { op: "cancel", market: 0, orderId: 1n };
+const PENDING = { result: { status: "pending" } };
+const INVALID = { error: buildRpcError("InvalidTransaction", "never") };
+const RATE_LIMITED = { error: buildRpcError("RateLimited", "later", 1) };
+
+let chain;
+beforeEach(() => {
+  freezeClock();
+  chain = new MockChain();
+});
+
+const signTransfer = () => signUnordered(key, chain.chainId, transfer);
+const listStatuses = async (outcomes) => (await Promise.all(outcomes)).map(({ status }) => status);
+const listExecutedOperations = () =>
+  chain.listTransactions().map(({ payload }) => payload?.operation.op ?? "skip");
+
+function endWindows() {
+  advanceClock(30_000);
+  chain.commitBlock();
+}
+
+async function startInterceptingNode(interceptTransaction, overrides) {
+  return Object.assign(await startNode(chain, overrides), { interceptTransaction });
+}
+
+describe("a false confirmation", () => {
+  const proveOnChain = (otherChain, transaction) => {
+    otherChain.commitBlock([transaction]);
+    return otherChain.proveTransaction(transaction.id);
+  };
+  const forgeries = {
+    "of another chain": (transaction) => proveOnChain(new MockChain(), transaction),
+    "without a certificate": (transaction) => ({
+      ...proveOnChain(chain.createFork(), transaction),
+      certifiedHeader: undefined,
+    }),
+    "with the header of another block": (transaction) => ({
+      ...proveOnChain(chain.createFork(), transaction),
+      ...chain.commitBlock([{ id: chain.chainId }]).answer,
+    }),
+    "that is malformed": () => 7,
+  };
+
+  describe.each(["response", "notification"])("in a %s", (channel) => {
+    test.each(Object.keys(forgeries))("%s is ignored", async (name) => {
+      const transaction = await signTransfer();
+      const confirmation = forgeries[name](transaction);
+      const sendTransactions = (_, { sendNotification }) => {
+        if (channel === "response") return [{ result: { status: "confirmed", confirmation } }];
+        sendNotification(confirmation, "confirmations");
+        return [PENDING];
+      };
+      const client = createClient([await startNode(chain, { sendTransactions }), await startNode(chain)]);
+      const { header } = await client.submitTransaction(transaction);
+      expect(chain.blocks[header.height - 1].transactions).toEqual([transaction]);
+      expect(header.blockId).toBe(chain.blocks[header.height - 1].blockId.toString("hex"));
+    });
+  });
+
+  test("outside the window gives unknown", async () => {
+    const transaction = await signTransfer();
+    chain.commitBlock([transaction], { time: transaction.expiresAt });
+    expect((await createClient([await startNode(chain)]).submitTransaction(transaction)).status).toBe(
+      "unknown",
+    );
+  });
+});
+
+describe("failover", () => {
+  test.each([
+    ["claims a confirmation without a proof", { result: { status: "confirmed" } }],
+    ["claims an expiry", { result: { status: "expired" } }],
+    ["drops the transaction", PENDING],
+    ["refuses it falsely", INVALID],
+    ["always limits the rate", RATE_LIMITED],
+    ["is stalled", { error: buildRpcError("ChainStalled") }],
+    ["answers with an unknown error", { error: buildRpcError("FutureError", "futureHint") }],
+  ])("passes a node that %s, with one signature", async (_, item) => {
+    const signer = { address: key.address, signBytes: vi.fn((bytes) => key.signBytes(bytes)) };
+    const client = createClient([await startInterceptingNode(() => item), await startNode(chain)], {
+      resendTimeoutMs: 50,
+    });
+    expect((await client.openSession(signer).submitOperation(transfer)).status).toBe("confirmed");
+    expect(listExecutedOperations()).toEqual(["transfer"]);
+    expect(signer.signBytes).toHaveBeenCalledOnce();
+  });
+
+  test("leaves a node that never answers", async () => {
+    const silent = await startNode(chain, { subscribeConfirmations: () => new Promise(() => {}) });
+    const client = createClient([silent, await startNode(chain)], { resendTimeoutMs: 50 });
+    expect((await client.submitTransaction(await signTransfer())).status).toBe("confirmed");
+  });
+});
+
+describe("refused", () => {
+  test.each([INVALID, { error: buildRpcError("ChainStalled") }])(
+    "names $error.data.name, and a resubmission executes",
+    async (item) => {
+      const node = await startInterceptingNode(() => item);
+      const client = createClient([node]);
+      const outcome = await client.openSession(key).submitOperation(transfer);
+      expect(outcome).toMatchObject({ status: "refused", error: { kind: item.error.data.name } });
+      node.interceptTransaction = () => undefined;
+      expect((await client.submitTransaction(outcome.transaction)).status).toBe("confirmed");
+    },
+  );
+
+  test.each(["a lost response", "an unknown error kind", "a restart"])(
+    "is not reported after %s",
+    async (cause) => {
+      const sendTransactions = (_, { socket }) => {
+        if (cause === "a lost response") socket.terminate();
+        return [cause === "a restart" ? INVALID : { error: buildRpcError("FutureError", "never") }];
+      };
+      const nodes = [
+        await startNode(chain, { sendTransactions }),
+        await startInterceptingNode(() => INVALID),
+      ];
+      const signed = await signTransfer();
+      const transaction = cause === "a restart" ? Transaction.fromBytes(signed.toBytes()) : signed;
+      // The search for an expiry begins with this check.
+      const verifySignature = vi.spyOn(transaction, "verifySignature");
+      const outcome = createClient(nodes).submitTransaction(transaction);
+      await Promise.race([outcome, waitUntil(() => verifySignature.mock.calls.length > 0)]);
+      endWindows();
+      expect((await outcome).status).toBe("expired");
+    },
+  );
+});
+
+describe("expired", () => {
+  test("needs a block after the window, whatever the local clock says", async () => {
+    const client = createClient([await startNode(chain)], { expiryTimeoutMs: 1 });
+    const transaction = await signTransfer();
+    advanceClock(30_000);
+    expect((await client.submitTransaction(transaction)).status).toBe("unknown");
+    chain.commitBlock();
+    expect((await client.submitTransaction(transaction)).status).toBe("expired");
+  });
+
+  const alterIds = (alterList) => ({
+    getBlock(params) {
+      const block = this.getBlock(params);
+      return { ...block, transactionIds: alterList(block.transactionIds) };
+    },
+  });
+  test.each([
+    ["omits the ID", alterIds(() => [])],
+    ["changes the case of the ID", alterIds((ids) => ids.map((id) => id.toUpperCase()))],
+    ["splits the ID", alterIds((ids) => ids.flatMap((id) => [id.slice(0, 2), id.slice(2)]))],
+    ["answers with another block", { getBlock: () => ({ ...chain.tip.answer, transactionIds: [] }) }],
+    [
+      "starts the window late",
+      { getHeightAtTime: () => ({ block: chain.blocks.at(-2).answer, nextBlock: chain.tip.answer }) },
+    ],
+    [
+      "leaves a gap at the start of the window",
+      { getHeightAtTime: () => ({ block: chain.blocks[0].answer, nextBlock: chain.tip.answer }) },
+    ],
+    ["denies the transaction", { getTransaction: () => ({ status: "expired" }) }],
+  ])("is not reported for an executed transaction if a node %s", async (_, overrides) => {
+    const transaction = await signTransfer();
+    for (let index = 0; index < 40; index++) chain.commitBlock(index === 20 ? [transaction] : []);
+    endWindows();
+    const client = createClient([await startNode(chain, overrides), await startNode(chain)]);
+    expect(await client.resolveTransaction(transaction)).toMatchObject({
+      status: "confirmed",
+      header: { height: 23 },
+    });
+  });
+
+  test("is not reported if a block of the window is pruned", async () => {
+    const [absent, executed] = [await signTransfer(), await signTransfer()];
+    chain.commitBlock([executed]);
+    endWindows();
+    const node = await startNode(chain, {
+      getBlock(params) {
+        if (params.height === 2) throw buildRpcError("HistoryPruned", "otherNode");
+        return this.getBlock(params);
+      },
+    });
+    const client = createClient([node], { expiryTimeoutMs: 1 });
+    expect(await client.resolveTransaction(absent)).toMatchObject({
+      status: "unknown",
+      error: { kind: "HistoryPruned" },
+    });
+    expect((await client.resolveTransaction(executed)).status).toBe("confirmed");
+  });
+
+  test("is not reported for damaged bytes", async () => {
+    const bytes = (await signTransfer()).toBytes();
+    bytes[70] ^= 1;
+    endWindows();
+    const outcome = await createClient([await startNode(chain)]).submitTransaction(
+      Transaction.fromBytes(bytes),
+    );
+    expect(outcome).toMatchObject({ status: "unknown", error: { name: "VerificationError" } });
+  });
+
+  test("is not reported if retired keys certify the window without the transaction", async () => {
+    const transaction = await signTransfer();
+    const forged = chain.createFork();
+    forged.commitBlock();
+    chain.commitBlock([transaction]);
+    endWindows();
+    chain.commitChange(4);
+    const faulty = await startNode(chain, {
+      getBlock(params) {
+        return params.height === 3 ? { ...forged.tip.answer, transactionIds: [] } : this.getBlock(params);
+      },
+    });
+    expect(
+      (await createClient([faulty, await startNode(chain)]).resolveTransaction(transaction)).status,
+    ).toBe("confirmed");
+  });
+});
+
+describe("a session", () => {
+  test("executes in signing order through rate limits and lost connections", async () => {
+    let transactionCount = 0;
+    const node = await startInterceptingNode(
+      () => (++transactionCount % 70 === 0 ? RATE_LIMITED : undefined),
+      {
+        sendTransactions(params, context) {
+          if (this.countCalls("sendTransactions") === 1) context.socket.terminate();
+          return this.sendTransactions(params, context);
+        },
+      },
+    );
+    const client = createClient([node]);
+    const session = client.openSession(key);
+    const transactions = await Promise.all(
+      Array.from({ length: 200 }, () => session.signOperation(transfer)),
+    );
+    const statuses = await listStatuses(
+      transactions.toReversed().map((transaction) => client.submitTransaction(transaction)),
+    );
+    expect(new Set(statuses)).toEqual(new Set(["confirmed"]));
+    expect(chain.listTransactions()).toEqual(transactions);
+  });
+
+  test("skips a refused transaction, and the skip names the retained predecessor", async () => {
+    const client = createClient([
+      await startInterceptingNode(({ payload }) => (payload?.operation.op === "burn" ? INVALID : undefined), {
+        // The first transaction stays unconfirmed until the skip has arrived.
+        sendTransactions(params, context) {
+          const results = this.sendTransactions(params, { sendNotification() {} });
+          if (listExecutedOperations().includes("skip")) {
+            for (const { id } of chain.listTransactions())
+              context.sendNotification(chain.proveTransaction(id), "confirmations");
+          }
+          return results.map((item) => (item.error ? item : PENDING));
+        },
+      }),
+    ]);
+    const session = client.openSession(key);
+    const transactions = await Promise.all(
+      [place, { op: "burn", asset: 0, amount: 1n }, transfer].map((operation) =>
+        session.signOperation(operation),
+      ),
+    );
+    expect(
+      await listStatuses(transactions.map((transaction) => client.submitTransaction(transaction))),
+    ).toEqual(["confirmed", "refused", "confirmed"]);
+    expect(listExecutedOperations()).toEqual(["place", "skip", "transfer"]);
+    expect(chain.listTransactions()[1]).toMatchObject({
+      validFrom: transactions[1].validFrom,
+      after: transactions[0].validFrom,
+    });
+  });
+
+  test("lets a cancel pass an order that no node accepts, and proves its expiry before its window ends", async () => {
+    const node = await startInterceptingNode(({ payload }) =>
+      payload?.operation.op === "place" ? RATE_LIMITED : undefined,
+    );
+    const client = createClient([node]);
+    const session = client.openSession(key);
+    const transactions = [await session.signOperation(place), await session.signOperation(cancel)];
+    expect(
+      await listStatuses(transactions.map((transaction) => client.submitTransaction(transaction))),
+    ).toEqual(["expired", "confirmed"]);
+    expect(listExecutedOperations()).toEqual(["skip", "cancel"]);
+  });
+
+  test("does not expire an abandoned order that has executed", async () => {
+    const node = await startNode(chain, {
+      sendTransactions(params, { sendNotification }) {
+        const results = this.sendTransactions(params, {
+          sendNotification: (batch, id) =>
+            batch.transactions[0].id !== transactions[0].id && sendNotification(batch, id),
+        });
+        return params.transactions[0] === transactions[0].toBase64()
+          ? results.map(() => RATE_LIMITED)
+          : results;
+      },
+    });
+    node.interceptTransaction = () =>
+      Transaction.fromBase64(node.calls.at(-1).params.transactions[0]).isSkip ? undefined : RATE_LIMITED;
+    const client = createClient([node]);
+    const session = client.openSession(key);
+    const transactions = [await session.signOperation(place), await session.signOperation(cancel)];
+    chain.commitBlock([transactions[0]]);
+    expect(
+      await listStatuses(transactions.map((transaction) => client.submitTransaction(transaction))),
+    ).toEqual(["confirmed", "confirmed"]);
+    expect(listExecutedOperations()).toEqual(["place", "cancel"]);
+  });
+
+  test("resends a refused cancel while an earlier order can execute", async () => {
+    const node = await startNode(chain, {
+      sendTransactions(params, context) {
+        return this.countCalls("sendTransactions") < 5
+          ? [PENDING, INVALID]
+          : this.sendTransactions(params, context);
+      },
+    });
+    const client = createClient([node]);
+    const session = client.openSession(key);
+    const transactions = [await session.signOperation(place), await session.signOperation(cancel)];
+    const statuses = await listStatuses(
+      transactions.map((transaction) => client.submitTransaction(transaction)),
+    );
+    expect(statuses[1]).toBe("confirmed");
+  });
+
+  test.each([transfer, cancel])(
+    "lets a $op pass a transaction that is never submitted",
+    async (operation) => {
+      const session = createClient([await startNode(chain)]).openSession(key);
+      await session.signOperation(place);
+      expect((await session.submitOperation(operation)).status).toBe("confirmed");
+      expect(listExecutedOperations()).toEqual(["skip", operation.op]);
+    },
+  );
+
+  test("continues after a failure of its signer", async () => {
+    const signBytes = vi.fn((bytes) => key.signBytes(bytes)).mockRejectedValueOnce(new Error("declined"));
+    const session = createClient([await startNode(chain)]).openSession({ address: key.address, signBytes });
+    const [declined, paid] = [session.submitOperation(place), session.submitOperation(transfer)];
+    await expect(declined).rejects.toThrow("declined");
+    expect((await paid).status).toBe("confirmed");
+  });
+
+  test("follows a backward step of the clock, and refuses a window before a post-dated one", async () => {
+    const session = createClient([await startNode(chain)]).openSession(key);
+    advanceClock(90_000);
+    const ahead = await session.signOperation(place);
+    advanceClock(-90_000);
+    const prompt = await session.signOperation(cancel);
+    expect(prompt.validFrom).toBeLessThan(Date.now() * 1000);
+    expect(prompt.sessionId).not.toBe(ahead.sessionId);
+    await session.signOperation(transfer, { validFrom: ahead.validFrom });
+    await expect(session.signOperation(cancel)).rejects.toThrow("use another session");
+  });
+
+  test("resumes from stored bytes in another client", async () => {
+    const node = await startNode(chain);
+    const session = createClient([node]).openSession(key);
+    const transactions = [await session.signOperation(place), await session.signOperation(transfer)];
+    chain.commitBlock([transactions[0]]);
+    const client = createClient([node]);
+    const outcomes = transactions.map((transaction) =>
+      client.submitTransaction(Transaction.fromBase64(transaction.toBase64())),
+    );
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+    expect(chain.listTransactions()).toEqual(transactions);
+  });
+});
+
+test("an unknown reason or receipt format is still confirmed", async () => {
+  const transactions = [await signTransfer(), await signTransfer()];
+  chain.commitBlock([transactions[0]], { receipt: Buffer.from([1, 200, 0, 0]) });
+  chain.commitBlock([transactions[1]], { receipt: Buffer.from([99]) });
+  const client = createClient([await startNode(chain)]);
+  const [failed, undecodable] = await Promise.all(
+    transactions.map((transaction) => client.submitTransaction(transaction)),
+  );
+  expect([failed.failureReason, undecodable.status]).toEqual(["reason_200", "confirmed"]);
+  expect(() => undecodable.failureReason).toThrow();
+});
+
+test("closing the client makes pending and later outcomes unknown", async () => {
+  const node = await startInterceptingNode(() => PENDING);
+  const client = createClient([node]);
+  const outcome = client.submitTransaction(await signTransfer());
+  await waitUntil(() => node.countCalls("sendTransactions") > 0);
+  client.close();
+  const expected = { status: "unknown", error: expect.any(ClientClosedError) };
+  expect(await outcome).toMatchObject(expected);
+  expect(await client.submitTransaction(await signTransfer())).toMatchObject(expected);
+});
