@@ -12,12 +12,12 @@ export {
 } from "./errors.js";
 export { type Address, decodeAddress, encodeAddress, type Hash } from "./formats/borsh.js";
 export type { BlockHeader } from "./formats/consensus.js";
-export type { Validator } from "./formats/validators.js";
 export type { Charges, FeeIncome, LevelChange, OrderEnd, PriceLevel, Trade } from "./formats/events.js";
 export { type Signer, SigningKey } from "./formats/keys.js";
 export type { Delegation, Operation, OrderOperation, Payload, Side, TimeInForce } from "./formats/payload.js";
 export type { FailureReason, Fill, Receipt } from "./formats/receipt.js";
 export { Transaction } from "./formats/transaction.js";
+export type { Validator } from "./formats/validators.js";
 export type { HistoryOptions } from "./history.js";
 export type { ClientOptions } from "./options.js";
 export type { Asset, ChainParameters, Market } from "./parameters.js";

@@ -7,7 +7,9 @@ import { SigningKey } from "../../dist/index.js";
 import { buildTransfer, collectItems, collectUpdates } from "../support/helpers.js";
 import { Localnet, settleTransaction } from "../support/localnet.js";
 
-const [bank, maker, taker, quoter] = await Promise.all([1, 2, 3, 4].map((index) => SigningKey.deriveTestAccount(index)));
+const [bank, maker, taker, quoter] = await Promise.all(
+  [1, 2, 3, 4].map((index) => SigningKey.deriveTestAccount(index)),
+);
 const [user, tradeKey] = await Promise.all([1, 2].map((index) => SigningKey.deriveTestAccount(index, 99n)));
 const OPTIONS = { requestTimeoutMs: 20_000 };
 
@@ -15,10 +17,20 @@ let localnet, client, units, asset, market;
 
 beforeAll(async () => {
   localnet = await Localnet.startCluster("--fee", 1, "--followers", 1);
-  client = localnet.createClient({ ...OPTIONS, endpoints: [...localnet.followerEndpoints, ...localnet.endpoints] });
+  client = localnet.createClient({
+    ...OPTIONS,
+    endpoints: [...localnet.followerEndpoints, ...localnet.endpoints],
+  });
   await localnet.commitChange(
     ...["parameters", "--asset", `id=0,symbol=USDC,decimals=6,issuer=${bank.address}`],
-    ...["--asset", `symbol=BTC,decimals=8,issuer=${bank.address}`, "--block-interval", "100ms", "--max-account-orders", "5000"],
+    ...[
+      "--asset",
+      `symbol=BTC,decimals=8,issuer=${bank.address}`,
+      "--block-interval",
+      "100ms",
+      "--max-account-orders",
+      "5000",
+    ],
     ...["--market", "asset=BTC,tick=0.10 USDC,lot=0.00001 BTC,maker_fee_ppm=-100,taker_fee_ppm=500"],
   );
   client.raiseHighestHeight((await localnet.createClient(OPTIONS).getValidators()).firstHeight);
@@ -30,21 +42,37 @@ afterAll(() => localnet?.stopCluster());
 /** Executes `operations` in one session, and returns the last confirmation. */
 async function executeOperations(key, operations, options) {
   const session = client.openSession(key, options);
-  const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation, { lifetimeMs: 115_000 })));
-  const outcomes = await Promise.all(transactions.map((transaction) => settleTransaction(client, transaction)));
-  expect(outcomes.map(({ status, failureReason }) => failureReason ?? status)).toEqual(operations.map(() => "confirmed"));
+  const transactions = await Promise.all(
+    operations.map((operation) => session.signOperation(operation, { lifetimeMs: 115_000 })),
+  );
+  const outcomes = await Promise.all(
+    transactions.map((transaction) => settleTransaction(client, transaction)),
+  );
+  expect(outcomes.map(({ status, failureReason }) => failureReason ?? status)).toEqual(
+    operations.map(() => "confirmed"),
+  );
   return outcomes.at(-1);
 }
 
 const buildMint = (key, text) => ({ op: "mint", to: key.address, ...units.parseAmount(text) });
-const buildPlace = (orderId, side, price, quantity) => ({ op: "place", market, orderId, side, price: units.parsePrice(market, price), quantity: units.parseQuantity(market, quantity) });
-const listValues = async (stream, height) => (await collectUpdates(stream, height)).flatMap(({ value }) => value);
+const buildPlace = (orderId, side, price, quantity) => ({
+  op: "place",
+  market,
+  orderId,
+  side,
+  price: units.parsePrice(market, price),
+  quantity: units.parseQuantity(market, quantity),
+});
+const listValues = async (stream, height) =>
+  (await collectUpdates(stream, height)).flatMap(({ value }) => value);
 
 test("the parameters equal those of the command line", async () => {
   const { stdout } = await localnet.runCommand("query", "parameters", "--json");
   const { value } = await client.getParameters();
   const expected = JSON.parse(stdout, (_, item) => (typeof item === "number" ? String(item) : item));
-  const actual = JSON.parse(JSON.stringify(value, (_, item) => (["number", "bigint"].includes(typeof item) ? String(item) : item)));
+  const actual = JSON.parse(
+    JSON.stringify(value, (_, item) => (["number", "bigint"].includes(typeof item) ? String(item) : item)),
+  );
   expect(expected.value ?? expected).toMatchObject(actual);
   await expect(client.getOrderBook(market + 1)).rejects.toThrow("is not listed");
 });
@@ -63,31 +91,66 @@ test("a sponsored trade shows in receipts, reads, streams and histories", async 
   const sold = await executeOperations(user, [sale], { sponsor: bank.address });
 
   const [fill] = sold.receipt.fills;
-  expect([units.formatPrice(market, fill.price), units.formatAmount(0, fill.takerFee)]).toEqual(["65000.1 USDC", "6.50001 USDC"]);
+  expect([units.formatPrice(market, fill.price), units.formatAmount(0, fill.takerFee)]).toEqual([
+    "65000.1 USDC",
+    "6.50001 USDC",
+  ]);
   const balances = (await client.getBalances(user.address)).value;
-  expect(balances.map((balance) => units.formatAmount(balance.asset, balance.free))).toEqual(["12993.51999 USDC", "0.3 BTC"]);
-  expect((await client.getAllowance(user.address, bank.address)).value).toEqual({ limit: 10_000n, fees: 1n, deposits: 0n });
-  expect((await client.getOrder(maker.address, 1n)).value).toMatchObject({ market, side: "buy", quantity: 80_000_000n });
-  expect((await client.getOrderBook(market)).value.bids).toEqual([{ price: fill.price, quantity: 80_000_000n, orderCount: 1 }]);
+  expect(balances.map((balance) => units.formatAmount(balance.asset, balance.free))).toEqual([
+    "12993.51999 USDC",
+    "0.3 BTC",
+  ]);
+  expect((await client.getAllowance(user.address, bank.address)).value).toEqual({
+    limit: 10_000n,
+    fees: 1n,
+    deposits: 0n,
+  });
+  expect((await client.getOrder(maker.address, 1n)).value).toMatchObject({
+    market,
+    side: "buy",
+    quantity: 80_000_000n,
+  });
+  expect((await client.getOrderBook(market)).value.bids).toEqual([
+    { price: fill.price, quantity: 80_000_000n, orderCount: 1 },
+  ]);
   expect(await client.getConfirmation(sold.transactionId)).toEqual(sold);
   expect((await client.getHeightAtTime(sold.header.time - 1)).value).toBe(sold.header.height - 1);
 
   await executeOperations(maker, [{ op: "cancel", market, orderId: 1n }]);
-  const cleanup = [buildMint(bank, "1 BTC"), { op: "burn", asset, amount: 5n }, { op: "revoke_allowance", account: user.address }];
+  const cleanup = [
+    buildMint(bank, "1 BTC"),
+    { op: "burn", asset, amount: 5n },
+    { op: "revoke_allowance", account: user.address },
+  ];
   const { height } = (await executeOperations(bank, cleanup)).header;
   expect((await client.getOrder(maker.address, 1n)).value).toBeUndefined();
 
   const entries = await listValues(streams.account, height);
   const operations = entries.map(({ transaction }) => transaction.payload.operation.op);
-  expect(operations).toEqual(["mint", "mint", "grant_allowance", "place", "mint", "burn", "revoke_allowance"]);
+  expect(operations).toEqual([
+    "mint",
+    "mint",
+    "grant_allowance",
+    "place",
+    "mint",
+    "burn",
+    "revoke_allowance",
+  ]);
   expect(entries.map(({ charges }) => charges.fee)).toEqual(operations.map(() => 1n));
-  expect(await collectItems(client.getAccountHistory(bank.address, { pageSize: 2 }))).toEqual(entries.toReversed());
+  expect(await collectItems(client.getAccountHistory(bank.address, { pageSize: 2 }))).toEqual(
+    entries.toReversed(),
+  );
   const range = { fromHeight: sold.header.height, toHeight: sold.header.height };
   expect(await collectItems(client.getAccountHistory(bank.address, range))).toEqual([entries[3]]);
 
   const updates = await listValues(streams.orders, height);
-  expect(updates).toMatchObject([{ market, trades: [fill], orderEnds: [] }, { trades: [], orderEnds: [{ orderId: 1n, reason: "cancelled" }] }]);
-  expect(await collectItems(client.getOrderHistory(maker.address, { pageSize: 1 }))).toEqual(updates.toReversed());
+  expect(updates).toMatchObject([
+    { market, trades: [fill], orderEnds: [] },
+    { trades: [], orderEnds: [{ orderId: 1n, reason: "cancelled" }] },
+  ]);
+  expect(await collectItems(client.getOrderHistory(maker.address, { pageSize: 1 }))).toEqual(
+    updates.toReversed(),
+  );
   expect((await listValues(streams.market, height)).flatMap(({ trades }) => trades)).toMatchObject([fill]);
   const income = (await listValues(streams.fees, height)).reduce((sum, { amount }) => sum + amount, 0n);
   expect(income).toBe(9n + fill.takerFee - fill.makerRebate);
@@ -105,9 +168,13 @@ test("a trade key manages the orders of its account", async () => {
     { op: "reduce", market, orderId: 7n, quantity: 1000n },
   ];
   await executeOperations(tradeKey, operations, options);
-  expect((await client.getOpenOrders(taker.address)).value).toMatchObject([{ orderId: 7n, price: 2n * ask.price, quantity: 1000n }]);
+  expect((await client.getOpenOrders(taker.address)).value).toMatchObject([
+    { orderId: 7n, price: 2n * ask.price, quantity: 1000n },
+  ]);
   expect((await client.getCancelDeadline(taker.address)).value).toBe(2n ** 63n);
-  expect((await executeOperations(tradeKey, [{ op: "cancel_all" }], options)).receipt).toMatchObject({ orderCount: 1 });
+  expect((await executeOperations(tradeKey, [{ op: "cancel_all" }], options)).receipt).toMatchObject({
+    orderCount: 1,
+  });
   await executeOperations(taker, [{ op: "revoke_key", key: tradeKey.address }]);
   expect(await collectItems(client.getAccountHistory(taker.address))).toHaveLength(7);
 });
@@ -115,17 +182,31 @@ test("a trade key manages the orders of its account", async () => {
 test("a failed operation is confirmed, and an unpaid one is not", async () => {
   const overdraft = await client.openSession(taker).signOperation(buildTransfer(bank, 2n ** 63n));
   expect((await settleTransaction(client, overdraft)).failureReason).toBe("insufficient_balance");
-  const { status } = await client.openSession(tradeKey).submitOperation(buildTransfer(bank), { lifetimeMs: 10_000 });
+  const { status } = await client
+    .openSession(tradeKey)
+    .submitOperation(buildTransfer(bank), { lifetimeMs: 10_000 });
   expect(["refused", "expired"]).toContain(status);
 });
 
 test("the local book of a deep market equals the chain's, also after its known levels are gone", async () => {
-  const bids = Array.from({ length: 1100 }, (_, index) => buildPlace(BigInt(index), "buy", `${index + 1} USDC`, "0.00001 BTC"));
+  const bids = Array.from({ length: 1100 }, (_, index) =>
+    buildPlace(BigInt(index), "buy", `${index + 1} USDC`, "0.00001 BTC"),
+  );
   await executeOperations(bank, [buildMint(quoter, "1000 USDC")]);
-  await executeOperations(quoter, [0, 220, 440, 660, 880].map((start) => ({ op: "batch", mode: "all_or_nothing", items: bids.slice(start, start + 220) })));
+  await executeOperations(
+    quoter,
+    [0, 220, 440, 660, 880].map((start) => ({
+      op: "batch",
+      mode: "all_or_nothing",
+      items: bids.slice(start, start + 220),
+    })),
+  );
   const stream = await client.subscribeBook(market);
   expect((await stream.next()).value.value).toMatchObject({ bids: { length: 1000 }, hasMoreBids: true });
-  for (const [fromOrderId, levelCount] of [[1000n, 900], [300n, 300]]) {
+  for (const [fromOrderId, levelCount] of [
+    [1000n, 900],
+    [300n, 300],
+  ]) {
     const { height } = (await executeOperations(quoter, [{ op: "cancel_all", fromOrderId }])).header;
     let update;
     do update = (await stream.next()).value;
@@ -143,7 +224,10 @@ test("a client follows a removal, and a checkpoint proves the history before it"
 
   const checkpointFile = join(localnet.directory, "checkpoint.json");
   await localnet.runCommand("validators", "list", "--save-checkpoint", checkpointFile);
-  const newClient = localnet.createClient({ ...OPTIONS, checkpoint: JSON.parse(await readFile(checkpointFile)) });
+  const newClient = localnet.createClient({
+    ...OPTIONS,
+    checkpoint: JSON.parse(await readFile(checkpointFile)),
+  });
   expect(await collectItems(newClient.getAccountHistory(user.address))).toEqual(history);
   expect(await collectUpdates(newClient.subscribeBlocks({ fromHeight: 1 }), height)).toHaveLength(height);
 });

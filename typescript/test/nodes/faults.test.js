@@ -5,7 +5,9 @@ import { SigningKey } from "../../dist/index.js";
 import { buildTransfer, collectItems, waitUntil } from "../support/helpers.js";
 import { Localnet, settleTransaction } from "../support/localnet.js";
 
-const [payer, payee, trader] = await Promise.all([1, 2, 3].map((index) => SigningKey.deriveTestAccount(index)));
+const [payer, payee, trader] = await Promise.all(
+  [1, 2, 3].map((index) => SigningKey.deriveTestAccount(index)),
+);
 const LIFETIME = { lifetimeMs: 115_000 };
 
 let localnet;
@@ -28,7 +30,9 @@ test("a skip releases a cancel, and both kinds of expiry are proven", async () =
   const client = localnet.createClient();
   const session = client.openSession(trader);
   const withheld = await session.signOperation(buildTransfer(payer), LIFETIME);
-  expect((await settleTransaction(client, await session.signOperation({ op: "cancel_all" }, LIFETIME))).status).toBe("confirmed");
+  expect(
+    (await settleTransaction(client, await session.signOperation({ op: "cancel_all" }, LIFETIME))).status,
+  ).toBe("confirmed");
   expect((await settleTransaction(client, withheld)).status).toBe("expired");
   expect(Date.now() * 1000).toBeLessThan(withheld.expiresAt);
   const unsent = await session.signOperation(buildTransfer(payer), { lifetimeMs: 100 });
@@ -41,7 +45,10 @@ test("payments execute once and in order, and reads and a stream continue, throu
   const session = client.openSession(payer);
   const initialBalance = (await client.getBalance(payee.address)).value.free;
   const isLastUpdate = ({ value }) => value.some(({ transaction }) => transaction.payload.memo.length > 0);
-  const updates = collectItems(await localnet.createClient({ streamTimeoutMs: 180_000 }).subscribeAccount(payee.address), isLastUpdate);
+  const updates = collectItems(
+    await localnet.createClient({ streamTimeoutMs: 180_000 }).subscribeAccount(payee.address),
+    isLastUpdate,
+  );
 
   const confirmed = [];
   const executePayment = async (memo) => {
@@ -49,14 +56,17 @@ test("payments execute once and in order, and reads and a stream continue, throu
     const outcome = await settleTransaction(client, transaction);
     if (outcome.status === "expired") return executePayment(memo);
     const minBalance = initialBalance + BigInt(confirmed.push(transaction));
-    const balance = await client.getBalance(payee.address).catch((error) => expect(error.name).toMatch(/Rpc|NoResponse|Unreachable/));
+    const balance = await client
+      .getBalance(payee.address)
+      .catch((error) => expect(error.name).toMatch(/Rpc|NoResponse|Unreachable/));
     if (balance?.value) expect(balance.value.free).toBeGreaterThanOrEqual(minBalance);
   };
   let isRunning = true;
   const workers = Array.from({ length: 8 }, async () => {
     while (isRunning) await executePayment();
   });
-  const waitForProgress = (count = confirmed.length + 24) => Promise.race([...workers, waitUntil(() => confirmed.length >= count)]);
+  const waitForProgress = (count = confirmed.length + 24) =>
+    Promise.race([...workers, waitUntil(() => confirmed.length >= count)]);
 
   await waitForProgress();
   localnet.signalNode(0, "SIGKILL");
@@ -77,6 +87,8 @@ test("payments execute once and in order, and reads and a stream continue, throu
   await executePayment("last");
 
   const streamedIds = (await updates).flatMap(({ value }) => value.map(({ transaction }) => transaction.id));
-  expect(streamedIds).toEqual(confirmed.sort((left, right) => left.validFrom - right.validFrom).map(({ id }) => id));
+  expect(streamedIds).toEqual(
+    confirmed.sort((left, right) => left.validFrom - right.validFrom).map(({ id }) => id),
+  );
   expect((await client.getBalance(payee.address)).value.free).toBe(initialBalance + BigInt(confirmed.length));
 });

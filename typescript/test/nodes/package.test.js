@@ -24,7 +24,8 @@ beforeAll(async () => {
 });
 afterAll(() => localnet?.stopCluster());
 
-const runInProject = (program, ...args) => runProgram(program, args, { cwd: projectDirectory, env: localnet.environment });
+const runInProject = (program, ...args) =>
+  runProgram(program, args, { cwd: projectDirectory, env: localnet.environment });
 
 async function installPackage() {
   // The other tests use dist/, so it is not rebuilt here.
@@ -35,7 +36,18 @@ async function installPackage() {
 
 async function startProxy() {
   await runInProject(
-    ...["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=proxy"],
+    ...[
+      "openssl",
+      "req",
+      "-x509",
+      "-newkey",
+      "ec",
+      "-pkeyopt",
+      "ec_paramgen_curve:P-256",
+      "-nodes",
+      "-subj",
+      "/CN=proxy",
+    ],
     ...["-addext", "subjectAltName=IP:127.0.0.1", "-out", "server.pem", "-keyout", "server.pem.key"],
   );
   await writeFile(join(projectDirectory, "authorizations"), `${AUTHORIZATION}\n`);
@@ -48,9 +60,15 @@ async function startProxy() {
     FEED_LISTEN_ADDRESS: `127.0.0.1:${port + 1}`,
     FEED_ADDRESS: `127.0.0.1:${port + 2}`,
   };
-  localnet.addCleanup(startProcess("/usr/sbin/haproxy", ["-f", join(REPOSITORY, "deploy/haproxy.cfg")], { env }).stopProcess);
+  localnet.addCleanup(
+    startProcess("/usr/sbin/haproxy", ["-f", join(REPOSITORY, "deploy/haproxy.cfg")], { env }).stopProcess,
+  );
   const ca = await readFile(env.CERTIFICATE_FILE, "utf8");
-  const options = { endpoints: [`https://127.0.0.1:${port}/rpc`], authorization: AUTHORIZATION, requestTimeoutMs: 20_000 };
+  const options = {
+    endpoints: [`https://127.0.0.1:${port}/rpc`],
+    authorization: AUTHORIZATION,
+    requestTimeoutMs: 20_000,
+  };
   const client = localnet.createClient({ ...options, ca });
   await waitUntil(() => client.getStatus().catch(() => false));
   return { options, ca };
@@ -61,13 +79,24 @@ test("the example of the manual passes strict type checks and runs", async () =>
   const source = Array.from(manual.matchAll(/```ts\n(.*?)```/gs), ([, code]) => code).join("\n");
   await writeFile(join(projectDirectory, "example.ts"), source);
   const modules = join(PACKAGE_DIRECTORY, "node_modules");
-  const options = ["--strict", "--module", "nodenext", "--target", "es2023", "--typeRoots", join(modules, "@types"), "--types", "node"];
+  const options = [
+    "--strict",
+    "--module",
+    "nodenext",
+    "--target",
+    "es2023",
+    "--typeRoots",
+    join(modules, "@types"),
+    "--types",
+    "node",
+  ];
   await runInProject(join(modules, ".bin/tsc"), ...options, "example.ts");
   expect((await runInProject("node", "example.js")).stdout).toBe(/```text\n(.*?)```/s.exec(manual)[1]);
 });
 
 test("Node.js reads through the proxy, and errors name the certificate or the status", async () => {
-  const readBlock = (overrides) => localnet.createClient({ ...proxy.options, ca: proxy.ca, ...overrides }).getBlock(1);
+  const readBlock = (overrides) =>
+    localnet.createClient({ ...proxy.options, ca: proxy.ca, ...overrides }).getBlock(1);
   expect((await readBlock({})).parentId).toBe(localnet.chainId);
   await expect(readBlock({ ca: undefined })).rejects.toThrow("certificate");
   await expect(readBlock({ authorization: "Bearer other" })).rejects.toThrow("401");
@@ -78,7 +107,9 @@ async function payAndTrade(options) {
   const { Client, SigningKey } = globalThis.jonquil;
   const client = new Client(options);
   const [seller, buyer] = await Promise.all([0, 7].map((index) => SigningKey.deriveTestAccount(index)));
-  const payee = await SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  const payee = await SigningKey.fromKeyPair(
+    await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]),
+  );
   const payments = await client.subscribeAccount(payee.address);
   const order = { op: "place", market: 0, orderId: 70n, price: 9n, quantity: 3n };
   await client.openSession(seller).submitOperation({ ...order, side: "sell" });
@@ -88,8 +119,14 @@ async function payAndTrade(options) {
   for await (const { value } of payments) {
     if (value.some(({ transaction }) => transaction.id === payment.transactionId)) break;
   }
-  const unauthorized = await new Client({ ...options, authorization: "Bearer other" }).getBlock().catch(({ name }) => name);
-  return { fills: trade.receipt.fills, balance: (await client.getBalance(payee.address)).value.free, unauthorized };
+  const unauthorized = await new Client({ ...options, authorization: "Bearer other" })
+    .getBlock()
+    .catch(({ name }) => name);
+  return {
+    fills: trade.receipt.fills,
+    balance: (await client.getBalance(payee.address)).value.free,
+    unauthorized,
+  };
 }
 
 test("Chromium pays and trades through the proxy", async () => {
@@ -112,5 +149,9 @@ test("Chromium pays and trades through the proxy", async () => {
   await page.goto(`http://127.0.0.1:${server.address().port}`);
   await page.addScriptTag({ content: bundle.outputFiles[0].text });
   const result = await page.evaluate(payAndTrade, { ...proxy.options, genesis: localnet.genesis });
-  expect(result).toMatchObject({ fills: [{ price: 9n, quantity: 3n }], balance: 7n, unauthorized: "UnreachableError" });
+  expect(result).toMatchObject({
+    fills: [{ price: 9n, quantity: 3n }],
+    balance: 7n,
+    unauthorized: "UnreachableError",
+  });
 });

@@ -23,4 +23,3 @@ export async function collectItems(iterable, isLast = () => false) {
 export function collectUpdates(stream, height) {
   return collectItems(stream, ({ header }) => header.height >= height);
 }
-

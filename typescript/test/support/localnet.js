@@ -48,7 +48,10 @@ export class Localnet {
     const [line] = await collectItems(createInterface(child.stdout), () => true);
     if (!line) throw new Error("jonquil localnet exited during its start");
     const { genesis: genesisFile, ...description } = JSON.parse(line);
-    return Object.assign(localnet, description, { genesisFile, genesis: JSON.parse(await readFile(genesisFile)) });
+    return Object.assign(localnet, description, {
+      genesisFile,
+      genesis: JSON.parse(await readFile(genesisFile)),
+    });
   }
 
   addCleanup(cleanup) {
@@ -66,7 +69,11 @@ export class Localnet {
   }
 
   get environment() {
-    const variables = { JONQUIL_GENESIS: this.genesisFile, JONQUIL_ENDPOINTS: this.endpoints.join(), JONQUIL_STATE_DIR: this.directory };
+    const variables = {
+      JONQUIL_GENESIS: this.genesisFile,
+      JONQUIL_ENDPOINTS: this.endpoints.join(),
+      JONQUIL_STATE_DIR: this.directory,
+    };
     return { ...process.env, ...variables };
   }
 
@@ -80,7 +87,15 @@ export class Localnet {
     await this.runCommand(command, "propose", ...options, "--output", change);
     const approvals = this.homes.slice(0, 3).map((_, index) => `${change}.${index}`);
     for (const [index, approval] of approvals.entries()) {
-      await this.runCommand(command, "sign", change, "--key", join(this.homes[index], "validator.key"), "--output", approval);
+      await this.runCommand(
+        command,
+        "sign",
+        change,
+        "--key",
+        join(this.homes[index], "validator.key"),
+        "--output",
+        approval,
+      );
     }
     await this.runCommand(command, "submit", change, ...approvals);
   }
@@ -90,7 +105,9 @@ export class Localnet {
   }
 
   restartNode(index) {
-    const { child, stopProcess } = startProcess(BINARY, ["node", "--home", this.homes[index]], { stdio: "ignore" });
+    const { child, stopProcess } = startProcess(BINARY, ["node", "--home", this.homes[index]], {
+      stdio: "ignore",
+    });
     this.processIds[index] = child.pid;
     this.addCleanup(stopProcess);
   }
