@@ -35,3 +35,11 @@ the next, and displaced the one that had been reported as pending. The follower 
 
 A node could answer `expired` as soon as the floor has passed a transaction. The tracker would then need a second index, by session, with one more lookup per committed transaction. The library
 proves that outcome itself, and a resend gets `InvalidTransaction`, so the node's `expired` still means that the window has ended.
+
+## `PredecessorMissing` after `pending`
+
+A follower resends its unconfirmed transactions only when its preferred upstream changes. A batch that the first upstream refuses, as a stalled one does, goes to the second before that, and the
+second lacks the predecessors that the follower has reported as pending. By a reading of the code, a new batch can also overtake the resend in the upstream's fair queue, because the two name different clients.
+
+One rule covers both: an item that gets `PredecessorMissing`, and whose predecessor is an earlier submission to this follower, is retried once behind copies of its accepted predecessors, all under one client.
+Unaccepted ones are not copied, because their refusal must stay true. Each transaction is copied at most three times, so a small request cannot keep triggering a large upload.

@@ -3,7 +3,9 @@
 use foldhash::HashMap;
 use jonquil_mempool::{AdmissionError, ReplaySet};
 use jonquil_rpc::Refusal;
-use jonquil_types::{Block, NonceKey, Timestamp, Transaction};
+use jonquil_types::{Block, NonceKey, Timestamp, Transaction, TransactionId};
+
+use super::item::Item;
 
 /// Two transactions conflict if they have one nonce, or one session and `valid_from`.
 type ConflictKey = (NonceKey, Option<Timestamp>);
@@ -16,8 +18,8 @@ fn get_conflict_key(transaction: &Transaction) -> ConflictKey {
 pub(super) struct KnownNonces {
     /// Lacks the blocks that the forwarder has not seen.
     committed: ReplaySet,
-    /// The number of unconfirmed transactions with each key.
-    unconfirmed_counts: HashMap<ConflictKey, u32>,
+    /// The number of unconfirmed transactions with each key, and the ID of the first.
+    unconfirmed_counts: HashMap<ConflictKey, (u32, TransactionId)>,
 }
 
 impl KnownNonces {
@@ -34,14 +36,26 @@ impl KnownNonces {
     }
 
     pub fn add_unconfirmed(&mut self, transaction: &Transaction) {
-        *self.unconfirmed_counts.entry(get_conflict_key(transaction)).or_default() += 1;
+        self.unconfirmed_counts
+            .entry(get_conflict_key(transaction))
+            .or_insert((0, transaction.get_id()))
+            .0 += 1;
     }
 
     pub fn remove_unconfirmed(&mut self, transaction: &Transaction) {
         let key = get_conflict_key(transaction);
-        if let Some(count @ 2..) = self.unconfirmed_counts.remove(&key) {
-            self.unconfirmed_counts.insert(key, count - 1);
+        if let Some((count @ 2.., id)) = self.unconfirmed_counts.remove(&key) {
+            self.unconfirmed_counts.insert(key, (count - 1, id));
         }
+    }
+
+    /// Returns the unconfirmed transaction that an upstream needs before it accepts `item`.
+    pub fn find_predecessor(&self, item: &Item) -> Option<TransactionId> {
+        let key = match item.predecessor {
+            Some(named) => (NonceKey::from_nonce(item.transaction.get_signer(), named.nonce), None),
+            None => (item.transaction.get_nonce_key(), Some(item.get_required_floor()?)),
+        };
+        self.unconfirmed_counts.get(&key).map(|(_, id)| *id)
     }
 
     /// Returns a lower bound of the committed floor of the session of `transaction`.
@@ -57,7 +71,7 @@ impl KnownNonces {
 
     /// Whether the unconfirmed `transaction` conflicts with another.
     pub fn has_rival(&self, transaction: &Transaction) -> bool {
-        self.unconfirmed_counts.get(&get_conflict_key(transaction)).is_some_and(|count| *count > 1)
+        self.unconfirmed_counts.get(&get_conflict_key(transaction)).is_some_and(|(count, _)| *count > 1)
     }
 
     /// Returns `refusal` of the unconfirmed `transaction`, or what this node knows if `refusal` is about the nonce.

@@ -10,6 +10,7 @@ mod known_nonces;
 mod queue;
 mod unconfirmed;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -50,6 +51,8 @@ struct Batch {
     /// By index, the refusal after which an item goes to no further upstream.
     expected_refusals: HashMap<usize, Refusal>,
     first_attempt: Arc<FirstAttempt>,
+    /// The upstreams have lacked the predecessors of `items` once already.
+    is_retry: bool,
     submissions: Vec<(QueuedCall, Vec<LocalResult>)>,
 }
 
@@ -145,6 +148,19 @@ fn open_delivery<'a>(
     let build_delivery =
         || OpenDelivery { first_attempt: batch.first_attempt.clone(), duplicates: Vec::new() };
     deliveries.entry(key).or_insert_with(build_delivery)
+}
+
+/// Each part ends with the item at which it reaches `BATCH_BYTES`.
+fn split_items(items: Vec<Item>) -> impl Iterator<Item = Vec<Item>> {
+    let mut items = items.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let (mut part, mut byte_count) = (Vec::new(), 0);
+        while let Some(item) = items.next_if(|_| byte_count < BATCH_BYTES) {
+            byte_count += item.get_charged_size();
+            part.push(item);
+        }
+        (!part.is_empty()).then_some(part)
+    })
 }
 
 impl Forwarder {
@@ -304,8 +320,13 @@ impl Forwarder {
     }
 
     fn send_batch(&mut self, mut batch: Batch, avoided_upstream: Option<usize>) {
+        let mut items = batch.items.clone();
+        if batch.is_retry {
+            // The fair queue of an upstream keeps the order only within one client, and copies name none.
+            items.iter_mut().for_each(|item| item.client = Default::default());
+        }
         let delivery = self.dispatcher.clone().deliver_transactions(
-            batch.items.clone(),
+            items,
             std::mem::take(&mut batch.expected_refusals),
             avoided_upstream,
             batch.first_attempt.retry_signal.clone().drop_guard(),
@@ -313,19 +334,50 @@ impl Forwarder {
         self.deliveries.push(Box::pin(async move { (batch, delivery.await) }));
     }
 
+    /// A failover can reach an upstream before the predecessors that this node has reported as pending. Such items are
+    /// retried once, behind copies of those.
     fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
         self.open_batch_count -= usize::from(!batch.submissions.is_empty());
-        let now = (self.read_clock)();
-        let end_delivery = |(item, result)| self.end_delivery(item, result, claimed_height, now);
+        let (now, mut copies) = ((self.read_clock)(), BTreeMap::new());
+        let mut retry = Batch { first_attempt: batch.first_attempt, is_retry: true, ..Batch::default() };
+        let can_retry = !batch.is_retry && !batch.submissions.is_empty();
+        let end_delivery = |(item, result)| {
+            if can_retry
+                && result == Err(AdmissionError::PredecessorMissing.into())
+                && self.unconfirmed.copy_predecessors(&item, &mut copies)
+            {
+                retry.items.push(item);
+                return LocalResult::Forwarded;
+            }
+            self.end_delivery(item, result, claimed_height, now)
+        };
         let mut delivered =
             Vec::from_iter(batch.items.into_iter().zip(results).map(end_delivery)).into_iter();
         for (submission, mut results) in batch.submissions {
             let forwarded = results.iter_mut().filter(|it| matches!(it, LocalResult::Forwarded));
             forwarded.zip(&mut delivered).for_each(|(result, delivered)| *result = delivered);
+            if results.iter().any(|it| matches!(it, LocalResult::Forwarded)) {
+                retry.submissions.push((submission, results));
+                continue;
+            }
             let byte_count = submission.byte_count;
             self.replies
                 .push(Box::pin(send_reply(submission, results, self.height).map(move |()| byte_count)));
         }
+        if !retry.items.is_empty() {
+            self.send_retry(retry, copies.into_values().collect());
+        }
+    }
+
+    fn send_retry(&mut self, retry: Batch, copies: Vec<Item>) {
+        for items in split_items(copies) {
+            let guard = CancellationToken::new().drop_guard();
+            let delivery =
+                self.dispatcher.clone().deliver_transactions(items, HashMap::default(), None, guard);
+            self.deliveries.push(Box::pin(delivery.map(|_| Default::default())));
+        }
+        self.open_batch_count += 1;
+        self.send_batch(retry, None);
     }
 
     /// Returns the result for the submission that is waiting in the batch of `item`, if any.
@@ -358,13 +410,9 @@ impl Forwarder {
     fn resend_items(&mut self, mut items: Vec<Item>, avoided_upstream: Option<usize>) {
         self.queue.resent_count.fetch_add(items.len() as u64, Relaxed);
         self.unconfirmed.sort_items(&mut items);
-        let mut items = items.into_iter().peekable();
-        while items.peek().is_some() {
-            let (mut batch, mut byte_count) = (Batch::default(), 0);
-            while let Some(item) = items.next_if(|_| byte_count < BATCH_BYTES) {
-                byte_count += item.get_charged_size();
-                self.add_to_batch(item, &mut batch);
-            }
+        for items in split_items(items) {
+            let mut batch = Batch::default();
+            items.into_iter().for_each(|item| self.add_to_batch(item, &mut batch));
             self.send_batch(batch, avoided_upstream);
         }
     }

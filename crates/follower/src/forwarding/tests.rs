@@ -325,6 +325,40 @@ async fn a_skip_is_retried_and_resent_with_its_successor_and_shares_its_result()
     assert!(resent.iter().map(|item| &item.0).eq(&transactions));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_successor_of_pending_transactions_is_accepted_when_it_fails_over_before_them() {
+    let mut forwarder = build_connected_forwarder(2);
+    let mut sessions = [0, 1].map(|index| forwarder.dispatcher.upstreams.connect_test_session(index));
+    // The last `valid_from` that each upstream has accepted.
+    let mut last_times = [None; 2];
+    for (offset, expected) in [(1, ACCEPTED), (2, ACCEPTED), (3, ACCEPTED), (5, MISSING)] {
+        let transaction = sign_in_session(offset, (offset > 1).then(|| offset - 1), b"payment");
+        let mut reply = submit_transactions(&mut forwarder, &[transaction]);
+        while !forwarder.deliveries.is_empty() {
+            for (index, session) in sessions.iter_mut().enumerate() {
+                let Some((sent, sender)) = session.take_submission() else { continue };
+                let admit_transaction = |transaction: &Transaction| {
+                    if index == 0 && offset > 2 {
+                        Err(Refusal::ChainStalled)
+                    } else if transaction.get_after() > last_times[index] {
+                        MISSING
+                    } else {
+                        last_times[index] = Some(transaction.get_window().valid_from);
+                        ACCEPTED
+                    }
+                };
+                let results = sent.iter().map(|item| &item.0).map(admit_transaction).collect();
+                sender.send(Admission { height: Height(0), results }).unwrap();
+            }
+            if let Some((batch, delivery)) = forwarder.deliveries.next().now_or_never().flatten() {
+                forwarder.complete_batch(batch, delivery);
+            }
+        }
+        forwarder.replies.next().await;
+        assert_eq!(reply.try_recv().unwrap().results, [expected], "offset {offset}");
+    }
+}
+
 #[tokio::test]
 async fn a_submission_with_a_skip_does_not_share_the_open_delivery_without_it() {
     let mut forwarder = build_forwarder();

@@ -21,6 +21,8 @@ const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duratio
 const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
 /// The transaction is then forgotten. Its client can still resend it.
 const MAX_RESEND_COUNT: u32 = 5;
+/// How often a transaction is sent along with a successor, which bounds what a client can make this node send.
+const MAX_COPY_COUNT: u32 = 3;
 /// An upstream is dropping if at one block it has more than this many overdue transactions per committed one.
 const MAX_OVERDUE_RATIO: f64 = 0.1;
 
@@ -46,6 +48,7 @@ struct Entry {
     /// Whether a block that this set has not seen may include it.
     may_be_committed: bool,
     resend_count: u32,
+    copy_count: u32,
     /// Its key in `schedule`.
     deadline: Option<Deadline>,
     min_resend_height: Height,
@@ -124,6 +127,7 @@ impl UnconfirmedSet {
             is_post_dated,
             may_be_committed: false,
             resend_count: 0,
+            copy_count: 0,
             deadline: None,
             min_resend_height: Height(0),
         };
@@ -163,6 +167,31 @@ impl UnconfirmedSet {
             entry.deadline = Some(deadline);
             self.schedule.insert(deadline, id);
         }
+    }
+
+    /// Returns whether an earlier submission to this node is the predecessor that an upstream has lacked for `item`. Adds the
+    /// accepted predecessors to `copies`, by their position in the order of submission. Any other may still be refused.
+    pub fn copy_predecessors(&mut self, item: &Item, copies: &mut BTreeMap<u64, Item>) -> bool {
+        let Some(number) = self.entries.get(&item.transaction.get_id()).map(|entry| entry.number) else {
+            return false;
+        };
+        let (mut next_id, mut has_predecessor) = (self.known_nonces.find_predecessor(item), false);
+        while let Some(entry) = next_id.and_then(|id| self.entries.get_mut(&id))
+            && entry.number < number
+            && !self.known_nonces.is_excluded(&entry.item.transaction)
+        {
+            has_predecessor = true;
+            if entry.upstream.is_none()
+                || entry.copy_count == MAX_COPY_COUNT
+                || copies.contains_key(&entry.number)
+            {
+                break;
+            }
+            entry.copy_count += 1;
+            copies.insert(entry.number, entry.item.clone());
+            next_id = self.known_nonces.find_predecessor(&entry.item);
+        }
+        has_predecessor
     }
 
     pub fn sort_items(&self, items: &mut [Item]) {
