@@ -100,14 +100,5 @@ under 1 s left. One run of that load on a busy machine, with other changes to go
 
 ## Open
 
-- **Workers.** Payments that are signed in a row are either ordered by the chain or independent, and the signature is made before the library can know who will submit them. Signing them as
-  version 1 would reopen the reordering bugs for every batch of payments; signing at the first use would need a guard against two forms of one payment after a `fork`, and cannot tell storing
-  bytes from exporting them. Foreign bytes now wait for their predecessor throughout their window instead of 2 s. With a lifetime of 100 s, all 200 payments of four workers confirm, but in series.
-- **A cancel behind a removal.** It passes an unpaid removal after 400 ms, now also behind a pending payment. Passing every refused one dropped valid cancels in the random tests (seeds 15 and 45),
-  which leaves their orders open. So it still waits for a removal that nodes refuse for capacity, or whose order is pending.
-- **Abandoned cancels.** A review found two more cases by reading; neither is reproduced. `end_window` also abandons removals with less than `resend_timeout` left, although an order
-  before them can still execute. Exempting them would let a session of cancels expire without end. And `abandon_predecessors` passes an unpaid removal behind an accepted one, which might have released its fee.
+- Passed cancels, unpaid runs and workers have [their own entry](reissued-cancels.md).
 - **CPU time.** In a profile of `AsyncClient` on a busy machine, the interpreter has 33% (a quarter of it garbage collection), the library with signing 36%, the kernel 19% and `libc` 9%. Nothing has been changed.
-- **Unpaid runs.** They were found one after another, and a cancel behind 12 took 2 s (`unpaid-run-delays-cancel`). One resend now carries all predecessors of the last removal, and the pool
-  evicts the whole run: 1.03 to 1.19 s in three runs on a busy machine, against a limit of 1 s. Checking only each removal's own predecessors gained nothing. The client still polls, from 400 ms on;
-  a notification needs an audit at each commit, and a path from the pool through RPC and the feed.

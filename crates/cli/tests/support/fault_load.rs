@@ -24,8 +24,8 @@ impl FaultLoad {
         }))
     }
 
-    /// Every transaction must be confirmed. Only in a session, and only if a cancel was overdue, may one end as
-    /// `Refused` or `Expired` instead.
+    /// Every transaction must be confirmed. Only in a session, and only if a cancel was overdue, may an order or a
+    /// payment end as `Refused` or `Expired` instead.
     pub fn assert_outcomes(self) {
         let [sessions, nonces] = self.0.map(|process| process.wait_with_output().unwrap()).map(parse_output);
         for report in [&sessions, &nonces] {
@@ -33,8 +33,11 @@ impl FaultLoad {
             assert_eq!(report["violations"], json!([]));
         }
         assert_eq!(nonces["confirmed"], nonces["offered"], "{nonces}");
+        let cancel_latency = &sessions["cancel_latency_ms"];
+        assert_eq!(cancel_latency["count"], sessions["offered_cancels"], "{sessions}");
+        assert!(cancel_latency["max"].is_number(), "a cancel is unconfirmed: {sessions}");
         let [offered, confirmed] = ["offered", "confirmed"].map(|name| sessions[name].as_u64().unwrap());
-        let max_cancel_latency_ms = sessions["cancel_latency_ms"]["max"].as_f64();
+        let max_cancel_latency_ms = cancel_latency["max"].as_f64();
         println!("{confirmed} of {offered} confirmed, max_cancel_latency_ms {max_cancel_latency_ms:?}");
         let has_overdue_cancel = max_cancel_latency_ms >= Some(MIN_ABANDONMENT_DELAY_MS);
         assert!(offered - confirmed <= if has_overdue_cancel { offered / 100 } else { 0 }, "{sessions}");

@@ -5,11 +5,13 @@
 //!
 //! A transaction is *retained* from its signing until the floor passes it or the router *abandons* it. A new transaction
 //! names the latest retained one as `after`. One that already names an abandoned transaction is sent behind a *skip*,
-//! which has the position of the abandoned one and no payload. A caller's transaction is never signed again.
+//! which has the position of the abandoned one and no payload. A caller's transaction is never signed again, but the
+//! items of an abandoned cancel are [reissued](reissues).
 
 mod order_log;
 mod recent_orders;
 pub(crate) mod registry;
+mod reissues;
 mod renamings;
 mod submissions;
 
@@ -20,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
@@ -28,6 +30,7 @@ use jonquil_types::{
 
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
+use self::reissues::{OrderKey, list_order_keys};
 use self::renamings::Renamings;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
@@ -68,6 +71,8 @@ struct State {
     /// The key is `valid_from`.
     retained: SmallMap<Timestamp, Slot>,
     last_valid_from: Timestamp,
+    /// `last_valid_from` without the reissued cancels.
+    last_caller_valid_from: Timestamp,
     last_expires_at: Timestamp,
     /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
     floor: Option<(Timestamp, TransactionId)>,
@@ -77,8 +82,8 @@ struct State {
     last_abandoned: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
-    /// The `expires_at` by `valid_from` of the abandoned orders above the floor that a node may have.
-    abandoned_orders: BTreeMap<Timestamp, Timestamp>,
+    /// The abandoned orders above the floor that a node may have, by `valid_from`.
+    abandoned_orders: BTreeMap<Timestamp, Box<[OrderKey]>>,
     renamings: Renamings,
     /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
     leading_cancels: BTreeMap<Timestamp, Payload>,
@@ -92,6 +97,7 @@ struct Slot {
     router_count: u32,
     verdict: Verdict,
     is_removal: bool,
+    order_keys: Box<[OrderKey]>,
     /// The floor at which a node has found it invalid. A higher floor voids that verdict.
     invalid_floor: Option<Timestamp>,
 }
@@ -113,22 +119,21 @@ pub(crate) struct Reservation {
 }
 
 impl Slot {
-    fn new(expires_at: Timestamp) -> Self {
+    fn new(expires_at: Timestamp, payload: Option<&Payload>) -> Self {
         Self {
             expires_at,
             transaction: None,
             router_count: 0,
             verdict: Verdict::Unanswered,
             is_removal: false,
+            order_keys: list_order_keys(payload),
             invalid_floor: None,
         }
     }
 
     /// Whether its transaction is submitted, and can leave an order open.
     fn has_order(&self) -> bool {
-        let is_order = |item: &Operation| matches!(item, Operation::Place { .. } | Operation::Replace { .. });
-        let mut payloads = self.transaction.iter().flat_map(|it| Payload::from_bytes(it.get_payload()));
-        payloads.any(|payload| payload.operation.get_items().iter().any(is_order))
+        self.transaction.is_some() && !self.order_keys.is_empty()
     }
 }
 
@@ -153,7 +158,7 @@ impl State {
             self.abandon_slot(oldest);
         }
         self.forget_abandoned_orders(window.valid_from - 2 * MAX_VALIDITY_WINDOW);
-        self.retained.insert(window.valid_from, Slot::new(window.expires_at));
+        self.retained.insert(window.valid_from, Slot::new(window.expires_at, payload));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
         self.last_expires_at = self.last_expires_at.max(window.expires_at);
     }
@@ -161,12 +166,12 @@ impl State {
     fn abandon_slot(&mut self, valid_from: Timestamp) {
         let Some(slot) = self.retained.remove(&valid_from) else { return };
         self.last_abandoned = self.last_abandoned.max(valid_from);
-        if slot.router_count > 0 && slot.has_order() {
-            self.abandoned_orders.insert(valid_from, slot.expires_at);
-        }
         self.leading_cancels.remove(&valid_from);
         if slot.transaction.is_none() && self.leading_cancels.contains_key(&(valid_from - POSITION_STEP)) {
             self.abandon_slot(valid_from - POSITION_STEP);
+        }
+        if slot.router_count > 0 && slot.has_order() {
+            self.abandoned_orders.insert(valid_from, slot.order_keys);
         }
         if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
             self.insert_leading_cancel(valid_from, cancel);
@@ -177,7 +182,7 @@ impl State {
     fn insert_leading_cancel(&mut self, successor: Timestamp, cancel: Payload) {
         let valid_from = successor - POSITION_STEP;
         if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
-            let slot = Slot { is_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW) };
+            let slot = Slot { is_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW, None) };
             self.retained.insert(valid_from, slot);
             self.leading_cancels.insert(valid_from, cancel);
         }
@@ -250,9 +255,15 @@ impl Session {
         if valid_from <= previous_valid_from {
             return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
         }
+        state.last_caller_valid_from = valid_from;
+        Ok(self.append_position(&mut state, payload, window))
+    }
+
+    fn append_position(&self, state: &mut State, payload: &Payload, window: ValidityWindow) -> Reservation {
+        let previous_valid_from = state.last_valid_from;
         state.append_slot(window, Some(payload));
-        let after = state.find_predecessor(valid_from);
-        Ok(Reservation { session: self.clone(), after, window, previous_valid_from })
+        let after = state.find_predecessor(window.valid_from);
+        Reservation { session: self.clone(), after, window, previous_valid_from }
     }
 
     fn sign_at_position(

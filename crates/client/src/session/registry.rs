@@ -110,15 +110,18 @@ impl Drop for ClientRegistration {
 pub(crate) fn reserve_default_position(
     signer: &TransactionSigner,
     payload: &Payload,
-    reserve_window: impl FnOnce() -> ValidityWindow,
+    reserve_window: impl Fn() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
     if count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) == 0 {
         return None;
     }
     let mut shard = lock_shard(address, process_id);
-    let window = reserve_window();
-    let session = match shard.find_default_session(signer) {
+    let (session, mut window) = (shard.find_default_session(signer), reserve_window());
+    while session.as_ref().is_some_and(|session| session.has_reissue_at(window.valid_from)) {
+        window = reserve_window();
+    }
+    let session = match session {
         Some(session) if session.can_continue(window.valid_from) => session,
         _ => {
             let session = signer.create_session();
@@ -141,7 +144,7 @@ pub(crate) fn find_session(transaction: &Transaction, process_id: u32) -> Option
 
 /// [`record_signing`] for a version 2 transaction whose position the caller has chosen. Adopt the transactions of a session
 /// in their order, each before its submission, and let none name a predecessor that has expired by then.
-/// `sign_transaction` is called only to sign skips.
+/// `sign_transaction` signs skips and reissued cancels. Those take the microseconds after the last adopted `valid_from`.
 pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignFunction) {
     record_signing(transaction);
     let Some(position) = transaction.get_session_position() else { return };

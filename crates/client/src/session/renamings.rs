@@ -7,13 +7,13 @@
 
 use std::collections::VecDeque;
 
-use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
+use jonquil_exchange::{MAX_BATCH_ITEMS, Operation, Payload};
 use jonquil_types::{Timestamp, ValidityWindow};
+
+use super::reissues::{OrderKey, build_batch, cancels_order};
 
 /// Beyond it, the oldest are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
-
-type OrderKey = (MarketId, OrderId);
 
 /// In signing order.
 #[derive(Default)]
@@ -31,9 +31,7 @@ struct Renaming {
 
 fn build_cancel(template: &Payload, keys: &[OrderKey]) -> Payload {
     let items = keys.iter().map(|&(market, order_id)| Operation::Cancel { market, order_id });
-    let operation =
-        Operation::Batch { mode: BatchMode::PerItem, items: items.take(MAX_BATCH_ITEMS).collect() };
-    Payload { sponsor: template.sponsor, delegation: template.delegation, ..operation.into() }
+    build_batch(template, items.take(MAX_BATCH_ITEMS).collect())
 }
 
 impl Renamings {
@@ -55,13 +53,8 @@ impl Renamings {
                         cancel: None,
                     });
                 }
-                Operation::Cancel { market, order_id } => {
-                    missed_keys.extend(self.record_cancel(payload, window, |key| key == (market, order_id)));
-                }
-                Operation::CancelAll { market, from_order_id } => {
-                    let is_cancelled =
-                        |key: OrderKey| market.is_none_or(|market| market == key.0) && key.1 >= from_order_id;
-                    missed_keys.extend(self.record_cancel(payload, window, is_cancelled));
+                Operation::Cancel { .. } | Operation::CancelAll { .. } => {
+                    missed_keys.extend(self.record_cancel(payload, window, |key| cancels_order(item, key)));
                 }
                 _ => {}
             }

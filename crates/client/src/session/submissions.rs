@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
+use jonquil_exchange::Payload;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
@@ -19,7 +20,9 @@ impl State {
             return None;
         }
         if valid_from <= self.last_abandoned && self.retained.get(&valid_from).is_none() {
-            self.retained.insert(valid_from, Slot::new(expires_at));
+            let payload = Payload::from_bytes(transaction.get_payload()).ok();
+            let is_removal = payload.as_ref().is_some_and(|it| it.operation.is_removal());
+            self.retained.insert(valid_from, Slot { is_removal, ..Slot::new(expires_at, payload.as_ref()) });
         }
         let slot = self.retained.get_mut(&valid_from)?;
         slot.transaction.get_or_insert_with(|| transaction.clone());
@@ -30,9 +33,9 @@ impl State {
     fn abandon_slots(
         &mut self,
         times: Range<Timestamp>,
-        mut is_selected: impl FnMut(&Slot) -> bool,
+        mut is_selected: impl FnMut(Timestamp, &Slot) -> bool,
     ) -> Vec<Timestamp> {
-        let slots = self.retained.range(times).filter(|(_, slot)| is_selected(slot));
+        let slots = self.retained.range(times).filter(|(time, slot)| is_selected(**time, slot));
         let times = Vec::from_iter(slots.map(|(time, _)| *time));
         times.iter().for_each(|time| self.abandon_slot(*time));
         times
@@ -112,25 +115,32 @@ impl Session {
         can_refuse
     }
 
-    /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order. It
-    /// passes a removal only if that is invalid and follows no retained order, because an order could otherwise stay open.
+    /// Abandons what the overdue removal at `valid_from` must not wait for. Returns the times in ascending order, and the
+    /// reissued cancels. It passes a removal only if that is invalid, and no retained order or removal before it can
+    /// make it payable.
     pub(crate) fn abandon_predecessors(
         &self,
         valid_from: Timestamp,
         includes_accepted: bool,
-    ) -> Vec<Timestamp> {
+    ) -> (Vec<Timestamp>, Vec<Transaction>) {
         let mut state = self.0.state.lock();
-        let (floor, mut follows_order) = (state.get_floor(), false);
-        state.abandon_slots(Timestamp(0)..valid_from, |slot| {
-            let is_valid_removal = slot.is_removal && (follows_order || slot.invalid_floor != Some(floor));
+        let (floor, mut may_be_funded, mut removals) = (state.get_floor(), false, Vec::new());
+        let times = state.abandon_slots(Timestamp(0)..valid_from, |time, slot| {
+            let is_valid_removal = slot.is_removal && (may_be_funded || slot.invalid_floor != Some(floor));
             let is_retained = is_valid_removal || !includes_accepted && slot.verdict == Verdict::Accepted;
-            follows_order = follows_order || is_retained && slot.has_order();
+            may_be_funded |= is_retained && (slot.is_removal || slot.has_order());
+            if !is_retained && let Some(payload) = slot.decode_removal() {
+                removals.push((time, payload));
+            }
             !is_retained
-        })
+        });
+        let reissues = self.reissue_invalid(&mut state, &removals);
+        drop(state);
+        (times, reissues.sign_transactions())
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
-        self.0.state.lock().abandon_slots(times, |slot| slot.transaction.is_none() && !slot.is_removal);
+        self.0.state.lock().abandon_slots(times, |_, slot| slot.transaction.is_none() && !slot.is_removal);
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.
@@ -146,15 +156,10 @@ impl Session {
         self.0.state.lock().retained.range(..valid_from).any(|(_, slot)| is_pending(slot))
     }
 
-    /// Whether an abandoned order before `valid_from` can still execute at `now`. Only a confirmed successor excludes that.
-    pub(crate) fn has_abandoned_order(&self, valid_from: Timestamp, now: Timestamp) -> bool {
-        self.0
-            .state
-            .lock()
-            .abandoned_orders
-            .range(..valid_from)
-            .rev()
-            .any(|(_, expires_at)| now < *expires_at)
+    /// Whether an abandoned order before `valid_from` may still execute. Only a confirmed successor excludes that, because
+    /// the local clock can be ahead of the block time.
+    pub(crate) fn has_abandoned_order(&self, valid_from: Timestamp) -> bool {
+        self.0.state.lock().abandoned_orders.range(..valid_from).next().is_some()
     }
 
     pub(crate) fn is_predecessor_unsubmitted(&self, transaction: &Transaction) -> bool {

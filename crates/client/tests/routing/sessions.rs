@@ -1,5 +1,7 @@
 //! What the router sends when a node lacks a predecessor, and when it abandons one. Times are in milliseconds.
 
+mod cancels;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -52,7 +52,7 @@ pub(super) struct Application {
 #[derive(Debug, PartialEq, Eq)]
 enum FinalCancel {
     NotSubmitted,
-    Submitted { order: Transaction, cancel: Transaction },
+    Submitted { order_id: OrderId, cancel: Transaction },
     Confirmed,
 }
 
@@ -199,12 +199,12 @@ impl Application {
         outcome: Outcome,
         context: &mut Context<'_>,
     ) -> Checked {
-        if let FinalCancel::Submitted { order, cancel } = &self.final_cancel
+        if let FinalCancel::Submitted { order_id, cancel } = &self.final_cancel
             && *cancel == transaction
         {
             let is_confirmed = matches!(outcome, Outcome::Confirmed(_));
-            // Only the order prepays the cancel. A trailing cancel may have spent its fee.
-            let is_prepaid = context.checker.get_inclusion_height(order.get_id()).is_some();
+            // Only the order prepays the cancel. A transaction of another session may have spent its funds.
+            let is_prepaid = context.list_open_order_ids(self.address).contains(order_id);
             let may_retry =
                 (outcome == Outcome::Refused || !is_prepaid) && self.final_attempt_count < MAX_FINAL_ATTEMPTS;
             require!(
@@ -340,11 +340,11 @@ impl Application {
     fn submit_final_cancel(&mut self, context: &mut Context<'_>) {
         let ((balance, fee), order_id) = (self.read_funds(context), self.create_order_id());
         let (unpaid, unsubmitted) = (self.build_payment(), self.build_payment());
-        let order = self.submit_payload(&build_order(order_id, balance - fee), FINAL_LIFETIME, context);
+        self.submit_payload(&build_order(order_id, balance - fee), FINAL_LIFETIME, context);
         self.submit_payload(&unpaid, FINAL_LIFETIME, context);
         self.process.sign_payload(&unsubmitted, FINAL_LIFETIME, context);
         let cancel = self.submit_payload(&build_cancel(order_id), FINAL_LIFETIME, context);
-        self.final_cancel = FinalCancel::Submitted { order, cancel };
+        self.final_cancel = FinalCancel::Submitted { order_id, cancel };
         self.final_attempt_count += 1;
     }
 }

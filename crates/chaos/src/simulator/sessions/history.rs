@@ -152,15 +152,18 @@ impl Context<'_> {
         signers.into_iter().try_for_each(|signer| self.check_open_orders(signer))
     }
 
+    pub fn list_open_order_ids(&self, address: Address) -> Vec<OrderId> {
+        let query = OpenOrdersQuery { address, after_order_id: None, limit: u32::MAX };
+        let page = query.read_state(self.checker.get_state()).expect("the reference state is well-formed");
+        page.orders.iter().map(|order| order.order_id).collect()
+    }
+
     /// A cancel covers its order in every session, unless the order has a later `valid_from`.
     fn check_open_orders(&self, address: Address) -> Checked {
-        let query = OpenOrdersQuery { address, after_order_id: None, limit: u32::MAX };
-        for order in
-            query.read_state(self.checker.get_state()).expect("the reference state is well-formed").orders
-        {
-            let key = (address, order.order_id / ORDER_ID_STRIDE);
+        for order_id in self.list_open_order_ids(address) {
+            let key = (address, order_id / ORDER_ID_STRIDE);
             let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key);
-            require!(!is_cancelled, OrderOpenAfterCancel, "order {} of {address}", order.order_id);
+            require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use jonquil_client::build_next_window;
 use jonquil_client::routing::{Event, Resolution};
 use jonquil_client::session::{RecentOrders, Session};
-use jonquil_exchange::Payload;
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, SigningKey, Timestamp, Transaction, TransactionId,
     ValidityWindow,
@@ -27,9 +27,8 @@ use crate::simulator::violation::{Checked, require};
 
 /// A later removal may abandon a transaction that no node has accepted within this time, which is one tick below 400 ms.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(375);
-/// After these times it may also abandon an accepted transaction, and an earlier removal.
+/// After this time it may also abandon an accepted transaction, but a cancel only if it has reissued that.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
-const REMOVAL_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// What survives a restart.
 #[derive(Clone)]
@@ -73,6 +72,11 @@ struct Submission {
     window_ends_at: MonotonicTime,
     /// A refusal says nothing about an earlier submission.
     is_repeated: bool,
+}
+
+fn decode_operation(transaction: &Transaction) -> Option<Operation> {
+    let bytes = Some(transaction.get_payload()).filter(|_| !transaction.is_skip())?;
+    Payload::from_bytes(bytes).ok().map(|payload| payload.operation)
 }
 
 impl ProcessConfig {
@@ -200,6 +204,28 @@ impl Process {
         self.library.handle_event(event, context);
     }
 
+    /// Whether a later transaction has the operation of `transaction` among its items.
+    fn is_reissued(&self, transaction: &Transaction) -> bool {
+        let operation = decode_operation(transaction).expect("the application has encoded the payload");
+        let log = self.signing_log.lock();
+        let later = log.transactions.iter().rev().take_while(|it| *it != transaction);
+        later.filter_map(decode_operation).any(|it| it.get_items().contains(&operation))
+    }
+
+    /// If `transaction`, which was superseded within its window, is a cancel of an open order, it must be reissued.
+    fn check_reissue(&self, transaction: &Transaction, context: &mut Context<'_>) -> Checked {
+        let Some(Operation::Cancel { order_id, .. }) = decode_operation(transaction) else { return Ok(()) };
+        if self.is_reissued(transaction) {
+            context.count_effect("reissued cancels");
+            return Ok(());
+        }
+        let is_lost = context.checker.get_inclusion_height(transaction.get_id()).is_none()
+            && context.wall.max(self.library.wall) < transaction.get_window().expires_at
+            && context.list_open_order_ids(transaction.get_signer()).contains(&order_id);
+        require!(!is_lost, OrderOpenAfterCancel, "the library has passed {transaction:?} without a reissue");
+        Ok(())
+    }
+
     /// Returns the transactions that have got an outcome.
     pub fn run_step(
         &mut self,
@@ -207,10 +233,10 @@ impl Process {
         context: &mut Context<'_>,
     ) -> Checked<Vec<(Transaction, Outcome)>> {
         for (id, Submission { transaction, submitted_at, window_ends_at, .. }) in &self.unresolved {
-            let timeout = match (is_removal(transaction), self.library.accepted_ids.contains(id)) {
-                (true, _) => REMOVAL_CONFIRMATION_TIMEOUT,
-                (false, true) => CONFIRMATION_TIMEOUT,
-                (false, false) => ACCEPTANCE_TIMEOUT,
+            let timeout = if is_removal(transaction) || self.library.accepted_ids.contains(id) {
+                CONFIRMATION_TIMEOUT
+            } else {
+                ACCEPTANCE_TIMEOUT
             };
             let has_ended =
                 *window_ends_at <= context.now || transaction.get_window().expires_at <= self.library.wall;
@@ -218,6 +244,7 @@ impl Process {
             if has_ended
                 || context.defect == Some(Defect::SignsAgain)
                 || *submitted_at + timeout <= context.now
+                    && (!is_removal(transaction) || self.is_reissued(transaction))
             {
                 context.history.allow_abandonment(transaction);
             }
@@ -226,7 +253,9 @@ impl Process {
         for (id, resolution) in self.library.run_step(endpoints, context)? {
             context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
             // The library has signed any other itself.
-            let Some(Submission { transaction, is_repeated, .. }) = self.unresolved.remove(&id) else {
+            let Some(Submission { transaction, is_repeated, window_ends_at, .. }) =
+                self.unresolved.remove(&id)
+            else {
                 continue;
             };
             context.history.allow_abandonment(&transaction);
@@ -245,6 +274,9 @@ impl Process {
                         WrongOutcome,
                         "{successor_id:?} is in no block, and supersedes {id:?}"
                     );
+                    if !is_repeated && context.now < window_ends_at {
+                        self.check_reissue(&transaction, context)?;
+                    }
                     let scanned_height = height.filter(|_| context.defect != Some(Defect::ExpiryWithoutScan));
                     outcomes
                         .push((transaction, scan_blocks(id, scanned_height.unwrap_or_default(), context)));

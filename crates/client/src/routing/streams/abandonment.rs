@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use jonquil_types::{Backoff, MonotonicTime, TransactionId};
+use jonquil_types::{Backoff, MonotonicTime, Now, Transaction, TransactionId};
 
 use super::entry::{Cause, Entry, Position, Refusal, State};
-use super::{Attempt, Stream, StreamKey, Streams};
+use super::{Stream, StreamKey, Streams};
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallPurpose, Resolution, TICK_INTERVAL};
+use crate::routing::{Resolution, TICK_INTERVAL};
 use crate::session::Session;
 
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
@@ -17,10 +17,8 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK
 /// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
 /// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
 const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
-/// The first resend makes a node read the balances, which takes up to 50 ms, and the next one gets its verdict.
-pub(super) const FEE_CHECK_DELAY: Backoff =
-    Backoff::new(Duration::from_millis(75), Duration::from_millis(300));
-const MAX_FEE_CHECK_COUNT: usize = 64;
+/// A skip after an expiry passes no transaction that has this many times `resend_timeout` left.
+const MAX_EXPIRY_MARGIN_FACTOR: u32 = 4;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// Replaces it while only payments wait. Their callers store each one first, and can wait long for a database.
@@ -48,7 +46,11 @@ impl Entry {
         ((self.get_window_end() - self.submitted_at.monotonic) / 2).clamp(UNSUBMITTED_TIMEOUT, max_timeout)
     }
 
-    pub(super) fn get_removal_deadline(&self) -> Option<MonotonicTime> {
+    pub(super) fn is_overdue_removal(&self, now: MonotonicTime) -> bool {
+        self.get_removal_deadline().is_some_and(|deadline| deadline <= now)
+    }
+
+    fn get_removal_deadline(&self) -> Option<MonotonicTime> {
         self.is_removal.then(|| self.submitted_at.monotonic + REMOVAL_TIMEOUT)
     }
 }
@@ -85,25 +87,67 @@ impl<C> Streams<C> {
     }
 
     /// Abandons `id`, whose window has ended, with the overdue successors that would expire before a block has its skip.
-    /// In a busy session each of them would otherwise block the next one until that expires too, without end.
+    /// In a busy session each of them would otherwise block the next one until that expires too, without end. The time
+    /// that it leaves for that block doubles with each expiry since the last confirmation.
     pub(super) fn end_window(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
-        let entry = &self.entries[&id];
-        let stream = &self.streams[&entry.get_stream_key()];
-        let is_expiring = |id: &TransactionId| {
-            let later = &self.entries[id];
-            let timeout = self.config.resend_timeout;
-            later.get_window_end() - now < timeout
-                && now - later.submitted_at.monotonic > timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)
+        let (entry, timeout) = (&self.entries[&id], self.config.resend_timeout);
+        let key = entry.get_stream_key();
+        let stream = &self.streams[&key];
+        let is_expiring = |entry: &Entry, margin| {
+            entry.get_window_end() - now < margin
+                && now - entry.submitted_at.monotonic > timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)
         };
-        let later_ids = || stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| *id);
-        let blocks_session = stream.session.is_some()
-            && entry.state != State::Abandoned
-            && is_expiring(&id)
-            && later_ids().next_back().is_some_and(|id| !is_expiring(&id));
-        for later_id in Vec::from_iter(later_ids().take_while(|id| blocks_session && is_expiring(id))) {
-            self.abandon_entry(later_id, routes, now);
+        let iter_later =
+            || stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| &self.entries[id]);
+        let last = iter_later().next_back();
+        if entry.state != State::Abandoned
+            && is_expiring(entry, timeout)
+            && let Some(last) = last.filter(|last| !is_expiring(last, timeout))
+        {
+            let max_margin = (last.get_window_end() - now)
+                .clamp(timeout, timeout.saturating_mul(MAX_EXPIRY_MARGIN_FACTOR));
+            let margin = Backoff::new(timeout, max_margin).compute_delay(stream.expiry_count);
+            let expiring = iter_later().take_while(|later| is_expiring(later, margin));
+            let ids = Vec::from_iter(expiring.map(|later| later.transaction.get_id()));
+            let has_margin = self.pass_entries(&ids, routes, now);
+            self.get_stream(key).expiry_count += u32::from(has_margin);
         }
         self.leave_session(id, now);
+    }
+
+    /// Abandons `ids`, which ascend in one stream, up to a removal that their session cannot reissue. Returns whether it has
+    /// abandoned all.
+    pub(super) fn pass_entries(
+        &mut self,
+        ids: &[TransactionId],
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> bool {
+        let Some(first) = ids.first().map(|id| &self.entries[id]) else { return true };
+        let (key, Some(session)) = (first.get_stream_key(), self.get_session(first)) else { return false };
+        let times = Vec::from_iter(ids.iter().map(|id| self.entries[id].get_valid_from()));
+        let (passed_count, cancels) = session.reissue_removals(&times);
+        ids[..passed_count].iter().for_each(|id| self.abandon_entry(*id, routes, now));
+        self.add_reissued_cancels(key, cancels, routes, now);
+        passed_count == ids.len()
+    }
+
+    /// No caller could react to their refusal, so they are resent like transactions that may be pending.
+    fn add_reissued_cancels(
+        &mut self,
+        key: StreamKey,
+        cancels: Vec<Transaction>,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        for cancel in cancels {
+            let stream = &self.streams[&key];
+            let last_id = stream.ids.values().next_back().expect("a stream has an entry");
+            let (session, wall) = (stream.session.clone(), self.entries[last_id].get_wall_time(now));
+            let mut entry = self.create_entry(key.0, cancel, Now { monotonic: now, wall });
+            entry.history.may_be_pending = true;
+            self.add_entry(entry, session, routes);
+        }
     }
 
     /// Stops sending `id`, and reports it as refused unless a node may have it.
@@ -153,11 +197,9 @@ impl<C> Streams<C> {
                 self.refuse_entry(id, routes, now);
             } else if entry.get_window_end() <= now {
                 self.end_window(id, routes, now);
-            } else if entry.get_removal_deadline().is_none_or(|deadline| deadline > now) {
-                continue;
-            } else if entry.state == State::Pending {
+            } else if self.needs_fee_check(entry, now) {
                 self.check_fees(id, routes, now);
-            } else if !self.is_invalid_without_predecessor(entry) {
+            } else if entry.is_overdue_removal(now) && !self.is_invalid_without_predecessor(entry) {
                 let passes_accepted =
                     entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
                 let position = overdue_removals.entry((entry.get_stream_key(), passes_accepted)).or_default();
@@ -175,57 +217,8 @@ impl<C> Streams<C> {
             && self.get_session(entry).is_some_and(|it| !it.has_pending_predecessor(entry.get_valid_from()))
     }
 
-    /// Resends the transactions that the accepted, overdue removal `id` and any later one wait for.
-    /// If they have become unpaid, only the refusal of a resend says so.
-    fn check_fees(&mut self, id: TransactionId, routes: &Routes, now: MonotonicTime) {
-        let removal = &self.entries[&id];
-        let is_waiting = |session: &&Session| removal.transaction.get_after() > Some(session.get_floor());
-        let Some(session) = self.get_session(removal).filter(is_waiting) else { return };
-        let first = self.iter_predecessors(removal).next().unwrap_or(removal);
-        let follows_other_router = session.has_pending_predecessor(first.get_valid_from());
-        let is_current = removal.convert_time(removal.get_valid_from()) <= now;
-        if !is_current
-            || self.count_acceptance_timeouts(removal, now) > 0
-            || routes.is_overloaded(removal.route, now)
-        {
-            return;
-        }
-        let key = removal.get_stream_key();
-        let due_at = self.streams[&key].next_fee_check_at;
-        if due_at > now {
-            return self.timers.set_timer(id, due_at);
-        }
-        let last_removal =
-            self.streams[&key].ids.values().map(|id| &self.entries[id]).rfind(|it| it.is_removal);
-        let entries =
-            std::iter::once(first).chain(self.iter_predecessors(last_removal.unwrap_or(removal)).skip(1));
-        let pending = entries.take_while(|entry| entry.state == State::Pending).take(MAX_FEE_CHECK_COUNT);
-        let attempts =
-            Vec::from_iter(pending.map(|it| Attempt::new(it.transaction.get_id(), it.attempt_number)));
-        let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
-        let endpoint = stream.endpoint;
-        stream.next_fee_check_at = now + stream.fee_check_delay.record_failure();
-        stream.sends_predecessors |= follows_other_router;
-        self.timers.set_timer(id, stream.next_fee_check_at);
-        if attempts.is_empty() {
-            return;
-        }
-        let mut call = self.fee_checks.remove(&endpoint).unwrap_or_else(|| Call::new(endpoint));
-        for attempt in attempts {
-            if call.has_space() {
-                self.add_to_call(attempt, &mut call, now);
-                self.get_entry(attempt.id).history.fee_check_count += 1;
-            }
-        }
-        self.fee_checks.insert(endpoint, Call { purpose: CallPurpose::FeeCheck, ..call });
-    }
-
-    pub fn take_fee_checks(&mut self) -> impl Iterator<Item = Call> + use<C> {
-        std::mem::take(&mut self.fee_checks).into_values()
-    }
-
     /// Returns for how many acceptance timeouts `entry` has been submitted and valid.
-    fn count_acceptance_timeouts(&self, entry: &Entry, now: MonotonicTime) -> u32 {
+    pub(super) fn count_acceptance_timeouts(&self, entry: &Entry, now: MonotonicTime) -> u32 {
         let age = now - entry.convert_time(entry.get_valid_from());
         age.div_duration_f32(self.config.resend_timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)) as u32
     }
@@ -246,10 +239,11 @@ impl<C> Streams<C> {
             .map(|(_, id)| &self.entries[id])
             .rfind(is_blocked);
         let Some(position) = removal.map(Entry::get_position) else { return };
-        if self.count_acceptance_timeouts(entry, now) >= 3
+        if entry.get_position() < position
+            && self.count_acceptance_timeouts(entry, now) >= 3
             && !session.has_pending_predecessor(entry.get_valid_from())
         {
-            session.record_refusal(entry.get_valid_from(), Some(session.get_floor()));
+            self.pass_entries(&[id], routes, now);
         }
         self.release_removal(key, position, true, routes, now);
     }
@@ -266,7 +260,7 @@ impl<C> Streams<C> {
         let Some(Stream { session: Some(session), ids, held_ids, .. }) = self.streams.get(&key) else {
             return;
         };
-        let abandoned_times = session.abandon_predecessors(position.0, passes_accepted);
+        let (abandoned_times, cancels) = session.abandon_predecessors(position.0, passes_accepted);
         if abandoned_times.is_empty() && !held_ids.contains_key(&position) {
             return;
         }
@@ -282,6 +276,7 @@ impl<C> Streams<C> {
                 self.queue_entry(id, now);
             }
         }
+        self.add_reissued_cancels(key, cancels, routes, now);
         self.prioritize_stream(key, now);
         self.changed_keys.push_back(key);
     }

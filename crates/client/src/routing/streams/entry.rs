@@ -89,6 +89,10 @@ impl State {
         matches!(self, Self::Blocked | Self::Refused(_))
     }
 
+    pub fn can_fail_over(self) -> bool {
+        matches!(self, Self::Refused(Refusal { can_fail_over: true, .. }))
+    }
+
     pub fn lacks_predecessor(self) -> bool {
         matches!(self, Self::Refused(Refusal { cause: Cause::MissingPredecessor, .. }))
     }

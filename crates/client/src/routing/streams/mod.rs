@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod entry;
+mod fee_checks;
 mod refusals;
 mod replies;
 mod sending;
@@ -18,8 +19,9 @@ use jonquil_types::{
     Address, Backoff, MonotonicTime, NonceKey, Now, Timestamp, TokenBucket, Transaction, TransactionId,
 };
 
-use self::abandonment::{FEE_CHECK_DELAY, UNSUBMITTED_TIMEOUT};
+use self::abandonment::UNSUBMITTED_TIMEOUT;
 use self::entry::{Entry, Position, State};
+use self::fee_checks::FEE_CHECK_DELAY;
 pub(super) use self::sending::{Attempt, CallItem};
 use self::timers::Timers;
 use super::outbox::{FlushTimes, Outbox};
@@ -57,6 +59,10 @@ struct Stream {
     last_released: Timestamp,
     next_fee_check_at: MonotonicTime,
     fee_check_delay: Backoff,
+    /// The expiries that have blocked the stream since its last confirmation.
+    expiry_count: u32,
+    /// The attempts up to this number began before the last confirmation.
+    last_confirmation_number: u64,
     endpoint: EndpointIndex,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -80,6 +86,8 @@ pub(super) struct Streams<C> {
     changed_keys: VecDeque<StreamKey>,
     /// The streams that release no further held transaction before the next tick.
     waiting_keys: BTreeSet<StreamKey>,
+    /// For `check_omissions`.
+    watched_ids: Vec<TransactionId>,
     fee_checks: BTreeMap<EndpointIndex, Call>,
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
@@ -103,6 +111,8 @@ impl Stream {
             last_released: Timestamp(0),
             next_fee_check_at: now,
             fee_check_delay: FEE_CHECK_DELAY,
+            expiry_count: 0,
+            last_confirmation_number: 0,
             endpoint,
             tried: Vec::new(),
             moved_at: now,
@@ -162,6 +172,7 @@ impl<C> Streams<C> {
             resume_times: BTreeSet::new(),
             changed_keys: VecDeque::new(),
             waiting_keys: BTreeSet::new(),
+            watched_ids: Vec::new(),
             fee_checks: BTreeMap::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
@@ -319,8 +330,14 @@ impl<C> Streams<C> {
         }
         stream.resume_delay.reset_delay();
         stream.fee_check_delay.reset_delay();
-        let is_waiting = stream.resume_at.is_some();
+        (stream.expiry_count, stream.last_confirmation_number) = (0, self.last_number);
+        let (is_waiting, submitted_at) = (stream.resume_at.is_some(), entry.submitted_at.monotonic);
+        // Only a third entry can be a removal behind an omitted one.
+        let may_block_removal = stream.ids.len() > 2;
         self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
+        if may_block_removal {
+            self.watch_successor(key, submitted_at);
+        }
         // A refused transaction may have waited for its last predecessor.
         if is_waiting
             && let Some(first_id) = self.streams.get(&key).and_then(|stream| stream.ids.values().next())
@@ -373,6 +390,7 @@ impl<C> Streams<C> {
         self.submission_budgets.retain(|_, budget| !budget.get_debt(now).is_zero());
         self.changed_keys.extend(std::mem::take(&mut self.waiting_keys));
         self.handle_timers(routes, now);
+        self.check_omissions(routes, now);
         while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {
             self.resume_first_stream(routes, now);
         }

@@ -34,9 +34,11 @@ impl<C> Streams<C> {
 
     /// Decides on the refused transactions of a stream that has none in flight.
     pub(super) fn review_refusals(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
+        self.pass_unpaid_run(key, routes, now);
         let stream = &self.streams[&key];
         let ids = stream.ids.values().rev().filter(|id| self.entries[*id].state.is_refused());
         let (mut target, mut must_wait) = (None, false);
+        let (mut follows_refused_removal, mut blocks_removal) = (false, false);
         for id in Vec::from_iter(ids.take(stream.refused_count).copied()).into_iter().rev() {
             let entry = &self.entries[&id];
             let decision = match entry.state {
@@ -44,8 +46,11 @@ impl<C> Streams<C> {
                 _ if target.is_some() => continue,
                 _ => self.decide_on_blocked(entry, must_wait, routes, now),
             };
-            self.get_stream(key).sends_predecessors |=
-                entry.state == State::Blocked || entry.state.lacks_predecessor();
+            let is_blocked = entry.state == State::Blocked || entry.state.lacks_predecessor();
+            blocks_removal |= follows_refused_removal && is_blocked && entry.is_priority_removal();
+            follows_refused_removal |= entry.is_removal
+                && matches!(entry.state, State::Refused(Refusal { cause: Cause::Unavailable, .. }));
+            self.get_stream(key).sends_predecessors |= is_blocked;
             match decision {
                 Decision::Move(endpoint) => target = target.or(Some(endpoint)),
                 Decision::Wait => must_wait = true,
@@ -58,6 +63,10 @@ impl<C> Streams<C> {
         if let Some(target) = target {
             self.move_stream(key, target, now);
         } else if must_wait {
+            // The node has had capacity for the later removal, so a backoff would only delay that one.
+            if blocks_removal {
+                stream.resume_delay.reset_delay();
+            }
             let resume_at = now + stream.resume_delay.record_failure();
             self.schedule_resume(key, resume_at);
         } else if stream.must_return(key.0, routes, now) {

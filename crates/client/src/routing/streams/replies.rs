@@ -65,7 +65,7 @@ fn record_predecessor_reply<C>(
             Cause::Invalid
                 if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>
             {
-                if is_removal(transaction) && session.has_abandoned_order(valid_from, valid_from) {
+                if is_removal(transaction) && session.has_abandoned_order(valid_from) {
                     session.record_refusal(valid_from, Some(sent_floor));
                     return false;
                 }
@@ -156,7 +156,7 @@ impl<C> Streams<C> {
             session.record_acceptance(&entry.transaction);
         }
         if is_current && entry.state == State::Sent {
-            if entry.get_removal_deadline().is_some_and(|deadline| deadline <= now) {
+            if entry.is_overdue_removal(now) {
                 self.timers.set_timer(id, now);
             }
             self.set_state(id, State::Pending);
@@ -224,7 +224,7 @@ impl<C> Streams<C> {
                 State::Refused(self.record_refusal(attempt, &error, routes, now))
             };
             self.set_state(id, state);
-            if self.entries[&id].get_removal_deadline().is_some_and(|deadline| deadline <= now) {
+            if self.entries[&id].is_overdue_removal(now) {
                 self.timers.set_timer(id, now);
             }
         }
@@ -282,20 +282,25 @@ impl<C> Streams<C> {
         Refusal {
             cause,
             can_fail_over,
-            is_provisional: !is_shed && (awaits_predecessor || self.is_provisional(entry, cause, now)),
+            is_provisional: !is_shed && (awaits_predecessor || self.is_provisional(entry, cause)),
         }
     }
 
-    fn is_provisional(&self, entry: &Entry, cause: Cause, now: MonotonicTime) -> bool {
+    fn is_provisional(&self, entry: &Entry, cause: Cause) -> bool {
         let mut earlier_ids = self.streams[&entry.get_stream_key()].ids.range(..entry.get_position());
         let previous = earlier_ids.next_back().map(|(_, id)| &self.entries[id]);
         match cause {
             // An account without a balance can pay for a cancel only once the order exists.
             Cause::Invalid => {
-                let session = self.get_session(entry).filter(|_| entry.is_removal);
-                session.is_some_and(|it| {
-                    it.has_abandoned_order(entry.get_valid_from(), entry.get_wall_time(now))
-                })
+                entry.is_removal
+                    && match self.get_session(entry) {
+                        Some(session) => session.has_abandoned_order(entry.get_valid_from()),
+                        None => {
+                            entry.attempt_number
+                                <= self.streams[&entry.get_stream_key()].last_confirmation_number
+                                || self.iter_predecessors(entry).any(|it| !it.is_removal && !it.is_payment())
+                        }
+                    }
             }
             // Its confirmation is the prompt way to the outcome of the transaction that it has passed.
             Cause::Unavailable => entry.is_removal && previous.is_some_and(|it| it.state == State::Abandoned),

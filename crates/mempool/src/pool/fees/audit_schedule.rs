@@ -98,6 +98,7 @@ impl AuditSchedule {
     pub fn request_audit(&mut self, slot: Slot, entry: &Entry) {
         if self.urgent.len() < MAX_AUDIT_COUNT {
             self.urgent.push_back(EntryId { arrival_index: entry.arrival_index, slot });
+            self.due_at = entry.arrived_at;
         }
     }
 

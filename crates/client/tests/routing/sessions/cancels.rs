@@ -1,0 +1,183 @@
+//! A session passes no cancel without reissuing it.
+
+use super::*;
+
+impl Fixture {
+    /// Answers each item with `build_reply` of its index, or accepts it if it is a skip, until a send has a skip or the time
+    /// reaches `end_time`. Returns the last sends.
+    fn answer_until_skip(&mut self, end_time: u64, build_reply: impl Fn(usize) -> Reply<()>) -> String {
+        let mut sends = String::new();
+        while self.time < end_time && !sends.contains("skip") {
+            let build_reply = |item: &Transaction| {
+                if item.is_skip() { ACCEPTANCE } else { build_reply(self.find_index(item.get_id())) }
+            };
+            sends = match self.calls.first().map(|(_, items)| Vec::from_iter(items.iter().map(build_reply))) {
+                Some(replies) => self.answer_call(&replies),
+                None => self.advance_time(1),
+            };
+        }
+        sends
+    }
+
+    /// Submits each operation with a window that ends at its time.
+    fn submit_expiring(&mut self, operations: impl IntoIterator<Item = (Operation, u64)>) {
+        for (operation, end_time) in operations {
+            let expires_at = build_now(end_time).wall;
+            self.submit_in_window(operation, ValidityWindow { expires_at, ..self.build_window(0) });
+            self.accept_call();
+        }
+    }
+
+    /// Returns the items of the transactions from `first_index` on.
+    fn list_items_from(&self, first_index: usize) -> Vec<Operation> {
+        self.transactions[first_index..].iter().flat_map(list_items).collect()
+    }
+}
+
+fn report_pending(_index: usize) -> Reply<()> {
+    Reply::Pending { was_pending: true }
+}
+
+#[test]
+fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it() {
+    for (cancel, last_operation, expected_items) in [
+        (build_cancel(1), PAYMENT, vec![build_cancel(1)]),
+        (CANCEL, build_order(0, 2), vec![build_cancel(1)]),
+        (build_cancel(2), PAYMENT, vec![build_cancel(2)]),
+        (build_cancel(9), PAYMENT, vec![]),
+        (build_cancel(1), build_order(0, 1), vec![]),
+    ] {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.submit_operation(build_order(0, 1));
+        fixture.accept_call();
+        fixture.handle_event(DISCONNECTION);
+        fixture.refuse_call(&[InvalidTransaction]);
+        fixture.submit_operation(cancel);
+        fixture.submit_operation(build_cancel(9));
+        fixture.sign_operation(last_operation, fixture.build_window(0));
+        let kinds = [InvalidTransaction, InvalidTransaction, PredecessorMissing];
+        let sends = fixture.answer_until_skip(fixture.time + 400, |index| build_refusal(kinds[index]));
+        assert_eq!(sends, "skip(1) 2");
+        fixture.accept_call();
+        // A deposit lets the order execute in the block before the skip.
+        [0, 2].into_iter().for_each(|index| _ = fixture.confirm_transaction(index));
+        fixture.submit_transaction(3);
+        fixture.advance_time(50);
+        assert_eq!(fixture.list_items_from(4), expected_items);
+        assert!((4..fixture.transactions.len()).all(|index| fixture.get_predecessor(index) == Some(3)));
+    }
+}
+
+#[test]
+fn unpaid_cancel_is_not_passed_while_an_accepted_cancel_can_release_its_fee() {
+    let mut fixture = Fixture::new(&[0]);
+    (1..=3).for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
+    let replies = [ACCEPTANCE, build_refusal(InvalidTransaction), build_refusal(PredecessorMissing)];
+    let sends = fixture.answer_until_skip(1500, |index| replies[index].clone());
+    assert!(!sends.contains("skip") && fixture.resolutions.is_empty(), "{sends}");
+    assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(25), "1 2");
+}
+
+#[test]
+fn expiring_cancel_is_passed_only_if_it_is_reissued_or_repeated() {
+    let revocation = Operation::RevokeKey { key: PublicKey([8; 32]) };
+    for (removal, last_operation, expected_sends, expected_items) in [
+        (build_cancel(1), PAYMENT, "skip(3) 4 5", vec![build_cancel(1)]),
+        (CANCEL, PAYMENT, "skip(3) 4 5", vec![CANCEL]),
+        (CANCEL, CANCEL, "skip(3) 4", vec![]),
+        (CANCEL, build_order(0, 2), "skip(1) 2", vec![]),
+        (build_cancel(1), build_order(0, 1), "skip(1) 2", vec![]),
+        (revocation, PAYMENT, "skip(1) 2", vec![]),
+    ] {
+        let mut fixture = Fixture::new(&[0]);
+        let operations = [PAYMENT, build_order(0, 1), removal, PAYMENT, last_operation];
+        fixture.submit_expiring(operations.into_iter().zip([5000, 5500, 5900, 5950, 20_000]));
+        fixture.answer_until_skip(4900, |_| build_refusal(RateLimited));
+        assert_eq!(fixture.answer_until_skip(5100, |_| build_refusal(RateLimited)), expected_sends);
+        assert_eq!(fixture.list_items_from(5), expected_items);
+    }
+}
+
+#[test]
+fn cancel_that_a_node_keeps_accepting_is_reissued_when_a_later_cancel_passes_it() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
+    assert_eq!(fixture.answer_until_skip(10_000, report_pending), "skip(0) 1 2");
+    assert_eq!(fixture.list_items_from(2), [build_cancel(1)]);
+}
+
+#[test]
+fn reissued_cancel_is_resent_after_a_refusal_for_capacity() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
+    fixture.answer_until_skip(10_000, report_pending);
+    fixture.confirm_transaction(1);
+    let sends = fixture.answer_call(&[ACCEPTANCE, ACCEPTANCE, build_refusal(RateLimited)]);
+    assert_eq!(sends + &fixture.advance_time(200), "2");
+}
+
+#[test]
+fn cancel_that_blocks_another_is_resent_every_100_ms_while_it_is_refused_for_capacity() {
+    let mut fixture = Fixture::with_pending_payment();
+    (1..=2).for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
+    [RateLimited, PredecessorMissing].into_iter().for_each(|kind| _ = fixture.refuse_call(&[kind]));
+    for _ in 0..7 {
+        assert_eq!(fixture.advance_time(125), "0 1 2", "at {} ms", fixture.time);
+        fixture.answer_call(&[
+            report_pending(0),
+            build_refusal(RateLimited),
+            build_refusal(PredecessorMissing),
+        ]);
+    }
+}
+
+#[test]
+fn each_skip_after_an_expiry_leaves_its_successor_twice_as_long_until_one_commits() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_expiring((0..200).map(|index| (PAYMENT, 5000 + 50 * index)));
+    for expected_lifetime in [1000, 2000, 4000] {
+        fixture.answer_until_skip(15_000, report_pending);
+        let skip = fixture.calls.iter().flat_map(|(_, items)| items).rfind(|item| item.is_skip()).unwrap();
+        let lifetime = (skip.get_window().expires_at - build_now(fixture.time).wall).as_millis() as u64;
+        assert!(lifetime.abs_diff(expected_lifetime) < 100, "{lifetime} ms, expected {expected_lifetime}");
+        let end_time = fixture.time + lifetime - 10;
+        while fixture.time < end_time {
+            fixture.answer_until_skip(end_time, report_pending);
+        }
+    }
+}
+
+#[test]
+fn accepted_cancel_passes_an_unpaid_run_within_100_ms_of_the_block_that_omits_it() {
+    let mut fixture = Fixture::new(&[0, 1]);
+    for operation in [PAYMENT, build_order(0, 1), PAYMENT, build_cancel(1), build_cancel(2)] {
+        let index = fixture.sign_operation(operation, fixture.build_window(0));
+        let (transaction, session) = (fixture.transactions[index].clone(), fixture.session.clone());
+        let event = Event::SubmittedInSession { route: fixture.route, transaction, session };
+        fixture.router.handle_event(event, build_now(0));
+    }
+    fixture.answer_until_skip(200, |_| ACCEPTANCE);
+    assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(20), "1 2 3");
+    fixture.answer_call(&[1, 2, 3].map(report_pending));
+    assert_eq!(fixture.answer_until_skip(305, |_| build_refusal(InvalidTransaction)), "skip(3) 4 5");
+    assert_eq!(fixture.list_items_from(5), [build_cancel(1)]);
+}
+
+#[test]
+fn stored_cancel_that_cannot_pay_before_its_order_executes_is_resent() {
+    for is_confirmed_first in [false, true] {
+        let mut fixture = Fixture::new(&[0]);
+        for operation in [build_order(0, 1), build_cancel(1)] {
+            let index = fixture.sign_operation(operation, fixture.build_window(0));
+            fixture.submit_bytes(index);
+        }
+        fixture.accept_call();
+        if is_confirmed_first {
+            fixture.confirm_transaction(0);
+        }
+        fixture.refuse_call(&[InvalidTransaction]);
+        assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(125), "1");
+        fixture.refuse_call(&[InvalidTransaction]);
+        assert_eq!(fixture.list_refused(), [1]);
+    }
+}
