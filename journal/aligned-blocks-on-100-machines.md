@@ -4,3 +4,25 @@
 
 Which block interval gives 100 validators the lowest p99 on ordinary links, on four cores and on two? `predict` gives 299 / 393 ms for aligned blocks of 40 ms, but it models neither TCP nor
 the cost of a packet. Sixteen validators on one machine have a sixth of the votes and of the batches, which are what shorter blocks double.
+
+## First answer
+
+Commit 2ae995c without LTO, on four AMD EPYC cores without IFMA, with 0.1% loss and 20,000 tx/s. Each row is one run of 30 s, with 40 ms blocks unless stated. No round failed.
+The hosts withheld 0.4 cores per machine on average, and over 2 from the worst, so differences of the p99 below 50 ms show nothing.
+
+| Variant | p50 / p99, ms | Propose to commit | Cores | Repaired transactions |
+|---|---|---|---|---|
+| 40 ms | 311 / 432 | 207 / 248 | 0.80 | 438,000 |
+| 50 ms; one client's send lag was high, and 8 transactions expired | 330 / 573 | 217 / 266 | 0.77 | 596,000 |
+| 48 instead of 192 KB per relay and tick | 319 / 432 | 211 / 255 | 0.83 | 254,000 |
+| Batches cut 14 instead of 7 ms early | 319 / 457 | 211 / 276 | 0.81 | 226,000 |
+| Control: `tcp_slow_start_after_idle = 0` | 317 / 440 | 211 / 268 | 0.82 | 273,000 |
+| Scheduler slices of 100 µs | 307 / 481 | 205 / 257 | 0.80 | 347,000 |
+| The validator pinned to two of the cores | 322 / 442 | 214 / 272 | 0.77 | 289,000 |
+| The same with those slices | 322 / 473 | 210 / 255 | 0.78 | 439,000 |
+| The floor, which uses TCP and 50 ms blocks | 316 / 630 | 208 / 386 | | |
+
+So 40 ms also suits two cores, although the kernel's network work had the other two.
+
+`sched_setattr` lets a thread with a short slice preempt others when it wakes. For the engine, network, log, fee and RPC threads, that cut the time in the run queue by 6 to 70%,
+and the median from proposal to commit by 2 to 4 ms. It was not built: the p99 showed no gain, and the call needs `unsafe`.
