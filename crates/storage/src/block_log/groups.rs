@@ -1,7 +1,8 @@
 //! The directories of the block log, and the catalog file that lets a start skip the old ones.
 //!
 //! The file has the heights of each closed group whose segments have all passed a probe. Such a group is listed at the
-//! first read of one of its heights. The file is only a cache: without it, a start lists and probes every group.
+//! first read of one of its heights, or by the probe that follows a start. The file is only a cache: without it, a start
+//! lists every group.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -193,14 +194,13 @@ impl BlockReader {
         FrameWriter::replace_file(&*self.disk, CATALOG_PATH, CATALOG_FORMAT, &summaries).map(drop)
     }
 
-    /// Finds the segments that lack receipts or a file, or are truncated or unreadable, except in the groups of the
-    /// catalog file. It also finds the damage that an earlier process knew of.
+    /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It also finds the damage that an
+    /// earlier process knew of. It does not trust the catalog file, because readiness claims that no file is lost.
     pub fn probe_segments(&self) -> StorageResult<()> {
         let catalog = self.catalog.read();
-        let ids =
-            Vec::from_iter(catalog.sealed.groups.iter().filter(|it| !it.1.is_summarized).map(|it| *it.0));
+        let ids = Vec::from_iter(catalog.sealed.groups.iter().filter(|it| !it.1.is_probed).map(|it| *it.0));
         drop(catalog);
-        ids.into_iter().try_for_each(|id| self.probe_group(id))?;
+        self.probe_groups(ids)?;
         self.verify_marked_segments()
     }
 
@@ -214,11 +214,21 @@ impl BlockReader {
             .rfind(|(id, group)| !group.is_probed && catalog.sealed.is_closed(**id));
         let id = next.map(|(id, _)| *id);
         drop(catalog);
-        id.map_or(Ok(()), |id| self.probe_group(id))
+        self.probe_groups(id)
     }
 
-    /// Reads the last commit record of each segment, and adds the group to the catalog file or removes it.
-    fn probe_group(&self, id: GroupId) -> StorageResult<()> {
+    /// Adds each closed group of `ids` to the catalog file if it passes a probe, and otherwise removes it.
+    fn probe_groups(&self, ids: impl IntoIterator<Item = GroupId>) -> StorageResult<()> {
+        let mut has_closed_group = false;
+        for id in ids {
+            has_closed_group |= self.probe_group(id)?;
+        }
+        let _guard = self.group_lock.lock();
+        if has_closed_group { self.write_catalog_file() } else { Ok(()) }
+    }
+
+    /// Reads the last commit record of each segment. Returns whether the group is closed.
+    fn probe_group(&self, id: GroupId) -> StorageResult<bool> {
         self.load_group(id)?;
         let is_closed = self.catalog.read().sealed.is_closed(id);
         let (segments, mut is_intact) = (self.catalog.read().sealed.get_segments(id).to_vec(), true);
@@ -231,14 +241,11 @@ impl BlockReader {
                 range.iter_heights().for_each(|height| is_intact &= self.verify_commit(height).is_some());
             }
         }
-        if !is_closed {
-            return Ok(());
-        }
         let _guard = self.group_lock.lock();
-        if let Some(group) = self.catalog.write().sealed.groups.get_mut(&id) {
+        if is_closed && let Some(group) = self.catalog.write().sealed.groups.get_mut(&id) {
             (group.is_probed, group.is_summarized) = (true, is_intact);
         }
-        self.write_catalog_file()
+        Ok(is_closed)
     }
 
     /// Deletes the sealed segments that lie wholly below `height`.

@@ -46,7 +46,6 @@ fn start_and_recent_reads_touch_no_closed_group() {
         failure_count: 1,
     }));
     let reader = open_log(&disk).get_reader().clone();
-    reader.probe_segments().unwrap();
     assert_eq!(reader.get_earliest_height(), Some(Height(1)));
     assert_commits(&reader, 2001..=LAST_HEIGHT);
     assert_eq!(disk.set_read_fault(None).unwrap().failure_count, 1);
@@ -71,6 +70,17 @@ fn lost_files_of_a_closed_group_are_found_and_remembered() {
         assert!(!reader.is_available(Height(1101)) && !reader.is_available(Height(2101)));
         assert_commits(&reader, 1102..=2100);
     }
+}
+
+/// `/readyz` waits for `probe_segments`.
+#[test]
+fn probe_after_a_start_finds_lost_files_of_a_closed_group() {
+    let disk = build_disk();
+    disk.remove_file("blocks/0000001/0000001100.log").unwrap();
+    disk.edit_file("blocks/0000002/0000002100.log", |bytes| bytes.truncate(100)).unwrap();
+    let reader = open_log(&disk).get_reader().clone();
+    reader.probe_segments().unwrap();
+    assert_eq!(reader.count_missing_heights(Height(1), Height(LAST_HEIGHT)), 2);
 }
 
 #[test]
