@@ -4,6 +4,8 @@
 //! links lead from a sampled key to the target. The hasher's random key decides only speed; it keeps
 //! clients from choosing keys that collide or are never sampled.
 
+mod loading;
+
 use std::cmp::Ordering;
 use std::hash::{BuildHasher, Hasher, RandomState};
 use std::ops::Range;
@@ -63,42 +65,6 @@ pub(crate) fn hash_key(key: &[u8]) -> KeyHash {
 }
 
 impl KeyIndex {
-    /// Indexes `records`. Returns `None` unless their links lead from the sentinel back to it through
-    /// strictly ascending keys.
-    pub fn from_records(records: &RecordArray) -> Option<Self> {
-        let mut index = Self {
-            tables: KeyTables(Default::default()),
-            samples: KeySamples::default(),
-            previous_slots: PagedArray::default(),
-        };
-        let shard_capacity = records.get_slot_count() as usize / SHARD_COUNT * 17 / 16;
-        let mut shards = Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::with_capacity(shard_capacity)));
-        let (mut slot, mut record) = (SENTINEL, records.get_record(SENTINEL));
-        while record.next != SENTINEL {
-            let next_record =
-                (record.next < records.get_slot_count()).then(|| records.get_record(record.next))?;
-            if next_record.key <= record.key {
-                return None;
-            }
-            *index.previous_slots.get_element_mut(record.next) = slot;
-            (slot, record) = (record.next, next_record);
-            let hash = hash_key(record.key);
-            shards[usize::from(hash.shard)].push((hash.fingerprint, slot));
-            if hash.is_sampled {
-                index.samples.push_key(record.key, slot);
-            }
-        }
-        // One table at a time stays in the cache.
-        let build_table = |part: &[Vec<(u32, Slot)>]| {
-            let mut table = SlotTable::with_capacity(part[0].len());
-            part[0].iter().for_each(|(fingerprint, slot)| table.insert_slot(*fingerprint, *slot));
-            table
-        };
-        index.tables.0 =
-            crate::parallel::map_parts(&shards, 1, |_, _| false, build_table).into_iter().collect();
-        Some(index)
-    }
-
     fn get_table(&self, hash: KeyHash) -> &SlotTable {
         &self.tables.0[usize::from(hash.shard)]
     }

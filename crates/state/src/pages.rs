@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use prefetch_index::prefetch_index;
 
+use crate::parallel::clone_items;
 use crate::record::{MAX_RECORD_BYTES, Record, Slot, get_record_length};
 use crate::tree::LEAF_SLOTS;
 
@@ -34,9 +35,15 @@ fn prefetch_bytes(bytes: &[u8]) {
     prefetch_index(bytes, bytes.len().saturating_sub(1));
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct PagedArray<T> {
     pages: Vec<Vec<T>>,
+}
+
+impl<T: Clone + Send + Sync> Clone for PagedArray<T> {
+    fn clone(&self) -> Self {
+        Self { pages: clone_items(&self.pages) }
+    }
 }
 
 impl<T: Copy + Default> PagedArray<T> {
@@ -76,7 +83,7 @@ struct RecordPage {
 }
 
 /// Variable-length records by slot.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct RecordArray {
     pages: Vec<RecordPage>,
     slot_count: u32,
@@ -122,7 +129,20 @@ impl RecordPage {
     }
 }
 
+impl Clone for RecordArray {
+    fn clone(&self) -> Self {
+        Self { pages: clone_items(&self.pages), slot_count: self.slot_count }
+    }
+}
+
 impl RecordArray {
+    pub fn with_capacity(slot_count: u32) -> Self {
+        Self {
+            pages: Vec::with_capacity((slot_count as usize / PAGE_SLOTS + 1).next_power_of_two()),
+            slot_count: 0,
+        }
+    }
+
     pub fn get_slot_count(&self) -> u32 {
         self.slot_count
     }

@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 
 use jonquil_types::{Hash, Height};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::pages::RecordArray;
+use crate::parallel::run_with_helpers;
 use crate::record::Record;
 use crate::snapshot::{SnapshotChunk, SnapshotError};
 use crate::state::State;
-use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, LEAF_SLOTS, Layout, Node, hash_leaves};
-
-/// Fewer chunks are not worth the start of threads.
-const MIN_PARALLEL_CHUNK_COUNT: usize = 16;
+use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, LEAF_SLOTS, Layout, Node, Tree, hash_leaves};
 
 /// Collects the chunks of one state root, in any order. It stores only verified chunks.
 pub struct SnapshotRestorer {
@@ -21,12 +20,15 @@ pub struct SnapshotRestorer {
     result_hash: Hash,
     /// Known from the first verified chunk on.
     layout: Option<Layout>,
-    chunks: BTreeMap<u32, VerifiedChunk>,
+    chunks: BTreeMap<u32, RecordArray>,
+    /// Has the nodes of the verified chunks.
+    tree: Tree,
 }
 
 struct VerifiedChunk {
     records: RecordArray,
-    leaves: Vec<Node>,
+    /// Its leaves and all their ancestors, by level.
+    nodes: Vec<Vec<Node>>,
 }
 
 impl SnapshotChunk {
@@ -50,58 +52,56 @@ impl SnapshotChunk {
             records.push_encoded(&encoded[..encoded.len() - remaining.len()]);
         }
         let leaves = hash_leaves(&records, slots.start / LEAF_SLOTS);
-        let subtree_top =
-            self.layout.compute_ancestors(0..CHUNK_LEVEL, leaves.clone(), |_, _| None)?.pop()?;
-        let is_valid =
-            remaining.is_empty() && self.layout.verify_nodes(root, CHUNK_LEVEL, subtree_top, &self.siblings);
-        is_valid.then_some(VerifiedChunk { records, leaves })
+        let (mut siblings, levels) = (self.siblings.iter().copied(), 0..self.layout.get_top_level());
+        let take_sibling = |level, _| if level < CHUNK_LEVEL { None } else { siblings.next() };
+        let nodes = self.layout.compute_ancestors(levels, leaves, take_sibling)?;
+        let is_valid = remaining.is_empty()
+            && siblings.next().is_none()
+            && self.layout.compute_root(nodes.last()?.last()?.1) == root;
+        is_valid.then_some(VerifiedChunk { records, nodes })
     }
 }
 
 impl SnapshotRestorer {
     /// `root` and `result_hash` must be those certified at `height`. At height 0 they are the genesis root and zero.
     pub fn new(height: Height, root: Hash, result_hash: Hash) -> Self {
-        Self { height, root, result_hash, layout: None, chunks: BTreeMap::new() }
+        Self { height, root, result_hash, layout: None, chunks: BTreeMap::new(), tree: Tree::default() }
     }
 
     /// Verifies and stores `chunk`. An invalid or repeated chunk changes nothing.
     pub fn insert_chunk(&mut self, chunk: &SnapshotChunk) -> Result<(), SnapshotError> {
         let verified =
             chunk.decode_verified(self.root).ok_or(SnapshotError::InvalidChunk { index: chunk.index })?;
-        self.layout = Some(chunk.layout);
-        self.chunks.insert(chunk.index, verified);
+        self.store_chunk(chunk, verified);
         Ok(())
+    }
+
+    fn store_chunk(&mut self, chunk: &SnapshotChunk, verified: VerifiedChunk) {
+        self.layout = Some(chunk.layout);
+        self.tree.write_nodes(&verified.nodes);
+        self.chunks.insert(chunk.index, verified.records);
     }
 
     /// Inserts all `chunks` and finishes the restore, on every core. Takes the chunks in order.
     pub fn restore_chunks<E: From<SnapshotError> + Send>(
-        mut self,
-        chunks: impl Iterator<Item = Result<SnapshotChunk, E>> + Send,
+        self,
+        mut chunks: impl Iterator<Item = Result<SnapshotChunk, E>> + Send,
     ) -> Result<State, E> {
-        let build_pool =
-            || rayon::ThreadPoolBuilder::new().thread_name(|_| "state-load".to_owned()).build().ok();
-        let Some(pool) = (chunks.size_hint().0 >= MIN_PARALLEL_CHUNK_COUNT).then(build_pool).flatten() else {
-            for chunk in chunks {
-                self.insert_chunk(&chunk?)?;
-            }
-            return Ok(self.finish_restore()?);
-        };
-        let root = self.root;
-        let verify_chunk = |chunk: Result<SnapshotChunk, E>| {
+        let (root, restorer) = (self.root, Mutex::new(self));
+        let insert_chunk = |chunk: Result<SnapshotChunk, E>| {
             let chunk = chunk?;
             let verified =
                 chunk.decode_verified(root).ok_or(SnapshotError::InvalidChunk { index: chunk.index })?;
-            Ok((chunk.layout, chunk.index, verified))
+            restorer.lock().store_chunk(&chunk, verified);
+            Ok::<_, E>(())
         };
-        pool.install(|| {
-            for (layout, index, verified) in
-                chunks.par_bridge().map(verify_chunk).collect::<Result<Vec<_>, E>>()?
-            {
-                self.layout = Some(layout);
-                self.chunks.insert(index, verified);
+        run_with_helpers(chunks.size_hint().0 * CHUNK_SLOTS as usize, usize::MAX, || {
+            match rayon::current_thread_index() {
+                Some(_) => chunks.par_bridge().try_for_each(insert_chunk),
+                None => chunks.try_for_each(insert_chunk),
             }
-            Ok(self.finish_restore()?)
-        })
+        })?;
+        Ok(restorer.into_inner().finish_restore()?)
     }
 
     /// Returns `None` until a chunk has been verified. Every state has chunk 0.
@@ -117,17 +117,16 @@ impl SnapshotRestorer {
         self.get_chunk_count() == Some(self.chunks.len() as u32)
     }
 
-    /// Builds the tree and the key index.
+    /// Builds the key index, on every core.
     pub fn finish_restore(mut self) -> Result<State, SnapshotError> {
         let layout = self.layout.ok_or(SnapshotError::MissingChunk { index: 0 })?;
-        let (mut records, mut leaves) = (RecordArray::default(), Vec::new());
+        let mut records = RecordArray::with_capacity(layout.slot_count);
         for index in 0..layout.get_width(CHUNK_LEVEL) {
-            let chunk = self.chunks.remove(&index).ok_or(SnapshotError::MissingChunk { index })?;
-            records.append_array(chunk.records);
-            leaves.extend(chunk.leaves);
+            records.append_array(self.chunks.remove(&index).ok_or(SnapshotError::MissingChunk { index })?);
         }
-        let mut state =
-            State::from_records(self.height, layout, records, leaves).ok_or(SnapshotError::MalformedState)?;
+        let build_state = || State::from_records(self.height, layout, records, self.tree);
+        let mut state = run_with_helpers(layout.slot_count as usize, usize::MAX, build_state)
+            .ok_or(SnapshotError::MalformedState)?;
         state.result_hash = self.result_hash;
         Ok(state)
     }

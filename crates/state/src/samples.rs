@@ -5,6 +5,7 @@
 
 use crate::index::KeyHash;
 use crate::pages::RecordArray;
+use crate::parallel::{map_parts, sort_items_by};
 use crate::record::{SENTINEL, Slot, build_sort_prefix};
 
 /// A longer segment is split in half.
@@ -14,7 +15,7 @@ const MAX_SEGMENT_LENGTH: usize = if cfg!(test) { 4 } else { 128 };
 type Prefix = (u64, u64, u32);
 
 #[derive(Clone, Copy)]
-struct Sample {
+pub(crate) struct Sample {
     head: [u64; 2],
     tail: u32,
     slot: Slot,
@@ -47,7 +48,7 @@ impl<'a> SearchKey<'a> {
         Self { prefix: (first, second, (third >> 32) as u32), key }
     }
 
-    fn to_sample(&self, slot: Slot) -> Sample {
+    pub fn to_sample(&self, slot: Slot) -> Sample {
         Sample { head: [self.prefix.0, self.prefix.1], tail: self.prefix.2, slot }
     }
 
@@ -73,6 +74,17 @@ fn iter_sampled_slots(keys: &[(KeyHash, Slot)]) -> impl Iterator<Item = Slot> + 
 }
 
 impl KeySamples {
+    pub fn from_unsorted(records: &RecordArray, mut samples: Vec<Sample>) -> Self {
+        let get_key = |sample: &Sample| records.get_record(sample.slot).key;
+        sort_items_by(&mut samples, |left, right| {
+            (left.head, left.tail)
+                .cmp(&(right.head, right.tail))
+                .then_with(|| get_key(left).cmp(get_key(right)))
+        });
+        let segments = map_parts(&samples, MAX_SEGMENT_LENGTH, |_, _| false, <[_]>::to_vec);
+        Self { first_samples: segments.iter().map(|segment| segment[0]).collect(), segments }
+    }
+
     /// Returns the segment to which `key` belongs, and the number of its samples that are below `key`.
     fn find_position(&self, records: &RecordArray, key: &SearchKey) -> (usize, usize) {
         let count_below =
@@ -96,19 +108,12 @@ impl KeySamples {
         self.segments.insert(index, segment);
     }
 
-    /// `key` must be above all samples.
-    pub fn push_key(&mut self, key: &[u8], slot: Slot) {
-        let sample = SearchKey::new(key).to_sample(slot);
-        match self.segments.last_mut().filter(|segment| segment.len() < MAX_SEGMENT_LENGTH) {
-            Some(segment) => segment.push(sample),
-            None => self.insert_segment(self.segments.len(), vec![sample]),
-        }
-    }
-
     fn insert_slot(&mut self, records: &RecordArray, slot: Slot) {
         let key = SearchKey::new(records.get_record(slot).key);
         let (segment_index, offset) = self.find_position(records, &key);
-        let Some(segment) = self.segments.get_mut(segment_index) else { return self.push_key(key.key, slot) };
+        let Some(segment) = self.segments.get_mut(segment_index) else {
+            return self.insert_segment(0, vec![key.to_sample(slot)]);
+        };
         segment.insert(offset, key.to_sample(slot));
         self.first_samples[segment_index] = segment[0];
         if segment.len() > MAX_SEGMENT_LENGTH {

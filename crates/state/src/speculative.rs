@@ -12,6 +12,7 @@ use jonquil_types::{Block, BlockId, Receipts};
 
 use crate::builder::BlockWrites;
 use crate::execution::{BlockExecutor, Overlay, run_application};
+use crate::parallel::run_with_helpers;
 use crate::state::State;
 
 type ChildOutput = (BlockId, (BlockWrites, Receipts));
@@ -29,7 +30,9 @@ pub(crate) struct SpeculativeState {
 impl SpeculativeState {
     pub fn new(committed: &State) -> Self {
         Self {
-            state: Arc::new(committed.clone()),
+            state: Arc::new(run_with_helpers(committed.layout.slot_count as usize, usize::MAX, || {
+                committed.clone()
+            })),
             applied: VecDeque::new(),
             running_child: None,
             finished_child: None,

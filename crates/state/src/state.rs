@@ -16,7 +16,7 @@ use crate::range_prover::ProverRegistry;
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
-use crate::tree::{Layout, Node, Tree, hash_leaves};
+use crate::tree::{Layout, Tree, hash_leaves};
 
 /// An ordered, authenticated map from short byte strings to short byte strings, at one height.
 #[derive(Clone)]
@@ -86,8 +86,8 @@ impl State {
             push_record(&mut records, key, value, entries.peek().is_none());
         }
         let layout = Layout { slot_count: records.get_slot_count(), first_free_slot: SENTINEL };
-        let leaves = hash_leaves(&records, 0);
-        Ok(Self::from_records(Height(0), layout, records, leaves).expect("the keys are ascending"))
+        let tree = Tree::from_leaves(layout, hash_leaves(&records, 0));
+        Ok(Self::from_records(Height(0), layout, records, tree).expect("the keys are ascending"))
     }
 
     /// Returns `None` unless every slot is either in the key list or in the free list.
@@ -95,9 +95,8 @@ impl State {
         height: Height,
         layout: Layout,
         records: RecordArray,
-        leaves: Vec<Node>,
+        tree: Tree,
     ) -> Option<Self> {
-        let tree = Tree::from_leaves(layout, leaves);
         let index = KeyIndex::from_records(&records)?;
         let is_free =
             |slot| slot != SENTINEL && slot < layout.slot_count && records.get_record(slot).key.is_empty();

@@ -4,7 +4,7 @@ mod support;
 
 use jonquil_state::{
     KeyRange, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_RANGE_ENTRIES, MAX_VALUE_BYTES, SnapshotChunk,
-    SnapshotError, SnapshotRestorer, verify_range_proof,
+    SnapshotError, SnapshotRestorer, State, verify_range_proof,
 };
 use jonquil_types::{Height, encode_value};
 use parking_lot::RwLock;
@@ -182,4 +182,20 @@ fn a_range_prover_keeps_its_height_while_the_entries_and_the_depth_change() {
         pinned.begin_range_proof(range).prove_next_part(&chain.state),
         Err(SnapshotError::ForeignState)
     );
+}
+
+#[test]
+fn state_that_is_loaded_on_every_core_equals_the_original() {
+    let keys = (1..300_000u32).map(|number| (2 * number).to_be_bytes());
+    let state = State::from_entries(keys.clone().map(|key| (key, key))).unwrap();
+    let snapshot = state.begin_snapshot();
+    let chunks = (0..snapshot.get_chunk_count()).rev().map(|index| snapshot.read_chunk(&state, index));
+    let restorer = SnapshotRestorer::new(state.get_height(), state.get_root(), state.get_result_hash());
+    let restored = restorer.restore_chunks(chunks).unwrap();
+    assert_eq!((restored.get_root(), restored.get_entry_count()), (state.get_root(), keys.len()));
+    for key in keys {
+        let absent_key = (u32::from_be_bytes(key) - 1).to_be_bytes();
+        assert_eq!([restored.get_value(&key), restored.get_value(&absent_key)], [Some(&key[..]), None]);
+        assert_eq!(restored.iter_from(&absent_key).next(), Some((&key[..], &key[..])));
+    }
 }

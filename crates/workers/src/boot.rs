@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
-use jonquil_state::{Application, State};
+use jonquil_state::{Application, State, run_with_helpers};
 use jonquil_storage::{
     AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk,
     EvidenceStore, HeaderArchive, StorageResult, VoteLog, VoteLogContent, bind_chain, discard_damage,
@@ -40,6 +40,8 @@ const RECENT_BLOCK_COUNT: usize = MAX_HEIGHT_WINDOW as usize;
 
 /// Blocks that are read ahead of the replay.
 const READ_AHEAD_BLOCK_COUNT: usize = 4;
+/// The roots and the writes of one block have no work for more threads.
+const MAX_REPLAY_THREADS: usize = 6;
 
 /// A replay from the genesis that must end at a gap is omitted if it spans more checkpoint intervals than this.
 const MAX_PARTIAL_REPLAY_INTERVALS: u64 = 8;
@@ -307,8 +309,11 @@ fn replay_blocks<A: Application>(
     blocks: &BlockReader,
 ) -> Result<(), WorkerError> {
     let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BLOCK_COUNT);
+    let entry_count = execution.get_shared_state().read_committed().state.get_entry_count();
+    let execute_blocks =
+        || receiver.into_iter().try_for_each(|certified| execution.commit_block(certified).map(drop));
     let (execution_result, read_result) = run_concurrently(
-        || receiver.into_iter().try_for_each(|certified| execution.commit_block(certified).map(drop)),
+        || run_with_helpers(entry_count, MAX_REPLAY_THREADS, execute_blocks),
         move || {
             while cursor.read_next_block(blocks)?.is_some_and(|certified| sender.send(certified).is_ok()) {}
             StorageResult::Ok(())
