@@ -1,5 +1,6 @@
 //! `getBlock`, `getHeightAtTime`, and the histories, which follow an account's links from block to block and need no index.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,16 @@ use crate::connection::Connection;
 use crate::limits::{HISTORY_PAGE_TIMEOUT, MAX_HISTORY_PAGE_BYTES};
 use crate::memory::Json;
 use crate::service::Service;
+
+/// A page reads this many blocks at once, and then as many as their entries suggest.
+const FIRST_PREFETCHED_BLOCKS: usize = 14;
+const PREFETCH_GROWTH_FACTOR: usize = 8;
+/// An estimate that is too low would cost another round of reads.
+const SPARE_PREFETCHED_BLOCKS: usize = 2;
+/// These bound what a page reads in vain, and holds in memory, if a prediction is wrong.
+const MAX_PREFETCHED_BLOCKS: usize = 64;
+const MAX_PREFETCHED_BLOCK_ENTRIES: usize = 32;
+const MAX_PREFETCHED_BATCH_BYTES: usize = 256 << 10;
 
 pub async fn get_block(
     service: Arc<Service>,
@@ -90,6 +101,16 @@ pub trait HistoryBatch: Serialize + Clone + Send + Sync + 'static {
         cursor: Position,
         limit: usize,
     ) -> Result<PagePart<Self>, RpcError>;
+
+    /// Predicts up to `block_count` cursors from `height` down, and reads the batches of those in large stored blocks.
+    fn prefetch_batches(
+        _blocks: &BlockStore,
+        _parameters: &GetAccountHistoryParameters,
+        _height: Height,
+        _block_count: usize,
+    ) -> Vec<(Position, Option<PagePart<Self>>)> {
+        Vec::new()
+    }
 }
 
 /// Returns the indexes of up to `limit` of `entries` that end at `cursor`, and the link of the oldest.
@@ -128,6 +149,20 @@ impl HistoryBatch for AccountBatch {
         batch.confirmations.certified_header.take_if(|_| parameters.known_heights.contains(&cursor.height));
         let size = indexes.iter().map(|&index| block.get_entry_size(index)).sum();
         Ok(PagePart { batch, oldest_link, entry_count: indexes.len(), size })
+    }
+
+    fn prefetch_batches(
+        blocks: &BlockStore,
+        &GetAccountHistoryParameters { address, from_height, proof_only, .. }: &GetAccountHistoryParameters,
+        height: Height,
+        block_count: usize,
+    ) -> Vec<(Position, Option<PagePart<Self>>)> {
+        let heights = from_height.unwrap_or_default().min(height)..=height;
+        blocks.read_account_blocks(address, heights, block_count, |block, position| {
+            let part = block.read_history(address, position, MAX_PREFETCHED_BLOCK_ENTRIES, proof_only)?;
+            let is_complete = part.oldest_link.previous.height != position.height;
+            (is_complete && part.size <= MAX_PREFETCHED_BATCH_BYTES).then_some(part)
+        })
     }
 }
 
@@ -229,9 +264,27 @@ fn fill_page<B: HistoryBatch>(
     timeout: Duration,
 ) -> Result<HistoryResult<B>, RpcError> {
     let (started_at, mut byte_count) = (Instant::now(), 0);
-    let mut remaining_count = parameters.limit.min(MAX_HISTORY_LIMIT) as usize;
+    let entry_limit = parameters.limit.min(MAX_HISTORY_LIMIT) as usize;
+    let (mut remaining_count, mut prefetched) = (entry_limit, VecDeque::<(Position, _)>::new());
+    let mut can_prefetch = true;
     while let Some(cursor) = page.next_cursor {
-        let part = match B::read_batch(blocks, parameters, cursor, remaining_count) {
+        prefetched.retain(|(position, _)| position.height <= cursor.height);
+        // Each entry names the next, so without a prediction every read of the disk would wait for the one before.
+        if can_prefetch && prefetched.is_empty() && !blocks.is_recent(cursor.height) {
+            let block_count = match page.batches.len() {
+                0 => FIRST_PREFETCHED_BLOCKS,
+                batch_count => (remaining_count * batch_count / (entry_limit - remaining_count))
+                    .min((MAX_HISTORY_PAGE_BYTES - byte_count) * batch_count / byte_count.max(1))
+                    .min(PREFETCH_GROWTH_FACTOR * batch_count),
+            };
+            let block_count =
+                (block_count + SPARE_PREFETCHED_BLOCKS).min(remaining_count).min(MAX_PREFETCHED_BLOCKS);
+            prefetched = B::prefetch_batches(blocks, parameters, cursor.height, block_count).into();
+            can_prefetch = !prefetched.is_empty();
+        }
+        let part = prefetched.pop_front_if(|(position, _)| *position == cursor).and_then(|(_, part)| part);
+        let part = part.filter(|part| part.entry_count <= remaining_count);
+        let part = match part.map_or_else(|| B::read_batch(blocks, parameters, cursor, remaining_count), Ok) {
             // The request for the next page reports the error.
             Err(_) if !page.batches.is_empty() => break,
             result => result?,

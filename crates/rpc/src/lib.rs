@@ -23,6 +23,7 @@ mod outbox;
 mod overload;
 mod process;
 mod quota;
+mod read_pool;
 mod receipts;
 mod request;
 mod routes;

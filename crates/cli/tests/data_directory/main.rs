@@ -7,6 +7,7 @@
 //! ```
 
 mod generation;
+mod pruning;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -107,6 +108,10 @@ fn run_query(workspace: &Workspace, arguments: &str) -> Value {
     for entry in answer.get_mut("entries").and_then(Value::as_array_mut).into_iter().flatten() {
         entry.as_object_mut().unwrap().remove("timeText");
     }
+    // They also predate governance keys.
+    for validator in answer.get_mut("validators").and_then(Value::as_array_mut).into_iter().flatten() {
+        validator.as_object_mut().unwrap().retain(|key, value| key != "governanceKey" || !value.is_null());
+    }
     answer
 }
 
@@ -157,15 +162,22 @@ fn wait_for_index(workspace: &Workspace, arguments: &str) {
     });
 }
 
-fn check_fixture(fixture: &Path, is_current: bool) {
-    let mut workspace = Workspace::new();
-    let expected: ExpectedContent = read_json_file(&fixture.join(EXPECTED_FILE_NAME)).unwrap();
-    let mut localnet = create_homes(&mut workspace);
+/// The homes have the genesis of `fixture`, but not its data.
+fn create_fixture_homes(workspace: &mut Workspace, fixture: &Path) -> Localnet {
+    let localnet = create_homes(workspace);
     let home = localnet.get_home(0);
     for name in GENESIS_FILE_NAMES {
         fs::copy(fixture.join(name), home.join(name)).unwrap();
     }
     fs::copy(fixture.join("genesis.json"), localnet.get_genesis_path()).unwrap();
+    localnet
+}
+
+fn check_fixture(fixture: &Path, is_current: bool) {
+    let mut workspace = Workspace::new();
+    let expected: ExpectedContent = read_json_file(&fixture.join(EXPECTED_FILE_NAME)).unwrap();
+    let mut localnet = create_fixture_homes(&mut workspace, fixture);
+    let home = localnet.get_home(0);
 
     // Recovery rewrites files, so each part starts from a new copy.
     let copy_data = || {

@@ -25,12 +25,15 @@ use crate::events::EventProver;
 use crate::index::{IndexedBlock, TransactionIndex};
 use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS};
 use crate::outbox::Priority;
+use crate::read_pool::ReadPool;
 use crate::receipts::{BlockReceipts, build_summary};
 use crate::shares::{SharedLimit, get_client_shares};
 use crate::{Backend, BackendError, CommittedBlock};
 
 /// A commit reaches the block log a few milliseconds after it reaches the state.
 const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The blocks of history pages that are read at once. The threads mostly wait for the disk.
+const PAGE_READ_THREADS: usize = 16;
 
 pub struct BlockStore {
     backend: Arc<dyn Backend>,
@@ -45,6 +48,7 @@ pub struct BlockStore {
     replay_lock: tokio::sync::Mutex<()>,
     window_lock: tokio::sync::Mutex<()>,
     search_progress: SearchProgress,
+    page_pool: ReadPool,
 }
 
 struct DiskQueue {
@@ -87,6 +91,7 @@ impl BlockStore {
             replay_lock: tokio::sync::Mutex::default(),
             window_lock: tokio::sync::Mutex::default(),
             search_progress: SearchProgress::default(),
+            page_pool: ReadPool::new("rpc-history", PAGE_READ_THREADS),
         }
     }
 
@@ -94,7 +99,8 @@ impl BlockStore {
     pub fn insert_block(&self, block: &Arc<BlockReceipts>) -> Vec<Arc<BlockReceipts>> {
         let BlockResult { height, time, .. } = block.summary;
         let evicted = self.recent_blocks.insert_block(height, block.estimate_size(), block.clone());
-        let accounts = self.index.has_accounts().then(|| block.get_accounts().list_keys(Some(&block.output)));
+        let accounts =
+            self.index.has_accounts().then(|| block.get_accounts().list_entries(Some(&block.output)));
         let (accounts, outline) = (accounts.unwrap_or_default(), block.encode_outline());
         self.index.insert_block(IndexedBlock { height, time, ids: &block.ids, accounts, outline });
         evicted

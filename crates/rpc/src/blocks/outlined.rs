@@ -1,6 +1,7 @@
 //! Reads the entries of one account from a large stored block, at a cost that does not depend on its size.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use jonquil_api::{AccountBatch, BlockResult, EventBatch};
 use jonquil_exchange::{Link, LinkedReceipt, MarketEvents, MarketId, Position};
@@ -24,6 +25,21 @@ impl BlockStore {
         let (certified, source) = self.backend.open_commit(height)?;
         let reader = OutlineReader::new(self.index.read_outline(height)?, source, &certified.result)?;
         Some(OutlinedBlock { summary: build_summary(&certified), reader })
+    }
+
+    /// Reads up to `count` of the highest blocks of `heights` that name `address`, all at once. `read` gets the position
+    /// of the account's last transaction. Returns nothing without the account index. Blocks the thread.
+    pub fn read_account_blocks<T: Send>(
+        &self,
+        address: Address,
+        heights: RangeInclusive<Height>,
+        count: usize,
+        read: impl Fn(OutlinedBlock, Position) -> Option<T> + Sync,
+    ) -> Vec<(Position, Option<T>)> {
+        let positions = self.index.list_account_positions(address, &heights, count);
+        self.page_pool.map_items(&positions, |&position| {
+            (position, self.open_outlined_block(position.height).and_then(|block| read(block, position)))
+        })
     }
 }
 

@@ -1,8 +1,9 @@
 //! The account index: from an address to the heights whose transactions or trades name it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use jonquil_exchange::iter_named_accounts;
+use jonquil_exchange::{Position, iter_named_accounts};
 use jonquil_types::{Address, Block, ExecutionOutput, Height};
 
 use super::{Run, TransactionIndex};
@@ -11,11 +12,21 @@ use crate::events::iter_traders;
 /// The first 64 bits of an address. A collision only makes a reader load a block in vain.
 pub type AccountKey = u64;
 
+/// An account of one block, with the index of the last transaction that names it. It has none if it only traded.
+pub type AccountEntry = (AccountKey, Option<u32>);
+
+/// A search for positions reads at most this many runs, because its result only makes a history page faster.
+const MAX_POSITION_RUN_READS: usize = 4;
+
 /// The accounts that one block names, each with the index of the transaction, in ascending order.
 pub struct AccountTable(Vec<(AccountKey, u32)>);
 
 fn get_account_key(address: Address) -> AccountKey {
     AccountKey::from_be_bytes(address.0.as_chunks().0[0])
+}
+
+fn find_entry(entries: &[AccountEntry], key: AccountKey) -> Option<AccountEntry> {
+    entries.binary_search_by_key(&key, |entry| entry.0).ok().map(|index| entries[index])
 }
 
 impl AccountTable {
@@ -29,15 +40,16 @@ impl AccountTable {
         Self(entries)
     }
 
-    /// Returns the distinct keys of these accounts and of those that traded in `output`, in ascending order.
-    pub fn list_keys(&self, output: Option<&ExecutionOutput>) -> Vec<AccountKey> {
+    /// Returns one entry for each of these accounts and of those that traded in `output`, in ascending order.
+    pub fn list_entries(&self, output: Option<&ExecutionOutput>) -> Vec<AccountEntry> {
+        let named = self.0.chunk_by(|left, right| left.0 == right.0).filter_map(<[_]>::last);
         let traders =
-            output.into_iter().flat_map(iter_traders).map(|(_, address, _)| get_account_key(address));
-        let mut keys: Vec<_> = self.0.iter().map(|entry| entry.0).chain(traders).collect();
-        // The stable sort uses the sorted prefix.
-        keys.sort();
-        keys.dedup();
-        keys
+            output.into_iter().flat_map(iter_traders).map(|(_, address, _)| (get_account_key(address), None));
+        let mut entries = Vec::from_iter(named.map(|&(key, index)| (key, Some(index))).chain(traders));
+        // The stable sort uses the sorted prefix, and keeps its entries first.
+        entries.sort_by_key(|entry| entry.0);
+        entries.dedup_by_key(|entry| entry.0);
+        entries
     }
 
     /// Returns the indexes of the transactions that may name `address`, in ascending order.
@@ -55,7 +67,7 @@ impl Run {
         heights: &RangeInclusive<Height>,
     ) -> impl Iterator<Item = Height> {
         let blocks = self.accounts.iter().filter(|(height, _)| heights.contains(height));
-        blocks.filter(move |(_, keys)| keys.binary_search(&key).is_ok()).map(|(height, _)| *height)
+        blocks.filter(move |(_, keys)| find_entry(keys, key).is_some()).map(|(height, _)| *height)
     }
 }
 
@@ -79,5 +91,33 @@ impl TransactionIndex {
             }
         }
         Some(found_height)
+    }
+
+    /// Returns the last transaction that may name `address` in up to `count` of the highest blocks of `heights`, in
+    /// descending order. It may omit any. May block.
+    pub fn list_account_positions(
+        &self,
+        address: Address,
+        heights: &RangeInclusive<Height>,
+        count: usize,
+    ) -> Vec<Position> {
+        let (memory, key) = (self.memory.read(), get_account_key(address));
+        let blocks = memory.iter_runs().flat_map(|run| &run.accounts).filter(|it| heights.contains(&it.0));
+        let mut indexes = BTreeMap::from_iter(
+            blocks.filter_map(|(height, entries)| Some((*height, find_entry(entries, key)?.1?))),
+        );
+        let stored_runs = memory.stored_runs.clone();
+        drop(memory);
+        let runs = stored_runs
+            .iter()
+            .rev()
+            .filter(|run| !run.is_archived() && run.get_period().overlaps_heights(heights));
+        for run in runs.take(MAX_POSITION_RUN_READS) {
+            if indexes.len() < count {
+                let positions = self.read_run(run, |run| run.read_account_positions(key, heights, count));
+                indexes.extend(positions.into_iter().flatten().map(|it| (it.height, it.index)));
+            }
+        }
+        indexes.into_iter().rev().take(count).map(|(height, index)| Position { height, index }).collect()
     }
 }

@@ -9,6 +9,7 @@ mod archived;
 mod directory;
 mod gaps;
 mod progress;
+mod rebuild;
 mod recent;
 mod run;
 mod store;
@@ -28,7 +29,7 @@ use jonquil_types::{BlockOutline, Height, Timestamp, TransactionId};
 use parking_lot::RwLock;
 use rustix::io::Errno;
 
-pub use self::accounts::{AccountKey, AccountTable};
+pub use self::accounts::{AccountEntry, AccountKey, AccountTable};
 pub use self::archived::RunArchive;
 use self::gaps::Gaps;
 use self::recent::RecentKeys;
@@ -53,8 +54,8 @@ pub struct IndexedBlock<'a> {
     pub height: Height,
     pub time: Timestamp,
     pub ids: &'a [TransactionId],
-    /// In ascending order.
-    pub accounts: Vec<AccountKey>,
+    /// In ascending order of key.
+    pub accounts: Vec<AccountEntry>,
     /// The encoded [`BlockOutline`] of a large block.
     pub outline: Option<Vec<u8>>,
 }

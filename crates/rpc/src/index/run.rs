@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use jonquil_exchange::Position;
 use jonquil_types::{Hash, Height, Timestamp, hash_value};
 
 use super::archived::{ArchivedRun, RunArchive};
 use super::table::{Blob, ByteSource, Entry, PageWriter, Pair, TableRoot};
-use super::{AccountKey, Key, Location};
+use super::{AccountEntry, AccountKey, Key, Location};
 
 pub const MAX_MERGE_COUNT: u8 = 2;
 const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
@@ -41,7 +42,7 @@ pub struct Run {
     pub period: Option<Period>,
     pub locations: HashMap<Key, Location>,
     /// The keys of each block are in ascending order.
-    pub accounts: Vec<(Height, Vec<AccountKey>)>,
+    pub accounts: Vec<(Height, Vec<AccountEntry>)>,
     /// The encoded `BlockOutline` of each large block.
     pub outlines: BTreeMap<Height, Vec<u8>>,
 }
@@ -56,7 +57,7 @@ pub struct RunDescriptor {
     pub byte_count: u64,
     /// From the first 64 bits of an ID to `height << INDEX_BITS | index`. Colliding IDs each have their entry.
     transactions: TableRoot,
-    /// From an `AccountKey` to heights.
+    /// From an `AccountKey` to the results of `encode_account_value`.
     accounts: TableRoot,
     outlines: TableRoot,
 }
@@ -84,6 +85,14 @@ struct MergeOutput(File, Arc<RunDirectory>);
 
 pub fn shorten_key(key: Key) -> u64 {
     (key >> 64) as u64
+}
+
+fn encode_account_value(height: Height, index: Option<u32>) -> u64 {
+    height.0 << (INDEX_BITS + 1) | index.map_or(0, |index| u64::from(index) + 1)
+}
+
+fn decode_account_value(value: u64) -> (Height, Option<u32>) {
+    (Height(value >> (INDEX_BITS + 1)), ((value % (2 << INDEX_BITS)) as u32).checked_sub(1))
 }
 
 impl Period {
@@ -178,8 +187,9 @@ impl RunFile {
             Pair(shorten_key(*key), height.0 << INDEX_BITS | u64::from(*index))
         });
         let transactions = writer.write_table(sort_pairs(locations))?;
-        let heights =
-            run.accounts.iter().flat_map(|(height, keys)| keys.iter().map(|key| Pair(*key, height.0)));
+        let heights = run.accounts.iter().flat_map(|(height, keys)| {
+            keys.iter().map(|&(key, index)| Pair(key, encode_account_value(*height, index)))
+        });
         let accounts = writer.write_table(sort_pairs(heights))?;
         let outlines = writer
             .write_table(run.outlines.iter().map(|(height, bytes)| Ok(Blob(height.0, bytes.clone()))))?;
@@ -303,9 +313,24 @@ impl StoredRun {
 
     /// Returns the lowest height of `key` from `first_height` on.
     pub fn read_account_height(&self, key: AccountKey, first_height: Height) -> io::Result<Option<Height>> {
-        let sort_key = Pair(key, first_height.0).get_sort_key();
+        let sort_key = Pair(key, encode_account_value(first_height, None)).get_sort_key();
         let entry = self.descriptor.accounts.iter_entries::<Pair>(&*self.open_file()?, sort_key).next();
-        Ok(entry.transpose()?.filter(|pair| pair.0 == key).map(|pair| Height(pair.1)))
+        Ok(entry.transpose()?.filter(|pair| pair.0 == key).map(|pair| decode_account_value(pair.1).0))
+    }
+
+    /// Returns the positions among the `count` highest entries of `key` within `heights`.
+    pub fn read_account_positions(
+        &self,
+        key: AccountKey,
+        heights: &RangeInclusive<Height>,
+        count: usize,
+    ) -> io::Result<Vec<Position>> {
+        let [start, end] = [*heights.start(), *heights.end() + 1]
+            .map(|it| Pair(key, encode_account_value(it, None)).get_sort_key());
+        let pairs =
+            self.descriptor.accounts.read_last_entries::<Pair>(&*self.open_file()?, start..end, count)?;
+        let values = pairs.into_iter().map(|pair| decode_account_value(pair.1));
+        Ok(values.filter_map(|(height, index)| Some(Position { height, index: index? })).collect())
     }
 
     pub fn read_outline(&self, height: Height) -> io::Result<Option<Vec<u8>>> {

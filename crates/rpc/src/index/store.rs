@@ -20,7 +20,7 @@ use super::progress::Progress;
 use super::run::{MAX_MERGE_COUNT, Run, RunDescriptor, RunDirectory, RunFile, StoredRun};
 
 /// Part of the name of the store's directory. An index of another version is deleted and rebuilt.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 const MANIFEST_NAME: &str = "manifest";
 /// At 20,000 transactions a second, the runs of the three levels span 10 seconds, 8 minutes and 6 hours.
 pub const MERGE_FAN_IN: usize = 48;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use jonquil_exchange::Position;
 use jonquil_types::{BlockId, Height, Timestamp, TransactionId, hash_value};
 use rustix::io::Errno;
 
@@ -35,7 +36,7 @@ fn write_block(store: &mut Store, height: u64, ids: &[TransactionId]) -> io::Res
         height: Height(height),
         time: get_time(height),
         ids,
-        accounts: vec![1],
+        accounts: vec![(1, Some(7)), (2, None)],
         outline,
     });
     store.write_runs(&[run], &build_progress(height))
@@ -65,6 +66,13 @@ fn assert_height(store: &Store, height: u64, indexes: impl Iterator<Item = u32>)
     }
     assert_eq!(run.read_account_height(1, Height(height))?, Some(Height(height)));
     assert_eq!(run.read_account_height(0, Height(height))?, None);
+    let read_positions = |key| run.read_account_positions(key, &(Height(1)..=Height(height)), 300);
+    let expected = (run.get_period().first_height.0..=height).rev().take(300);
+    assert_eq!(
+        read_positions(1)?,
+        Vec::from_iter(expected.map(|it| Position { height: Height(it), index: 7 }))
+    );
+    assert_eq!(read_positions(2)?, []);
     assert_eq!(run.read_outline(Height(height))?, Some(height.to_le_bytes().to_vec()));
     Ok(())
 }
@@ -169,6 +177,37 @@ fn merge_reports_a_damaged_run_and_spans_no_gap() {
     fs::write(store.runs[3].file.get_path(), [0; 100]).unwrap();
     write_height(&mut store, 1, 1).unwrap();
     assert!(finish_merges(&mut store).is_err());
+}
+
+#[test]
+fn kill_at_any_stage_of_a_merge_loses_no_entry_and_leaks_no_file() {
+    let ((directory, mut store), last_height) = (create_store(), MERGE_FAN_IN as u64 + 2);
+    (1..=last_height).for_each(|height| write_height(&mut store, height, 20).unwrap());
+    let old_files = read_files(directory.path());
+    finish_merges(&mut store).unwrap();
+    let (new_files, merged_path) = (read_files(directory.path()), store.runs[0].file.get_path());
+    drop(store);
+    let manifest_path = merged_path.with_file_name("manifest");
+    let [merged, manifest] = [&merged_path, &manifest_path].map(|path| fs::read(path).unwrap());
+    // The writes of a merge, in their order. The last stands for the rename, after which the inputs still exist.
+    let writes = [
+        (merged_path.clone(), &merged[..merged.len() / 2]),
+        (merged_path, &merged),
+        (manifest_path.with_extension("tmp"), &manifest[..manifest.len() / 2]),
+        (manifest_path.with_extension("tmp"), &manifest),
+        (manifest_path, &manifest),
+    ];
+    for write_count in 1..=writes.len() {
+        read_files(directory.path()).iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        old_files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        writes[..write_count].iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        let mut store = Store::open_directory(directory.path(), NAME, None).unwrap();
+        assert_eq!(store.progress, build_progress(last_height));
+        (1..=last_height).for_each(|height| assert_height(&store, height, 0..20).unwrap());
+        finish_merges(&mut store).unwrap();
+        let [actual, expected] = [read_files(directory.path()), new_files.clone()].map(BTreeMap::from_iter);
+        assert!(actual == expected, "the files differ after a kill at write {write_count}");
+    }
 }
 
 #[test]

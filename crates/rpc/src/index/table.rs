@@ -209,21 +209,47 @@ impl<W: Write> PageWriter<W> {
     }
 }
 
+impl PagePointer {
+    fn read_page(self, source: &dyn ByteSource) -> io::Result<Vec<u8>> {
+        let range = self.offset..self.offset + u64::from(self.byte_count);
+        source.read_range(range, &|page| compute_digest(page) == self.digest)
+    }
+}
+
 impl TableRoot {
     pub fn iter_entries<E>(self, source: &dyn ByteSource, first_sort_key: u128) -> Cursor<'_, E> {
         Cursor { source, first_sort_key, pages: Vec::from_iter(self.0), entries: Vec::new().into_iter() }
     }
+
+    /// Returns the `count` highest entries of `sort_keys`, in descending order.
+    pub fn read_last_entries<E: Entry>(
+        self,
+        source: &dyn ByteSource,
+        sort_keys: Range<u128>,
+        count: usize,
+    ) -> io::Result<Vec<E>> {
+        let (mut pages, mut entries) = (Vec::from_iter(self.0), Vec::new());
+        while entries.len() < count
+            && let Some((level, pointer)) = pages.pop().filter(|page| page.1.last_sort_key >= sort_keys.start)
+        {
+            let page = pointer.read_page(source)?;
+            if let Some(child_level) = level.checked_sub(1) {
+                let mut children = borsh::from_slice::<Vec<PagePointer>>(&page)?;
+                children.truncate(children.partition_point(|child| child.last_sort_key < sort_keys.end) + 1);
+                pages.extend(children.into_iter().map(|child| (child_level, child)));
+            } else {
+                let leaf = E::decode_page(&page).ok_or(io::ErrorKind::InvalidData)?.into_iter().rev();
+                entries.extend(leaf.filter(|entry| sort_keys.contains(&entry.get_sort_key())));
+            }
+        }
+        entries.truncate(count);
+        Ok(entries)
+    }
 }
 
 impl<E: Entry> Cursor<'_, E> {
-    fn read_page(
-        &mut self,
-        level: u8,
-        PagePointer { offset, byte_count, digest, .. }: PagePointer,
-    ) -> io::Result<()> {
-        let page = self
-            .source
-            .read_range(offset..offset + u64::from(byte_count), &|page| compute_digest(page) == digest)?;
+    fn read_page(&mut self, level: u8, pointer: PagePointer) -> io::Result<()> {
+        let page = pointer.read_page(self.source)?;
         if let Some(child_level) = level.checked_sub(1) {
             let children = borsh::from_slice::<Vec<PagePointer>>(&page)?.into_iter().rev();
             let children = children.take_while(|child| child.last_sort_key >= self.first_sort_key);

@@ -1,6 +1,7 @@
 //! The thread that writes the index to the disk, starts its merges, and rebuilds what it lacks from the block log.
 
 use std::io;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,23 +10,17 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{BlockId, BlockOutline, ChainId, Height, Timestamp, TransactionId, encode_value};
+use jonquil_types::{BlockId, ChainId, Height};
 
 use super::directory::{ACCOUNTS_SUFFIX, remove_indexes};
-use super::gaps::find_stored_height;
 use super::progress::Progress;
+use super::rebuild::Rebuilder;
 use super::store::Store;
-use super::{
-    AccountKey, AccountTable, IndexedBlock, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex,
-};
-use crate::{Backend, BackendError};
+use super::{Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex};
+use crate::Backend;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A rebuild reads this many blocks at once, on as many threads as it has cores and at most `MAX_READ_THREADS`.
-const BATCH_BLOCK_COUNT: u64 = 32;
-const MAX_READ_THREADS: usize = 8;
-const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Stops the writer thread. Entries that are only in memory are rebuilt at the next start.
 pub struct IndexWriter {
@@ -44,18 +39,6 @@ struct Writer {
     stored_height: Height,
     /// Belongs to the last run that was frozen, however often its write is repeated.
     progress: Progress,
-    next_retry_at: Instant,
-    /// The unreadable blocks below this height have been retried since `next_retry_at`.
-    retry_height: Height,
-}
-
-/// What the index takes from a stored block.
-struct ReadBlock {
-    time: Timestamp,
-    ids: Vec<TransactionId>,
-    accounts: Vec<AccountKey>,
-    outline: Option<Vec<u8>>,
-    has_output: bool,
 }
 
 impl TransactionIndex {
@@ -80,8 +63,6 @@ impl TransactionIndex {
             start_height,
             stored_height: Height(0),
             progress: Progress::default(),
-            next_retry_at: Instant::now(),
-            retry_height: Height(0),
         };
         let (stop_signal, receiver) = mpsc::channel();
         let thread =
@@ -113,9 +94,10 @@ impl IndexWriter {
 impl Writer {
     fn run_loop(mut self, stop_signal: &mpsc::Receiver<()>) {
         crate::process::lower_thread_priority();
+        let mut rebuilder = Rebuilder::new(self.index.clone(), self.backend.clone());
         let (mut delay, mut next_attempt_at) = (Duration::ZERO, Instant::now());
         while stop_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-            delay = match self.run_step() {
+            delay = match self.run_step(&mut rebuilder) {
                 Ok(true) => Duration::ZERO,
                 Ok(false) => POLL_INTERVAL,
                 Err(error) => {
@@ -131,7 +113,7 @@ impl Writer {
     }
 
     /// Returns whether more work may be ready.
-    fn run_step(&mut self) -> io::Result<bool> {
+    fn run_step(&mut self, rebuilder: &mut Rebuilder) -> io::Result<bool> {
         let index = self.index.clone();
         if index.is_damaged.load(Ordering::Relaxed) {
             self.close_store();
@@ -141,11 +123,19 @@ impl Writer {
         if self.store.is_none() {
             self.open_store()?;
         }
-        let has_retried = self.retry_unreadable_block();
-        let has_progressed =
-            self.index_recent_block() || self.index_stored_block() || self.index_backfilled_block();
-        self.update_store()?;
-        Ok(has_progressed || has_retried)
+        let frozen = index.memory.read().frozen.clone();
+        let Some(runs) = frozen.or_else(|| self.freeze_runs()) else {
+            self.update_store(None)?;
+            return Ok(rebuilder.run_step());
+        };
+        // A rebuild reads its next blocks during the write.
+        std::thread::scope(|scope| {
+            let rebuild = std::thread::Builder::new()
+                .name("rpc-index".into())
+                .spawn_scoped(scope, || rebuilder.run_step());
+            self.update_store(Some(runs))?;
+            Ok(rebuild.map_or(true, |thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))))
+        })
     }
 
     /// Withdraws the claim to every height, because its entries may be in the store.
@@ -185,10 +175,9 @@ impl Writer {
         Some(self.backend.read_block(height).ok()??.block.get_id())
     }
 
-    /// Writes the memory entries if there are enough or if the last write failed, and continues the merges.
-    fn update_store(&mut self) -> io::Result<()> {
-        let frozen = self.index.memory.read().frozen.clone();
-        let (frozen, is_follower) = (frozen.or_else(|| self.freeze_runs()), self.backend.is_forwarding());
+    /// Writes the `frozen` runs, and continues the merges.
+    fn update_store(&mut self, frozen: Option<Arc<[Run; 2]>>) -> io::Result<()> {
+        let is_follower = self.backend.is_forwarding();
         let Some(store) = &mut self.store else { return Ok(()) };
         if let Some(runs) = frozen {
             store.write_runs(&*runs, &self.progress)?;
@@ -224,173 +213,5 @@ impl Writer {
         self.progress =
             Progress { last_block: self.read_block_id(last_height).map(|id| (last_height, id)), gaps };
         Some(runs)
-    }
-
-    /// Extends the live heights downward until they span a validity window. A follower needs only that much to
-    /// accept submissions, and the rest of a rebuild may take hours.
-    fn index_recent_block(&self) -> bool {
-        let memory = self.index.memory.read();
-        let height = memory.live_heights.start - 1;
-        let is_needed = memory.check_complete(height).is_err()
-            && !memory.unreadable_heights.contains(&height)
-            && memory
-                .live_times
-                .is_none_or(|(first_time, last_time)| last_time - first_time < MAX_VALIDITY_WINDOW);
-        drop(memory);
-        is_needed && height >= self.backend.get_earliest_height() && self.pass_blocks(&[height]) > 0
-    }
-
-    /// Indexes the first blocks that are missing below the live heights, if the block log has them.
-    fn index_stored_block(&self) -> bool {
-        let (height, live_start) = {
-            let memory = self.index.memory.read();
-            (memory.indexed_height + 1, memory.live_heights.start)
-        };
-        if height >= live_start {
-            return false;
-        }
-        let earliest_height = self.backend.get_earliest_height();
-        if height < earliest_height {
-            let (mut memory, first_height) = (self.index.memory.write(), earliest_height.min(live_start));
-            memory.gaps.add_missing_blocks(height..first_height);
-            memory.advance_height(first_height - 1);
-            return true;
-        }
-        let passed_count = self.pass_blocks(&Vec::from_iter(
-            (height.0..live_start.min(height + BATCH_BLOCK_COUNT).0).map(Height),
-        ));
-        self.index.memory.write().advance_height(height - 1 + passed_count);
-        passed_count > 0
-    }
-
-    /// Indexes the highest blocks of the gaps that the block log has. Lower blocks do not wait for a missing one.
-    fn index_backfilled_block(&self) -> bool {
-        let gaps = self.index.memory.read().gaps.clone();
-        let block_height = find_stored_height(&gaps.blocks, |height| self.backend.find_block_height(height));
-        let output_height =
-            find_stored_height(&gaps.outputs, |height| self.backend.find_output_height(height));
-        let Some(height) = block_height.max(output_height) else { return false };
-        let is_due = |height: &Height| {
-            gaps.outputs.contains(height) && self.backend.find_output_height(*height) == *height
-        };
-        let lower_heights = (1..BATCH_BLOCK_COUNT).map(|distance| height - distance).take_while(is_due);
-        self.pass_blocks(&Vec::from_iter([height].into_iter().chain(lower_heights))) > 0
-    }
-
-    /// Indexes each block or records it as unreadable, up to the first that is not stored or whose archive is
-    /// unreachable. Returns their number.
-    fn pass_blocks(&self, heights: &[Height]) -> u64 {
-        let pass_block = |(&height, result): (&Height, Result<Option<ReadBlock>, BackendError>)| match result
-        {
-            Ok(block) => block.map(|block| self.insert_block(height, block)),
-            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotConnected) => {
-                None
-            }
-            Err(error) => {
-                tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
-                let mut memory = self.index.memory.write();
-                memory.unreadable_heights.insert(height);
-                memory.gaps.remove_heights(height..height + 1);
-                Some(())
-            }
-        };
-        heights.iter().zip(self.read_blocks(heights)).map_while(pass_block).count() as u64
-    }
-
-    fn read_blocks(&self, heights: &[Height]) -> Vec<Result<Option<ReadBlock>, BackendError>> {
-        let read_chunk =
-            |chunk: &[Height]| Vec::from_iter(chunk.iter().map(|height| self.read_block(*height)));
-        if heights.len() == 1 {
-            return read_chunk(heights);
-        }
-        let thread_count =
-            std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_READ_THREADS));
-        std::thread::scope(|scope| {
-            let spawn_reader = |chunk| {
-                (
-                    chunk,
-                    std::thread::Builder::new()
-                        .name("rpc-index".into())
-                        .spawn_scoped(scope, move || read_chunk(chunk)),
-                )
-            };
-            let readers =
-                Vec::from_iter(heights.chunks(heights.len().div_ceil(thread_count)).map(spawn_reader));
-            let results = readers.into_iter().flat_map(|(chunk, thread)| match thread {
-                Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-                Err(_) => read_chunk(chunk),
-            });
-            results.collect()
-        })
-    }
-
-    fn read_block(&self, height: Height) -> Result<Option<ReadBlock>, BackendError> {
-        let Some(stored) = self.backend.read_block(height)? else { return Ok(None) };
-        let ids = Vec::from_iter(stored.block.get_transactions().iter().map(|item| item.get_id()));
-        let receipts = stored.output.as_ref().map(|output| &output.receipts);
-        let outline =
-            receipts.filter(|receipts| BlockOutline::is_useful(&stored.block, receipts)).map(|receipts| {
-                encode_value(&BlockOutline::new(&stored.block, receipts, &receipts.build_tree(&stored.block)))
-            });
-        let accounts = if self.index.has_accounts {
-            AccountTable::new(&stored.block).list_keys(stored.output.as_deref())
-        } else {
-            Vec::new()
-        };
-        Ok(Some(ReadBlock {
-            time: stored.block.get_header().time,
-            ids,
-            accounts,
-            outline,
-            has_output: stored.output.is_some(),
-        }))
-    }
-
-    fn insert_block(
-        &self,
-        height: Height,
-        ReadBlock { time, ids, accounts, outline, has_output }: ReadBlock,
-    ) {
-        let block = IndexedBlock { height, time, ids: &ids, accounts, outline };
-        let mut memory = self.index.memory.write();
-        if height + 1 != memory.live_heights.start {
-            memory.rebuilt.insert_block(block);
-        } else {
-            // A backfill that directly precedes the live heights extends them too.
-            let is_recent = memory
-                .live_times
-                .is_none_or(|(first_time, last_time)| last_time - first_time < MAX_VALIDITY_WINDOW);
-            if is_recent { &mut memory.active } else { &mut memory.rebuilt }.insert_block(block);
-            memory.live_heights.start = height;
-            memory.live_times.get_or_insert((time, time)).0 = time;
-            memory.advance_height(Height(0));
-        }
-        memory.gaps.remove_heights(height..height + 1);
-        if !has_output {
-            memory.gaps.add_missing_output(height);
-        }
-    }
-
-    /// Retries each unreadable block in turn, because it may have been replaced or deleted. Returns whether it tried one.
-    fn retry_unreadable_block(&mut self) -> bool {
-        if Instant::now() < self.next_retry_at {
-            return false;
-        }
-        let next_height =
-            self.index.memory.read().unreadable_heights.range(self.retry_height..).next().copied();
-        let Some(height) = next_height else {
-            (self.retry_height, self.next_retry_at) = (Height(0), Instant::now() + ERROR_RETRY_INTERVAL);
-            return false;
-        };
-        self.retry_height = height + 1;
-        if let Ok(block) = self.read_block(height) {
-            let is_stored = block.map(|block| self.insert_block(height, block)).is_some();
-            let mut memory = self.index.memory.write();
-            memory.unreadable_heights.remove(&height);
-            if !is_stored {
-                memory.gaps.add_missing_blocks(height..height + 1);
-            }
-        }
-        true
     }
 }

@@ -148,7 +148,7 @@ async fn the_index_drops_the_entries_of_pruned_blocks() {
     let address = get_address(1);
     let account_key = u64::from_be_bytes(address.0[..8].try_into().unwrap());
     let insert_height = |height| {
-        let (ids, accounts) = (&[build_id(height)], vec![account_key]);
+        let (ids, accounts) = (&[build_id(height)], vec![(account_key, None)]);
         index.insert_block(IndexedBlock {
             height: Height(height),
             time: Default::default(),
@@ -165,7 +165,7 @@ async fn the_index_drops_the_entries_of_pruned_blocks() {
     };
     // A run has 2,000 blocks, and the write of the second deletes the first.
     (1..=2000).for_each(insert_height);
-    let run_path = directory.join(format!("v5-{chain_id}-accounts/0.run"));
+    let run_path = directory.join(format!("v6-{chain_id}-accounts/0.run"));
     wait_until(async || run_path.with_file_name("manifest").exists()).await;
     assert_eq!(find_height(2000), Some(Height(2000)));
     let (_, stored) = node.backend.block_log.lock().pop_first().unwrap();

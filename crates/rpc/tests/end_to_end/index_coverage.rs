@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use jonquil_rpc::{CommittedBlock, StoredBlock};
 use jonquil_types::{Height, Timestamp, Transaction};
@@ -96,6 +97,25 @@ async fn blocks_below_a_gap_are_indexed() {
     }
     let absent = json!({"id": chain.sign_transfer(4).get_id()});
     assert_eq!(fetch_verdict(&node, "getTransaction", absent).await, "HistoryPruned");
+}
+
+#[tokio::test]
+async fn an_unreachable_archive_delays_only_the_index_of_its_own_blocks() {
+    let chain = Chain::new(1);
+    let payments = [1, 2].map(|amount| chain.sign_transfer(amount));
+    // Both are below the last validity window, which a rebuild indexes first.
+    for (index, delay_s) in [0, 1, 200, 400].into_iter().enumerate() {
+        chain.set_block_time(Some(payments[1].get_window().valid_from + Duration::from_secs(delay_s)));
+        chain.commit_block(Vec::from_iter(payments.get(index).cloned()));
+    }
+    chain.set_first_reachable_height(Height(2));
+    let node = chain.start_node().await;
+    wait_for_confirmation(&node, &payments[1]).await;
+    wait_until(async || node.server.get_feed().get_index_rebuild_height().is_none()).await;
+    let parameters = json!({"id": payments[0].get_id()});
+    assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "HistoryPruned");
+    chain.set_first_reachable_height(Height(1));
+    wait_for_confirmation(&node, &payments[0]).await;
 }
 
 #[tokio::test]

@@ -48,6 +48,8 @@ struct Ledger {
     used_nonces: HashSet<ReplayKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_heights: Option<RangeInclusive<Height>>,
+    /// The blocks below this height are only in an archive that does not answer.
+    first_reachable_height: Height,
     block_time: Option<Timestamp>,
     first_stored_height: Height,
     first_output_height: Height,
@@ -314,6 +316,10 @@ impl Chain {
         self.ledger.lock().damaged_heights = heights;
     }
 
+    pub fn set_first_reachable_height(&self, height: Height) {
+        self.ledger.lock().first_reachable_height = height;
+    }
+
     pub fn get_block(&self, height: Height) -> CommittedBlock {
         self.ledger.lock().blocks[height.0 as usize - 1].clone()
     }
@@ -545,6 +551,9 @@ impl Backend for MockBackend {
         if self.chain.ledger.lock().damaged_heights.as_ref().is_some_and(|heights| heights.contains(&height))
         {
             return Err(std::io::Error::other("the block is damaged").into());
+        }
+        if height < self.chain.ledger.lock().first_reachable_height {
+            return Err(std::io::Error::from(std::io::ErrorKind::NotConnected).into());
         }
         Ok(self.block_log.lock().get(&height).cloned())
     }

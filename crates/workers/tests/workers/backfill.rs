@@ -4,7 +4,7 @@ use jonquil_engine::{
     BackfillJob, FULL_PAGE_BLOCKS, HaltReason, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict,
     SyncRequest, SyncResponse,
 };
-use jonquil_storage::{ReadFault, SimulatedDisk};
+use jonquil_storage::{BundleCatalog, ReadFault, SimulatedDisk};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
 use jonquil_workers::{ImportReport, WorkerError, import_blocks};
@@ -173,6 +173,21 @@ fn backfill_ends_at_the_retention() {
     backfill_from(&mut node, &mut peer).unwrap();
     assert_eq!(node.workers.block_reader.get_lowest_height(), Some(Height(LAST_HEIGHT - 19)));
     assert_eq!(start_pass(&mut node).unwrap(), 0);
+}
+
+/// An imported manifest does not show that its data is intact.
+#[test]
+fn archived_heights_are_backfilled_too() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    (chain.config.retained_blocks, chain.config.archives) = (Some(LAST_HEIGHT), vec!["archive".into()]);
+    let mut peer = chain.boot_node(&peer_disk);
+    let (disk, heights) = (build_restored_disk(&chain, &mut peer, 0), Height(1)..Height(LAST_HEIGHT + 1));
+    let catalog = BundleCatalog::open_catalog(disk.to_shared()).unwrap();
+    catalog.insert_bundle((0, heights.clone()), Hash::default(), [heights].into_iter().collect()).unwrap();
+    let mut node = chain.boot_node(&disk);
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
 }
 
 #[test]
