@@ -105,7 +105,7 @@ fn measure_index(transaction_count: u64) {
             height: Height(height),
             time: get_time(height),
             ids: &ids,
-            accounts,
+            accounts: accounts.into_iter().map(|key| (key, Some(0))).collect(),
             outline: None,
         });
         insert_times.push(start.elapsed());
