@@ -57,6 +57,8 @@ The second run failed once. Its final order had failed for lack of funds, so not
 In a failover, each node first answered `pending`, because only a resend makes it audit. With reissues, acting on one verdict loses no cancel. The remaining 0.30 to 0.44 s is about one more commit,
 which only the inclusion of unpaid transactions would remove. Polling every 25 ms without an omission sent two or three checks where one had sufficed, and was dropped.
 
+Checking every omission also failed: in a session that never drains, each end of a block looks like one. The router model resent 84,084 items for 80,000 transactions. With only the first omission of a stream, it resends under 1%.
+
 ## A cancel behind one that is refused for capacity
 
 Passing it would need three admissions instead of two, from nodes that lack capacity, and would turn a valid cancel into a refused one. The avoidable delay was the backoff of up to 2 s.

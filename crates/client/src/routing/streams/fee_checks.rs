@@ -51,6 +51,7 @@ impl<C> Streams<C> {
             self.check_fees(removal_id, routes, now);
             let (stream, due_at) = (self.get_stream(key), now + TICK_INTERVAL / 2);
             (stream.next_fee_check_at, stream.fee_check_delay) = (due_at, FEE_CHECK_DELAY);
+            stream.has_checked_omission = true;
             self.timers.set_timer(removal_id, due_at);
         }
     }

@@ -59,6 +59,8 @@ struct Stream {
     last_released: Timestamp,
     next_fee_check_at: MonotonicTime,
     fee_check_delay: Backoff,
+    /// Only the first omission is checked, because in a stream that never drains, each end of a block looks like one.
+    has_checked_omission: bool,
     /// The expiries that have blocked the stream since its last confirmation.
     expiry_count: u32,
     /// The attempts up to this number began before the last confirmation.
@@ -111,6 +113,7 @@ impl Stream {
             last_released: Timestamp(0),
             next_fee_check_at: now,
             fee_check_delay: FEE_CHECK_DELAY,
+            has_checked_omission: false,
             expiry_count: 0,
             last_confirmation_number: 0,
             endpoint,
@@ -333,7 +336,7 @@ impl<C> Streams<C> {
         (stream.expiry_count, stream.last_confirmation_number) = (0, self.last_number);
         let (is_waiting, submitted_at) = (stream.resume_at.is_some(), entry.submitted_at.monotonic);
         // Only a third entry can be a removal behind an omitted one.
-        let may_block_removal = stream.ids.len() > 2;
+        let may_block_removal = stream.ids.len() > 2 && !stream.has_checked_omission;
         self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
         if may_block_removal {
             self.watch_successor(key, submitted_at);

@@ -181,3 +181,12 @@ fn stored_cancel_that_cannot_pay_before_its_order_executes_is_resent() {
         assert_eq!(fixture.list_refused(), [1]);
     }
 }
+
+#[test]
+fn block_boundaries_in_busy_sessions_cause_few_fee_checks() {
+    let mut network = crate::network::Network::new();
+    (network.commit_delay, network.is_cancel) = (200, |sequence| sequence % 10 == 0);
+    network.run_load(20_000, 4);
+    let resend_count = network.send_count.saturating_sub(network.records.len());
+    assert!(resend_count < network.records.len() / 100, "{resend_count} resends");
+}
