@@ -102,4 +102,4 @@ With three to six black-box scenarios at a time, their nodes read 120 to 420 MB/
 The failed record had shown the cause: 28 replays in one Python interpreter received 400 to 1,400 notifications a second in all, and 7 threads made 300 calls a second. The deadline measured the
 interpreter's lock. The calls, their deadline and the number of concurrent replays are unchanged. Judging, half of a scenario's time, now runs beside the next scenario.
 
-Scrub passes now also start at least a minute apart. A longer pause would hide the scrubber's cost from benchmarks of two minutes. Its gain was not measured by itself.
+A scrub pass is now also followed by a pause of seven times its length, within a minute in all. A fixed minute failed `damaged_block_is_fetched_again`, and a longer pause would hide the scrubber's cost from benchmarks of two minutes. Its gain was not measured by itself.

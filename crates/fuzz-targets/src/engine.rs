@@ -35,7 +35,7 @@ enum Step {
     /// Drops the messages to the validators of `recipient_mask` whose variant is in `variant_mask`.
     DropMessages {
         recipient_mask: u8,
-        variant_mask: u16,
+        variant_mask: u32,
     },
     /// Sends an edited copy of the last message of this kind from any validator.
     Replay {
@@ -61,7 +61,7 @@ struct Adversary {
     last_messages: BTreeMap<MessageKind, Option<Message>>,
     corruptions: BTreeMap<MessageKind, Edits>,
     announcement_forgery: Option<(u8, Edits)>,
-    drop_masks: (u8, u16),
+    drop_masks: (u8, u32),
     remaining_ticks: usize,
     submitted_count: usize,
 }
@@ -252,14 +252,14 @@ pub fn build_script_seeds() -> Vec<Vec<u8>> {
     let build_seed = |kind: u8| {
         let edits = [Edit { operation: 0, offset: 2 + u16::from(kind), value: 1 }, Edit::default()];
         // In turn: no loss, no gossip (forces repair), and no message at all (forces sync).
-        let variant_mask = [0, 1 << 8, u16::MAX][usize::from(kind) % 3];
+        let variant_mask = [0, 1 << 8, u32::MAX][usize::from(kind) % 3];
         let steps = [
             Step::Corrupt { kind, edits },
             Step::ForgeAnnouncements { recipient_mask: kind, edits },
             Step::RunTicks(15),
             Step::DropMessages { recipient_mask: 1 << ((kind + 1) % 4), variant_mask },
             Step::Submit { validator: kind, count: 70 },
-            Step::RunTicks(if variant_mask == u16::MAX { 120 } else { 20 }),
+            Step::RunTicks(if variant_mask == u32::MAX { 120 } else { 20 }),
             Step::Replay { kind, recipient_mask: u8::MAX, edits },
             Step::DropMessages { recipient_mask: 0, variant_mask: 0 },
             Step::RunTicks(20),

@@ -9,13 +9,15 @@ const STEP_BYTES: usize = 2 << 20;
 const MIN_COMMIT_BYTES: usize = 8 << 10;
 /// One group of segments is probed in this many steps, so a lost file of a year's log is found in about a day.
 const PROBE_STEP_COUNT: u64 = 256;
-/// Passes start at least this many steps apart, which is a minute, so a short log does not keep the disk busy.
-const MIN_PASS_STEP_COUNT: u64 = 240;
+/// A pause of this many times the length of a pass follows it, so that a short log does not keep the disk busy.
+const PAUSE_FACTOR: u64 = 7;
+/// The pause ends at most this many steps, or a minute, after the start of the pass.
+const MAX_PAUSE_END_STEP_COUNT: u64 = 240;
 
 pub(crate) struct Scrubber {
     step_count: u64,
-    /// The first step at which the next pass from the last height may start.
-    next_pass_step: u64,
+    /// The first step of the current pass, or of the next one during a pause.
+    pass_start_step: u64,
     /// The heights below this one are next.
     height: Height,
     /// What earlier steps have read beyond their budget.
@@ -27,7 +29,7 @@ impl Scrubber {
     pub(crate) fn new(blocks: &BlockReader, seed: u64) -> Self {
         let last_height = blocks.get_last_height().unwrap_or_default();
         let block_count = (last_height - blocks.get_lowest_height().unwrap_or_default().0 + 1).0;
-        Self { step_count: 0, next_pass_step: 0, height: last_height - seed % block_count, debt_bytes: 0 }
+        Self { step_count: 0, pass_start_step: 1, height: last_height - seed % block_count, debt_bytes: 0 }
     }
 
     pub(crate) fn run_step(&mut self, blocks: &BlockReader) {
@@ -40,17 +42,16 @@ impl Scrubber {
             tracing::warn!("cannot probe a group of segments: {error}");
         }
         self.debt_bytes = self.debt_bytes.saturating_sub(STEP_BYTES);
-        if self.height == Height(u64::MAX) {
-            if self.step_count < self.next_pass_step {
-                return;
-            }
-            self.next_pass_step = self.step_count + MIN_PASS_STEP_COUNT;
-            self.height = self.height - 1;
+        if self.step_count < self.pass_start_step {
+            return;
         }
         while self.debt_bytes < STEP_BYTES {
             self.height = blocks.find_available_height(self.height - 1);
             if self.height == Height(0) {
                 self.height = Height(u64::MAX);
+                let pass_step_count = self.step_count + 1 - self.pass_start_step;
+                self.pass_start_step +=
+                    ((1 + PAUSE_FACTOR) * pass_step_count).min(MAX_PAUSE_END_STEP_COUNT).max(pass_step_count);
                 return;
             }
             self.debt_bytes += blocks.verify_commit(self.height).unwrap_or(0).max(MIN_COMMIT_BYTES);

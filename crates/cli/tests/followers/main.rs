@@ -66,6 +66,9 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     cluster.localnet.restart_node(first).unwrap();
     cluster.wait_for_phase(first, "active");
     cluster.assert_confirmation(first, &later_payment);
+    // That restart may have stalled `archive` too.
+    cluster.wait_for_height(archive, cluster.get_height(1) + 1);
+    cluster.wait_for_phase(archive, "active");
 
     cluster.localnet.kill_node(2).unwrap();
     cluster.wait_for_phase(archive, "stalled");

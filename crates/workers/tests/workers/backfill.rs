@@ -73,10 +73,10 @@ fn backfill_with_trusted_height(node: &mut Node, peer: &mut Node, trusted_height
 
 /// Scrubs every height, and returns the number of missing ones.
 fn scrub_log(node: &mut Node) -> u64 {
-    // The pause between two passes has up to 240 steps.
+    // A pass over this log and its pause take 8 steps.
     let reports: Vec<_> =
-        (0..244).map(|_| node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap()).collect();
-    reports[243].missing_count
+        (0..32).map(|_| node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap()).collect();
+    reports[31].missing_count
 }
 
 /// Returns the path of a file of the segment with `sequence`.
