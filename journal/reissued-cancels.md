@@ -44,6 +44,9 @@ It now requires a reissue for each cancel that is superseded within its window w
 
 The second run failed once. Its final order had failed for lack of funds, so nothing prepaid the cancel. That check now asks whether the order is open.
 
+A third run failed in 1 of 5,000 seeds. A node kept accepting an unpaid payment as new, and the resends used up the `max_send_count` of the cancel behind it. Its skip was then refused once, and
+never sent again. A session's cancels no longer have that limit.
+
 ## A cancel behind an unpaid run
 
 `unpaid-run-delays-cancel`, in seconds until the cancel is confirmed, on a shared machine with data directories in memory. Without the run it takes 0.32.

@@ -463,9 +463,11 @@ impl<C> Streams<C> {
         self.prioritize_stream(key, now);
     }
 
+    /// A removal of a session has no limit. A faulty node could use that up before the removal has got its skip.
     fn can_send(&self, entry: &Entry) -> bool {
         entry.history.send_count.saturating_sub(entry.history.fee_check_count)
             < self.config.max_send_count.max(1)
+            || entry.is_removal && self.get_session(entry).is_some()
     }
 
     fn set_state(&mut self, id: TransactionId, state: State) {

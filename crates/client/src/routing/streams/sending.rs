@@ -267,10 +267,7 @@ impl<C> Streams<C> {
 
     /// Returns the route of `attempt` and the time from which it may be copied, or `None` if it never may.
     pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
-        // Only a copy shows that an accepted predecessor blocks a removal.
-        let can_copy =
-            |entry: &Entry| self.can_send(entry) || entry.is_removal && self.get_session(entry).is_some();
-        let entry = self.find_entry(attempt).filter(|it| it.state == State::Pending && can_copy(it))?;
+        let entry = self.find_entry(attempt).filter(|it| it.state == State::Pending && self.can_send(it))?;
         // Another node refuses a copy until it has the oldest transaction of the stream.
         let oldest = self.iter_predecessors(entry).next().unwrap_or(entry);
         let overdue_at = entry.convert_time(entry.get_valid_from()) + self.config.resend_timeout;

@@ -190,3 +190,13 @@ fn block_boundaries_in_busy_sessions_cause_few_fee_checks() {
     let resend_count = network.send_count.saturating_sub(network.records.len());
     assert!(resend_count < network.records.len() / 100, "{resend_count} resends");
 }
+
+#[test]
+fn cancel_is_resent_beyond_max_send_count() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(CANCEL);
+    for _ in 0..2 * ClientConfig::default().max_send_count {
+        fixture.accept_call();
+        assert_eq!(fixture.handle_event(DISCONNECTION), "0");
+    }
+}
