@@ -24,6 +24,8 @@ import {
   FILLS_LIST,
   HISTORY_LIST,
   type OrderUpdate,
+  type TransactionDetails,
+  verifyDetails,
 } from "./verification/account-lists.js";
 import { parseBlockInterval } from "./verification/committee.js";
 import type { Confirmation } from "./verification/confirmation.js";
@@ -108,10 +110,13 @@ export class Client {
   }
 
   /** `undefined` is the unverified claim of a node, and never a reason to sign again. */
-  async getConfirmation(id: Hash): Promise<Confirmation | undefined> {
-    if (!/^[0-9a-f]{64}$/i.test(id))
-      throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
-    return this.#reader.findConfirmation(id.toLowerCase());
+  async getConfirmation(id: Hash, validFrom?: number): Promise<Confirmation | undefined> {
+    return this.#reader.findTransaction({ id, validFrom }, (confirmation) => confirmation);
+  }
+
+  /** As `getConfirmation`, with the signed transaction and its charges. `validFrom` shortens the node's search. */
+  async getTransaction(id: Hash, validFrom?: number): Promise<TransactionDetails | undefined> {
+    return this.#reader.findTransaction({ id, validFrom }, verifyDetails);
   }
 
   /** Returns the validators of the block after the latest one. */

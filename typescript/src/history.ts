@@ -6,7 +6,7 @@ import type { Position } from "./formats/receipt.js";
 import { viewListHeads } from "./queries.js";
 import type { Reader, StateResult } from "./reader.js";
 import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
-import { rejectUnknownOptions } from "./utilities.js";
+import { checkInteger, rejectUnknownOptions } from "./utilities.js";
 import {
   type AccountList,
   followLinks,
@@ -50,6 +50,9 @@ export async function* iterateList<B, T>(
   { fromHeight = 1, toHeight, pageSize = 100, ...otherOptions }: HistoryOptions,
 ): AsyncGenerator<T, void> {
   rejectUnknownOptions(otherOptions);
+  checkInteger("fromHeight", fromHeight, 0);
+  checkInteger("toHeight", toHeight ?? 0, 0);
+  checkInteger("pageSize", pageSize, 1);
   const isInRange = ({ height }: Position) => height >= Math.max(fromHeight, 1);
   const fetchPage = (endpoint: Endpoint, bounds: object) =>
     endpoint.callMethod<HistoryResult<B>>(

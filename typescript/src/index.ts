@@ -28,7 +28,7 @@ export type { Session } from "./submission/session.js";
 export { type AccountOptions, type SigningOptions, signUnordered } from "./submission/signing.js";
 export type { Outcome } from "./submission/submission.js";
 export { Units } from "./units.js";
-export type { AccountEntry, OrderUpdate } from "./verification/account-lists.js";
+export type { AccountEntry, OrderUpdate, TransactionDetails } from "./verification/account-lists.js";
 export { type Checkpoint, computeChainId, type Genesis } from "./verification/committee.js";
 export type { Confirmation } from "./verification/confirmation.js";
 export type { Verified } from "./verification/verifier.js";

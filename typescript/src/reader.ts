@@ -8,9 +8,10 @@ import type { Settings } from "./options.js";
 import type { Query, StateView } from "./queries.js";
 import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
 import { EndpointPool } from "./transport/pool.js";
+import { checkInteger } from "./utilities.js";
 import { Committee, computeChainId } from "./verification/committee.js";
 import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "./verification/confirmation.js";
-import { verifyTransactionIds } from "./verification/merkle.js";
+import { type ProvenTopic, verifyTransactionIds } from "./verification/merkle.js";
 import { verifyRanges } from "./verification/state.js";
 import { type CertifiedAnswer, type Verified, Verifier } from "./verification/verifier.js";
 
@@ -21,6 +22,8 @@ export interface StateResult extends CertifiedAnswer {
 export interface TransactionResult {
   status: string;
   confirmation?: ConfirmationBatch;
+  transaction?: string;
+  charges?: ProvenTopic;
 }
 
 interface HeightAtTimeResult {
@@ -166,19 +169,27 @@ export class Reader {
     };
   }
 
-  async verifyConfirmations(batch: ConfirmationBatch, source: Endpoint): Promise<Confirmation[]> {
-    return verifyReceipts(await this.verifier.verifyHeader(batch, source), batch);
-  }
-
-  /** `undefined` is only the claim of a node. With `isIncluded`, the caller has proof that such a claim is false. */
-  findConfirmation(id: Hash, validFrom = 0, isIncluded = false): Promise<Confirmation | undefined> {
+  /**
+   * Returns what `verifyResult` derives from the confirmation of `id`. `undefined` is only the claim of a node. With
+   * `isIncluded`, the caller has proof that such a claim is false.
+   */
+  findTransaction<T>(
+    { id, validFrom = 0, isIncluded }: { id: Hash; validFrom?: number; isIncluded?: boolean },
+    verifyResult: (confirmation: Confirmation, result: TransactionResult) => T,
+  ): Promise<T | undefined> {
+    if (!/^[0-9a-f]{64}$/i.test(id))
+      throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
+    checkInteger("validFrom", validFrom, 0);
     return this.pool.tryEndpoints(async (endpoint) => {
       const params = { id, validFrom, minHeight: this.verifier.highestHeight };
-      const { confirmation: batch } = await endpoint.callMethod<TransactionResult>("getTransaction", params);
-      const confirmations = batch ? await this.verifyConfirmations(batch, endpoint) : [];
-      const confirmation = confirmations.find(({ transactionId }) => transactionId === id);
+      const result = await endpoint.callMethod<TransactionResult>("getTransaction", params);
+      const batch = result.confirmation;
+      const confirmations = batch
+        ? verifyReceipts(await this.verifier.verifyHeader(batch, endpoint), batch)
+        : [];
+      const confirmation = confirmations.find(({ transactionId }) => transactionId === id.toLowerCase());
       assertVerified(confirmation || !(batch || isIncluded), `the answer does not confirm transaction ${id}`);
-      return confirmation;
+      return confirmation && verifyResult(confirmation, result);
     });
   }
 }

@@ -17,6 +17,17 @@ export function listRange(start: number, end: number): number[] {
   return Array.from({ length: end - start }, (_, offset) => start + offset);
 }
 
+/** Returns the length of the prefix of `items` for which `isBefore` holds, by binary search. */
+export function findPartitionPoint<T>(items: readonly T[], isBefore: (item: T) => boolean): number {
+  let [start, end] = [0, items.length];
+  while (start < end) {
+    const middle = (start + end) >>> 1;
+    if (isBefore(items[middle] as T)) start = middle + 1;
+    else end = middle;
+  }
+  return start;
+}
+
 /** Inserts an entry, and evicts the oldest one beyond `maxSize`. */
 export function setBounded<K, V>(map: Map<K, V>, key: K, value: V, maxSize: number): void {
   map.set(key, value);

@@ -103,8 +103,9 @@ export class ExpiryScanner {
     const fetchConfirmation = async (search: Search) => {
       const { id, validFrom } = search.submission.transaction;
       try {
-        const confirmation = await this.#reader.findConfirmation(id, validFrom, search.isIncluded);
-        if (confirmation) search.submission.reportConfirmation(confirmation);
+        await this.#reader.findTransaction({ id, validFrom, isIncluded: search.isIncluded }, (confirmation) =>
+          search.submission.reportConfirmation(confirmation),
+        );
       } catch (error) {
         search.error = toJonquilError(error);
       }

@@ -6,7 +6,7 @@
 import type { Hash } from "../formats/borsh.js";
 import { isRemoval } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import { readClock } from "../utilities.js";
+import { findPartitionPoint, readClock } from "../utilities.js";
 import type { Submission } from "./submission.js";
 
 export type SkipSigner = (window: ValidityWindow, after: number | undefined) => Promise<Transaction>;
@@ -46,7 +46,7 @@ export class SessionOrder {
   /** Returns the slot of `transaction`, which is retained again if it was abandoned. */
   retainTransaction(transaction: Transaction): Slot {
     const { id, validFrom, expiresAt } = transaction;
-    const index = this.slots.findLastIndex((slot) => slot.validFrom < validFrom || slot.id === id);
+    const index = findPartitionPoint(this.slots, (slot) => slot.validFrom < validFrom);
     const known = this.slots[index];
     if (known?.id === id)
       return Object.assign(known, { isAbandoned: this.findSuccessorId(known) !== undefined });
@@ -59,7 +59,7 @@ export class SessionOrder {
       isAbandoned: false,
       isAccepted: false,
     };
-    this.slots.splice(index + 1, 0, slot);
+    this.slots.splice(known?.validFrom === validFrom ? index + 1 : index, 0, slot);
     return slot;
   }
 

@@ -28,6 +28,11 @@ export interface AccountEntry {
   charges: Charges | undefined;
 }
 
+/** Its `charges` are those of `payer`: the sponsor if that has paid, or else the account that it acted for. */
+export interface TransactionDetails extends AccountEntry {
+  payer: Address;
+}
+
 /** What one block did to the account's orders in one market. */
 export interface OrderUpdate {
   header: BlockHeader;
@@ -70,19 +75,21 @@ export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
     verifyReceipts(header, batch.confirmations).map((confirmation, batchIndex) => {
       const { index } = confirmation;
       const transaction = verifyTransaction(confirmation, batch.transactions[batchIndex]);
-      const { link, isPayer } = findRole(transaction, confirmation, address);
+      const { payer, links } = resolveLinks(transaction, confirmation);
+      const link = links.get(address);
       assertVerified(link, `transaction ${transaction.id} is not in the history of ${address}`);
       const topic = getChargesTopic(index);
-      const charges = isPayer
-        ? decodeCharges(
-            verifyTopic(
-              header,
-              topic,
-              batch.charges.find((page) => page.topic === topic),
-            ),
-            index,
-          )
-        : { fee: 0n, deposit: 0n, refund: 0n };
+      const charges =
+        payer === address
+          ? decodeCharges(
+              verifyTopic(
+                header,
+                topic,
+                batch.charges.find((page) => page.topic === topic),
+              ),
+              index,
+            )
+          : { fee: 0n, deposit: 0n, refund: 0n };
       return {
         position: { height: header.height, index },
         link,
@@ -115,7 +122,7 @@ export const FILLS_LIST: AccountList<EventBatch, OrderUpdate> = {
 };
 
 /** Returns the transaction of `confirmation`, whose ID is the hash of the bytes. */
-export function verifyTransaction(confirmation: Confirmation, encoded: string | undefined): Transaction {
+function verifyTransaction(confirmation: Confirmation, encoded: string | undefined): Transaction {
   const transaction = encoded === undefined ? undefined : Transaction.fromBase64(encoded);
   assertVerified(
     transaction?.id === confirmation.transactionId,
@@ -162,12 +169,29 @@ function findAccounts(
   };
 }
 
-function findRole(transaction: Transaction, confirmation: Confirmation, address: Address) {
+/** Returns the account that has paid the charges, and the link of each account whose history has the transaction. */
+function resolveLinks(transaction: Transaction, confirmation: Confirmation) {
   const { senderLink, recipientLink, sponsorLink } = linkedReceiptCoder.decode(confirmation.receiptBytes);
   const { sender, recipient, sponsor } = findAccounts(transaction, confirmation.failureReason);
-  if (sponsorLink && address === sponsor) return { link: sponsorLink, isPayer: true };
-  if (address === sender) return { link: senderLink, isPayer: !sponsorLink };
-  return { link: address === recipient ? recipientLink : null, isPayer: false };
+  const payer = sponsorLink && sponsor ? sponsor : sender;
+  // Of two roles of one account, the later entry applies.
+  const links = new Map([
+    [recipient, recipientLink],
+    [sender, senderLink],
+    [payer, sponsorLink ?? senderLink],
+  ]);
+  return { payer, links };
+}
+
+/** Verifies the other members of an answer of `getTransaction`. */
+export function verifyDetails(
+  confirmation: Confirmation,
+  result: { transaction?: string; charges?: ProvenTopic },
+): TransactionDetails {
+  const { header, index } = confirmation;
+  const transaction = verifyTransaction(confirmation, result.transaction);
+  const charges = decodeCharges(verifyTopic(header, getChargesTopic(index), result.charges), index);
+  return { confirmation, transaction, payer: resolveLinks(transaction, confirmation).payer, charges };
 }
 
 export function formatPosition({ height, index }: Position): string {

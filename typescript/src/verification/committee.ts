@@ -73,6 +73,25 @@ export function computeChainId(genesis: Genesis): Hash {
   return hashValue("genesis", genesisCoder.encode(fields), suffix);
 }
 
+/** A change has either keys or parameters. Each assignment is for another validator, and no key occurs twice. */
+function isWellFormed(
+  { removed, added, assignments, parameters }: ChangeProof["change"],
+  next: Validator[],
+): boolean {
+  const hasKeys = removed.length + added.length + assignments.length > 0;
+  const assignees = next.filter((validator) =>
+    assignments.some(({ publicKey }) => publicKey === validator.publicKey),
+  );
+  const keys = next.flatMap(({ publicKey, governanceKey }) =>
+    governanceKey ? [publicKey, governanceKey] : publicKey,
+  );
+  return (
+    hasKeys === (parameters === null) &&
+    assignees.length === assignments.length &&
+    new Set(keys).size === keys.length
+  );
+}
+
 export class Committee {
   #keys?: VerifyingKey[];
 
@@ -133,8 +152,9 @@ export class Committee {
     const remaining = this.validators.filter(({ publicKey }) => !change.removed.includes(publicKey));
     const validators = [...remaining, ...change.added].map((validator) => ({
       ...validator,
-      ...change.assignments.findLast(({ publicKey }) => publicKey === validator.publicKey),
+      ...change.assignments.find(({ publicKey }) => publicKey === validator.publicKey),
     }));
+    assertVerified(isWellFormed(change, validators), `the change of epoch ${this.epoch} is malformed`);
     assertVerified(
       await this.#verifyApprovals(proof, validators, remaining.length),
       `the change of epoch ${this.epoch} lacks the approvals of the governance keys`,

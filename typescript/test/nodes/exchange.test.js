@@ -113,7 +113,12 @@ test("a sponsored trade shows in receipts, reads, streams and histories", async 
   expect((await client.getOrderBook(market)).value.bids).toEqual([
     { price: fill.price, quantity: 80_000_000n, orderCount: 1 },
   ]);
-  expect(await client.getConfirmation(sold.transactionId)).toEqual(sold);
+  expect(await client.getTransaction(sold.transactionId)).toMatchObject({
+    confirmation: sold,
+    transaction: { signer: user.address },
+    payer: bank.address,
+    charges: { fee: 1n },
+  });
   expect((await client.getHeightAtTime(sold.header.time - 1)).value).toBe(sold.header.height - 1);
 
   await executeOperations(maker, [{ op: "cancel", market, orderId: 1n }]);
@@ -216,11 +221,15 @@ test("the local book of a deep market equals the chain's, also after its known l
   await stream.return();
 });
 
-test("a client follows a removal, and a checkpoint proves the history before it", async () => {
+test("the history of a retired validator set is proven, from the genesis and from a checkpoint", async () => {
   const history = await collectItems(client.getAccountHistory(user.address));
-  await localnet.commitChange("validators", "--remove", "validator-3");
+  await localnet.commitChange(
+    "validators",
+    ...[1, 2, 3].flatMap((index) => ["--remove", `validator-${index}`]),
+  );
   const { height } = (await executeOperations(bank, [buildTransfer(maker)])).header;
-  expect(await client.getValidators()).toMatchObject({ epoch: 2, validators: { length: 3 } });
+  expect(await client.getValidators()).toMatchObject({ epoch: 2, validators: { length: 1 } });
+  expect(await collectItems(client.getAccountHistory(user.address))).toEqual(history);
 
   const checkpointFile = join(localnet.directory, "checkpoint.json");
   await localnet.runCommand("validators", "list", "--save-checkpoint", checkpointFile);

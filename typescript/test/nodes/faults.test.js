@@ -44,7 +44,11 @@ test("payments execute once and in order, and reads and a stream continue, throu
   const client = localnet.createClient();
   const session = client.openSession(payer);
   const initialBalance = (await client.getBalance(payee.address)).value.free;
-  const isLastUpdate = ({ value }) => value.some(({ transaction }) => transaction.payload.memo.length > 0);
+  let streamedCount = 0;
+  const isLastUpdate = ({ value }) => {
+    streamedCount += value.length;
+    return value.some(({ transaction }) => transaction.payload.memo.length > 0);
+  };
   const updates = collectItems(
     await localnet.createClient({ streamTimeoutMs: 180_000 }).subscribeAccount(payee.address),
     isLastUpdate,
@@ -66,22 +70,21 @@ test("payments execute once and in order, and reads and a stream continue, throu
     while (isRunning) await executePayment();
   });
   const waitForProgress = (count = confirmed.length + 24) =>
-    Promise.race([...workers, waitUntil(() => confirmed.length >= count)]);
+    Promise.race([...workers, waitUntil(() => streamedCount >= count)]);
 
+  // Each of the first two faults hits the endpoint that the clients then use.
   await waitForProgress();
-  localnet.signalNode(0, "SIGKILL");
+  pauseNode(0);
   await waitForProgress();
-  pauseNode(1);
-  await waitForPhase(2, "stalled");
-  localnet.restartNode(0);
-  localnet.signalNode(1, "SIGCONT");
-  await waitForPhase(0, "active");
+  localnet.signalNode(0, "SIGCONT");
+  localnet.signalNode(1, "SIGKILL");
   await waitForProgress();
-  for (const index of [1, 0]) {
-    pauseNode(index);
-    await waitForProgress();
-    localnet.signalNode(index, "SIGCONT");
-  }
+  pauseNode(2);
+  await waitForPhase(3, "stalled");
+  localnet.restartNode(1);
+  localnet.signalNode(2, "SIGCONT");
+  await waitForPhase(1, "active");
+  await waitForProgress();
   isRunning = false;
   await Promise.all(workers);
   await executePayment("last");

@@ -329,10 +329,8 @@ describe("a session", () => {
     const client = createClient([node]);
     const session = client.openSession(key);
     const transactions = [await session.signOperation(place), await session.signOperation(cancel)];
-    const statuses = await listStatuses(
-      transactions.map((transaction) => client.submitTransaction(transaction)),
-    );
-    expect(statuses[1]).toBe("confirmed");
+    const outcomes = transactions.map((transaction) => client.submitTransaction(transaction));
+    expect((await outcomes[1]).status).toBe("confirmed");
   });
 
   test.each([transfer, cancel])(

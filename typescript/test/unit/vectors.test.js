@@ -7,6 +7,7 @@ import { decodeCharges, decodeMarketEvents, decodeOrderEnds } from "../../dist/f
 import { encodePayload } from "../../dist/formats/payload.js";
 import { linkedReceiptCoder } from "../../dist/formats/receipt.js";
 import { signPayload } from "../../dist/formats/transaction.js";
+import { changeProofCoder } from "../../dist/formats/validators.js";
 import {
   computeChainId,
   decodeAddress,
@@ -147,6 +148,22 @@ test.each(readVectors("block_proofs").blockProofs)(
   },
 );
 
+test.each(readVectors("changes").changes)("changes.json: $name", async (vector) => {
+  const followChanges = async () => {
+    let committee = Committee.fromGenesis(vector.genesis);
+    for (const proof of vector.proofs)
+      committee = await committee.verifyChange(changeProofCoder.decode(decodeBase64(proof)));
+    const validators = committee.validators.map(({ name, region, publicKey, governanceKey }) => ({
+      name,
+      region,
+      public_key: publicKey,
+      governance_key: governanceKey,
+    }));
+    return { chainId: computeChainId(vector.genesis), epochId: committee.epochId, validators };
+  };
+  expect(await expectVerdict(followChanges(), vector.expected)).toEqual(vector.expected);
+});
+
 describe("history.json", () => {
   const cases = readVectors("history").history;
   const formatPosition = ({ confirmation }) => `${confirmation.header.height}:${confirmation.index}`;
@@ -206,6 +223,31 @@ describe("history.json", () => {
   const { address, page } = cases.find(({ name }) => name === "whole history");
   const [newest, oldest] = page.batches;
   const findBatch = (name) => cases.find((item) => item.name === name).page.batches[0];
+
+  test("a transaction by ID needs its own bytes and its charges", async () => {
+    const { confirmations, transactions, charges } = findBatch("fees of a sender");
+    const readTransaction = async (overrides) => {
+      const result = {
+        confirmation: confirmations,
+        transaction: transactions[0],
+        charges: charges[0],
+        ...overrides,
+      };
+      return (await serveAnswers({ getTransaction: () => result })).getTransaction(
+        confirmations.transactions[0].id,
+      );
+    };
+    const details = await readTransaction({});
+    expect(details).toMatchObject({ payer: details.transaction.signer, charges: { fee: 1n } });
+    for (const overrides of [
+      { transaction: transactions[1] },
+      { charges: { ...charges[0], events: "" } },
+      { charges: null },
+    ]) {
+      await expect(readTransaction(overrides)).rejects.toThrow(VerificationError);
+    }
+  });
+
   test.each([
     ["an omitted block", 1, [{ account: newest }]],
     ["a repeated block", 1, [{ account: oldest }, { account: oldest }]],

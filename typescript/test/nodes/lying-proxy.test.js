@@ -1,0 +1,93 @@
+/** Every read and stream, with the answers of a real node that a proxy falsifies one member at a time. */
+
+import { once } from "node:events";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import WebSocket, { WebSocketServer } from "ws";
+import { SigningKey, VerificationError } from "../../dist/index.js";
+import { collectItems, collectUpdates } from "../support/helpers.js";
+import { Localnet, settleTransaction } from "../support/localnet.js";
+
+const [key, other] = await Promise.all([1, 2].map((index) => SigningKey.deriveTestAccount(index)));
+const { address } = key;
+
+let localnet, proxy, confirmation, falsifiedMember;
+
+/** Alters the parent ID of a header, and the last byte of any other member. */
+function flipBit(member, text) {
+  const bytes = Buffer.from(text || "AA==", "base64");
+  bytes[member === "certifiedHeader" ? 20 : bytes.length - 1] ^= 1;
+  return bytes.toString("base64");
+}
+
+/** It relays `getParameters` unchanged if that is the client's check of a market, the first call of its connection. */
+function relayConnection(socket, { url }) {
+  const upstream = new WebSocket(`ws://${localnet.endpoints[0]}`).on("error", () => socket.close());
+  const opening = new Promise((resolve) => upstream.on("open", resolve));
+  const falsifyValue = (member, value) =>
+    member === falsifiedMember && typeof value === "string" ? flipBit(member, value) : value;
+  socket
+    .on("message", (text) => opening.then(() => upstream.send(String(text))))
+    .on("close", () => upstream.close());
+  upstream.on("message", (text) => {
+    const message = JSON.parse(text);
+    socket.send(
+      JSON.stringify(message, message.id === 0 && /Book|Market/.test(url) ? undefined : falsifyValue),
+    );
+  });
+}
+
+beforeAll(async () => {
+  localnet = await Localnet.startCluster("--validators", 1, "--fee", 1);
+  const client = localnet.createClient();
+  const session = client.openSession(key);
+  const order = { op: "place", market: 0, side: "buy", price: 1n, quantity: 1n };
+  const items = [
+    { ...order, orderId: 1n },
+    { ...order, orderId: 2n, timeInForce: "ioc" },
+  ];
+  confirmation = await settleTransaction(
+    client,
+    await session.signOperation({ op: "batch", mode: "per_item", items }),
+  );
+  proxy = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", relayConnection);
+  localnet.addCleanup(() => proxy.close());
+  await once(proxy, "listening");
+});
+afterAll(() => localnet?.stopCluster());
+
+async function callMethod(method, args) {
+  const client = localnet.createClient({
+    endpoints: [`127.0.0.1:${proxy.address().port}/${method}`],
+    requestTimeoutMs: 60_000,
+    streamTimeoutMs: 1,
+  });
+  const { height } = confirmation.header;
+  if (method.startsWith("subscribe"))
+    return collectUpdates(client[method](...args, { fromHeight: height }), height);
+  if (method === "getConfirmation") return client[method](confirmation.transactionId);
+  return method.endsWith("History") ? collectItems(client[method](...args)) : client[method](...args);
+}
+
+test.each([
+  ["getBalances", [], [address]],
+  ["getOrderBook", [], [0]],
+  ["getOrder", [], [address, 1n]],
+  ["getOpenOrders", [], [address]],
+  ["getTradeKeys", [], [address]],
+  ["getAllowance", [], [address, other.address]],
+  ["getCancelDeadline", [], [address]],
+  ["getParameters", [], []],
+  ["getConfirmation", ["receipt"], []],
+  ["getAccountHistory", ["receipt", "events"], [address]],
+  ["getOrderHistory", ["events"], [address]],
+  ["subscribeAccount", ["receipt", "events"], [address]],
+  ["subscribeOrders", ["events"], [address]],
+  ["subscribeMarket", ["events"], [0]],
+  ["subscribeFees", ["events"], []],
+])("%s rejects a false header, proof and %j", async (method, members, args) => {
+  falsifiedMember = undefined;
+  await callMethod(method, args);
+  for (falsifiedMember of ["certifiedHeader", "proof", ...members]) {
+    await expect(callMethod(method, args), falsifiedMember).rejects.toThrow(VerificationError);
+  }
+});
