@@ -12,11 +12,15 @@ use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    DEPOSIT_KEY, MARKET_RULES_TAG, OrderOrigin, STEP_FEE_KEY, build_balance_key, decode_value, get_key_suffix,
+    Balance, DEPOSIT_KEY, MARKET_RULES_TAG, OrderOrigin, STEP_FEE_KEY, build_balance_key, decode_value,
+    get_key_suffix,
 };
 use crate::{
     Delegation, Exchange, MarketId, MarketRules, Operation, ParametersQuery, QUOTE_ASSET, Query, Side,
 };
+
+/// The transactions that are decoded during one access to main memory.
+const LOOKAHEAD_COUNT: usize = 8;
 
 pub(crate) fn read_debit_rates(state: &State) -> DebitRates {
     let read_amount =
@@ -70,10 +74,10 @@ fn add_debit(
     let charges =
         u128::from(rates.fee) + payload.as_ref().map_or(0, |it| compute_max_charges(&it.operation, rates));
     let amount = charges + items.map(|item| compute_max_debit(item, rates)).sum::<u128>();
-    *debits.amounts.entry(*signer).or_default() += amount;
+    debits.add_amount(signer, amount);
     let Ok(payload) = payload else { return };
     if let Some(delegation) = payload.delegation {
-        *debits.amounts.entry(delegation.account).or_default() += amount;
+        debits.add_amount(&delegation.account, amount);
     }
     if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
         debits.changed_grants.insert((*signer, key));
@@ -81,14 +85,13 @@ fn add_debit(
     if let Some(sponsor) = payload.sponsor {
         let account = payload.delegation.map_or(*signer, |delegation| delegation.account);
         for address in [sponsor, derive_allowance_address(account, sponsor)] {
-            *debits.amounts.entry(address).or_default() += charges;
+            debits.add_amount(&address, charges);
         }
     }
     if let Operation::GrantAllowance { account, .. } | Operation::RevokeAllowance { account } =
         payload.operation
     {
-        *debits.amounts.entry(derive_allowance_address(account, *signer)).or_default() +=
-            u128::from(u64::MAX);
+        debits.add_amount(&derive_allowance_address(account, *signer), u64::MAX.into());
     }
 }
 
@@ -97,32 +100,38 @@ fn derive_allowance_address(account: Address, sponsor: Address) -> Address {
     PublicKey(hash_parts(&[&account.0, &sponsor.0]).0)
 }
 
+/// Decodes each transaction some time after its prefetch.
+fn iter_requests(block: &Block) -> impl Iterator<Item = Request<'_>> {
+    let transactions = block.get_transactions();
+    transactions.iter().zip(LOOKAHEAD_COUNT..).map(|(transaction, upcoming_index)| {
+        transactions.get(upcoming_index).inspect(|upcoming| upcoming.prefetch_header());
+        Request::new(transaction)
+    })
+}
+
 pub(crate) fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
     let mut debits = BlockDebits::for_block(block);
-    for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
-        batch.iter().for_each(Transaction::prefetch_header);
-        batch.iter().for_each(|transaction| add_debit(&mut debits, rates, &Request::new(transaction)));
-    }
+    iter_requests(block).for_each(|request| add_debit(&mut debits, rates, &request));
     debits
 }
 
 /// Returns for each transaction of `block` whether it pays its fee even if every earlier operation takes the most that
 /// it can, and nothing is credited.
-fn check_bounds(
-    ledger: &mut Ledger,
-    ancestors: &[(&Block, &BlockDebits)],
-    block: &Block,
-    rates: &DebitRates,
-) -> Vec<bool> {
-    let (transactions, mut debits) = (block.get_transactions(), BlockDebits::for_block(block));
-    let mut balances = HashMap::with_capacity(transactions.len());
-    let mut verdicts = Vec::with_capacity(transactions.len());
+fn check_bounds(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+    let (transaction_count, mut debits) = (block.get_transactions().len(), BlockDebits::for_block(block));
+    let (rates, mut overlay) = (&read_debit_rates(state), OverlayBuilder::new(state));
+    let ledger = &mut Ledger::new(&mut overlay);
+    ledger.fee = rates.fee;
+    let (mut payers, mut payer_indexes) = (Vec::new(), HashMap::with_capacity(transaction_count / 2));
     let sum_ancestors =
         |address| ancestors.iter().map(|(_, debits)| debits.get_amount(&address)).sum::<u128>();
-    visit_requests(ledger, transactions, rates.fee, |ledger, request| {
+    // Returns the index of the payer and the balance that it needs, or `None` if no balance suffices.
+    let compute_requirement = |request: Request| {
+        ledger.select_payer(&request, ledger.find_account(&request));
         let payer = ledger.get_payer();
-        let balance = *balances.entry(payer).or_insert_with(|| {
-            ledger.get_balance(payer, QUOTE_ASSET).free.saturating_sub(sum_ancestors(payer))
+        let payer_index = *payer_indexes.entry(payer).or_insert_with(|| {
+            payers.push(payer);
+            payers.len() as u32 - 1
         });
         let is_allowed = read_allowance(ledger).is_none_or(|(address, amount)| {
             u128::from(amount) >= sum_ancestors(address) + debits.get_amount(&address) + u128::from(rates.fee)
@@ -132,11 +141,22 @@ fn check_bounds(
             all_debits.any(|debits| debits.changed_grants.contains(&(account, request.signer)))
         };
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
-        let is_covered = request.is_skip || balance >= debits.get_amount(&payer) + u128::from(rates.fee);
-        verdicts.push(is_covered && is_allowed && !delegation.is_some_and(is_grant_changed));
-        add_debit(&mut debits, rates, request);
-    });
-    verdicts
+        let min_balance = if request.is_skip { 0 } else { debits.get_amount(&payer) + u128::from(rates.fee) };
+        let is_certain = is_allowed && !delegation.is_some_and(is_grant_changed);
+        add_debit(&mut debits, rates, &request);
+        is_certain.then_some((payer_index, min_balance))
+    };
+    let requirements = Vec::from_iter(iter_requests(block).map(compute_requirement));
+    let mut balances = Vec::with_capacity(payers.len());
+    for batch in payers.chunks(PREFETCH_BATCH_LENGTH) {
+        let keys = Vec::from_iter(batch.iter().map(|payer| build_balance_key(*payer, QUOTE_ASSET)));
+        balances.extend(batch.iter().zip(state.list_values(&keys)).map(|(payer, value)| {
+            let free = value.map_or(0, |bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT).0.free);
+            free.saturating_sub(sum_ancestors(*payer))
+        }));
+    }
+    let is_covered = |(payer_index, min_balance)| balances[payer_index as usize] >= min_balance;
+    requirements.into_iter().map(|requirement| requirement.is_some_and(is_covered)).collect()
 }
 
 /// Returns the address and the available amount of the allowance that pays for the current transaction.
@@ -220,8 +240,7 @@ pub(crate) fn find_uncertain(
     ancestors: &[(&Block, &BlockDebits)],
     block: &Block,
 ) -> Vec<bool> {
-    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
-    let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, &read_debit_rates(state));
+    let verdicts = check_bounds(state, ancestors, block);
     let is_fee_current = is_fee_current(ancestors);
     let items = verdicts.into_iter().zip(block.get_transactions());
     items.map(|(is_covered, item)| !(is_covered && (is_fee_current || item.is_skip()))).collect()
@@ -234,12 +253,11 @@ pub(crate) fn find_unpaid(
     ancestors: &[(&Block, &BlockDebits)],
     block: &Block,
 ) -> Vec<FeeVerdict> {
-    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
-    let covered_flags =
-        check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, &read_debit_rates(state));
+    let covered_flags = check_bounds(state, ancestors, block);
     if is_fee_current(ancestors) && !covered_flags.contains(&false) {
         return vec![FeeVerdict::Paid; covered_flags.len()];
     }
+    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
     let mut verdicts = DraftVerdicts::default();
     Exchange::execute_filtered_block(block, &mut overlay, |transaction, execute_transaction| {

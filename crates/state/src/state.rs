@@ -143,6 +143,17 @@ impl State {
         self.find_slot(key).map(|slot| self.records.get_record(slot).value)
     }
 
+    /// Returns [`Self::get_value`] for each of a few dozen `keys`, and overlaps their cache misses.
+    pub fn list_values(&self, keys: &[impl AsRef<[u8]>]) -> Vec<Option<&[u8]>> {
+        let Self { index, records, .. } = self;
+        let hashes = Vec::from_iter(
+            keys.iter().map(|key| hash_key(key.as_ref())).inspect(|hash| index.prefetch_bucket(*hash)),
+        );
+        records.prefetch_records(hashes.iter().filter_map(|hash| index.find_candidate(*hash)));
+        let slots = keys.iter().zip(hashes).map(|(key, hash)| index.find_slot(records, key.as_ref(), hash));
+        slots.map(|slot| Some(records.get_record(slot?).value)).collect()
+    }
+
     /// Returns the entries whose keys are at least `start`, in ascending order.
     pub fn iter_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
         let follow_link =
