@@ -11,12 +11,14 @@ use crate::record::{SENTINEL, Slot, build_sort_prefix};
 /// A longer segment is split in half.
 const MAX_SEGMENT_LENGTH: usize = if cfg!(test) { 4 } else { 128 };
 
-/// The first 20 bytes of a key.
-type Prefix = (u64, u64, u32);
+const HEAD_WORD_COUNT: usize = if cfg!(test) { 2 } else { 5 };
+
+/// The first 44 bytes of a key. They tell apart the keys that begin with the same address.
+type Prefix = ([u64; HEAD_WORD_COUNT], u32);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
-    head: [u64; 2],
+    head: [u64; HEAD_WORD_COUNT],
     tail: u32,
     slot: Slot,
 }
@@ -44,21 +46,18 @@ pub(crate) struct SampleInterval {
 
 impl<'a> SearchKey<'a> {
     pub fn new(key: &'a [u8]) -> Self {
-        let [first, second, third] = build_sort_prefix(key);
-        Self { prefix: (first, second, (third >> 32) as u32), key }
+        let [head @ .., last] = build_sort_prefix::<{ HEAD_WORD_COUNT + 1 }>(key);
+        Self { prefix: (head, (last >> 32) as u32), key }
     }
 
     pub fn to_sample(&self, slot: Slot) -> Sample {
-        Sample { head: [self.prefix.0, self.prefix.1], tail: self.prefix.2, slot }
+        Sample { head: self.prefix.0, tail: self.prefix.1, slot }
     }
 
+    #[inline]
     fn is_above(&self, sample: &Sample, records: &RecordArray) -> bool {
-        let prefix = (sample.head[0], sample.head[1], sample.tail);
-        if prefix == self.prefix {
-            records.get_record(sample.slot).key < self.key
-        } else {
-            prefix < self.prefix
-        }
+        let ordering = (&sample.head, sample.tail).cmp(&(&self.prefix.0, self.prefix.1));
+        ordering.then_with(|| records.get_record(sample.slot).key.cmp(self.key)).is_lt()
     }
 }
 

@@ -18,10 +18,12 @@ impl Cell for Bucket {
     const EMPTY: Self = Self { fingerprint: 0, slot: SENTINEL };
     const PREFETCH_COUNT: usize = 3;
 
+    #[inline]
     fn is_empty(&self) -> bool {
         self.slot == SENTINEL
     }
 
+    #[inline]
     fn get_hash(&self) -> u32 {
         self.fingerprint
     }

@@ -4,13 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use sha2::{Digest, Sha256};
 
 use crate::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
 use crate::{
     BlockId, BlockMetadata, Certificate, Hash, Height, Round, RulesVersion, Timestamp, Transaction,
-    TransactionId, ValidatorIndex, hash_value,
+    TransactionId, ValidatorIndex, hash_parts, hash_value,
 };
+
+const DROP_LOOKAHEAD_COUNT: usize = 12;
 
 /// The part of a header that the proposer chooses; the rest follows from the content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,9 +72,8 @@ pub enum BlockError {
 
 /// Returns the hash of the fragment whose transactions have `ids`.
 pub fn hash_fragment(ids: impl IntoIterator<Item = TransactionId>) -> Hash {
-    let mut hasher = Sha256::new();
-    ids.into_iter().for_each(|id| hasher.update(id.0));
-    Hash(hasher.finalize().into())
+    // A pass of its own, so that the cache misses overlap.
+    hash_parts(&[Vec::from_iter(ids.into_iter().map(|id| id.0)).as_flattened()])
 }
 
 /// Returns `Header::fragments_hash` for the hashes of a block's fragments, in order.
@@ -216,6 +216,16 @@ impl Block {
 
     pub fn get_fragment(&self, fragment_index: usize) -> Option<&[Transaction]> {
         self.transactions.chunks(FRAGMENT_TRANSACTIONS).nth(fragment_index)
+    }
+}
+
+impl Drop for Block {
+    /// An atomic decrement waits for its cache miss, so without the prefetches none would overlap.
+    fn drop(&mut self) {
+        let mut transactions = std::mem::take(&mut self.transactions).into_iter();
+        while transactions.next().is_some() {
+            transactions.as_slice().get(DROP_LOOKAHEAD_COUNT).inspect(|upcoming| upcoming.prefetch_id());
+        }
     }
 }
 
