@@ -25,6 +25,8 @@ type Demand = DecayingSum<1200>;
 
 struct Publication {
     id: TransactionId,
+    /// That of the pool after the insertion.
+    arrival_count: u64,
     holding: Holding,
     /// No commit returns the credit of a post-dated transaction, so it returns at this time.
     release_at: Option<MonotonicTime>,
@@ -204,6 +206,7 @@ impl Credit {
         &mut self,
         transaction: &Transaction,
         ticket: Ticket,
+        arrival_count: u64,
         release_at: Option<MonotonicTime>,
         now: MonotonicTime,
     ) {
@@ -212,18 +215,23 @@ impl Credit {
         self.record_space(ticket.charge.space, now);
         self.record_demand(self.own_index, ticket.charge.work, 1, now);
         let holding = self.holdings.assign_signer(build_holding(ticket), transaction.get_signer());
-        self.publications.push(Publication { id: transaction.get_id(), holding, release_at });
+        self.publications.push(Publication { id: transaction.get_id(), arrival_count, holding, release_at });
     }
 
-    /// Refunds each transaction that has left the pool, through a commit or because none can include it.
+    /// Refunds each transaction that has left the pool, through a commit or because none can include it. Those
+    /// that were published after the committed block had arrived are left to a later commit.
     pub(super) fn refund_finished(&mut self, mempool: &Mempool, now: MonotonicTime) {
-        let ids = Vec::from_iter(self.publications.iter().map(|publication| publication.id));
+        let end =
+            self.publications.partition_point(|it| it.arrival_count <= mempool.get_decided_arrival_count());
+        let ids = Vec::from_iter(self.publications[..end].iter().map(|publication| publication.id));
         let mut availabilities = mempool.list_availabilities(&ids).into_iter();
         let is_finished = |publication: &mut Publication| {
             availabilities.next().flatten().is_none()
                 || publication.release_at.is_some_and(|time| time <= now)
         };
-        self.publications.extract_if(.., is_finished).for_each(|it| self.holdings.remove_holding(it.holding));
+        self.publications
+            .extract_if(..end, is_finished)
+            .for_each(|it| self.holdings.remove_holding(it.holding));
     }
 }
 

@@ -337,7 +337,13 @@ impl Ingress {
         // The successor of a skip may be post-dated.
         let is_post_dated = transaction.get_window().valid_from > context.now.wall || transaction.is_skip();
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(&transaction, ticket, release_at, context.now.monotonic);
+        self.credit.record_publication(
+            &transaction,
+            ticket,
+            self.mempool.get_arrival_count(),
+            release_at,
+            context.now.monotonic,
+        );
         if let Some(weight) = self.mempool.get_post_dated_weight(&transaction, context.now) {
             self.post_dated_shares.add_bytes(ticket.client, weight, transaction.get_window().valid_from);
         }

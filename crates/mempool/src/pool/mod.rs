@@ -21,6 +21,7 @@ mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod session_positions;
 mod sessions;
 mod submissions;
 mod undecided;
@@ -164,6 +165,8 @@ pub struct Mempool {
     own_index: Option<ValidatorIndex>,
     unpublished_since: Option<MonotonicTime>,
     arrival_count: u64,
+    /// `arrival_count` when the last committed block was checked.
+    decided_arrival_count: u64,
     queues: AccountQueues,
     deferred: DeferredList,
     post_dated: PostDatedSet,
@@ -213,6 +216,7 @@ impl Mempool {
             own_index: None,
             unpublished_since: None,
             arrival_count: 0,
+            decided_arrival_count: 0,
             queues: AccountQueues::new(seed),
             deferred: DeferredList::new(),
             post_dated: PostDatedSet::new(seed),
@@ -290,6 +294,17 @@ impl Mempool {
 
     pub fn get_committed_height(&self) -> Height {
         self.committed_height
+    }
+
+    /// Counts the transactions that have ever entered the pool.
+    pub fn get_arrival_count(&self) -> u64 {
+        self.arrival_count
+    }
+
+    /// Returns [`Self::get_arrival_count`] at the arrival of the last committed block. It can have a transaction that entered
+    /// later only from another origin.
+    pub fn get_decided_arrival_count(&self) -> u64 {
+        self.decided_arrival_count
     }
 
     pub fn get_transaction_count(&self) -> usize {

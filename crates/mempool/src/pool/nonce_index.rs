@@ -1,22 +1,14 @@
 //! Finds the entries of a nonce key: one in version 1, and those of a client session by `valid_from` in version 2.
 //! It reads no entry.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
-
 use jonquil_types::probing::Cell;
 use jonquil_types::{NonceKey, Timestamp};
 
 use super::containers::{Arena, CellIndex, ShardedTable, Slot};
+use super::session_positions::SessionPositions;
 
-#[derive(Clone, Copy)]
-enum Content {
-    Empty,
-    /// Most keys never have a second entry, and need no allocation.
-    Single(Slot),
-    /// A slot of `NonceIndex::sessions`. A session is there from its second entry until it has none.
-    Session(Slot),
-}
+/// Stands for no slot. An `Option` would make a cell larger than half a cache line.
+const NO_SLOT: Slot = Slot::MAX;
 
 #[derive(Clone, Copy)]
 struct KeyCell {
@@ -24,27 +16,39 @@ struct KeyCell {
     hash: u32,
     /// That of a single entry. In a session no entry has a higher one, so a new entry needs no search for a rival.
     max_valid_from: Timestamp,
-    content: Content,
+    /// The entry at `max_valid_from`, unless it has left. A new entry so needs no search for its predecessor either.
+    last_slot: Slot,
+    /// A slot of `NonceIndex::sessions`, from the second entry of `key` until it has none. Most keys never need one.
+    session_slot: Slot,
 }
 
 pub struct NonceIndex {
     cells: ShardedTable<KeyCell>,
-    sessions: Arena<BTreeMap<Timestamp, Slot>>,
+    sessions: Arena<SessionPositions>,
 }
 
 impl Cell for KeyCell {
-    const EMPTY: Self =
-        Self { key: NonceKey([0; 12]), hash: 0, max_valid_from: Timestamp(0), content: Content::Empty };
+    const EMPTY: Self = Self {
+        key: NonceKey([0; 12]),
+        hash: 0,
+        max_valid_from: Timestamp(0),
+        last_slot: NO_SLOT,
+        session_slot: NO_SLOT,
+    };
 
     #[inline]
     fn is_empty(&self) -> bool {
-        matches!(self.content, Content::Empty)
+        (self.last_slot, self.session_slot) == (NO_SLOT, NO_SLOT)
     }
 
     #[inline]
     fn get_hash(&self) -> u32 {
         self.hash
     }
+}
+
+fn decode_slot(slot: Slot) -> Option<Slot> {
+    (slot != NO_SLOT).then_some(slot)
 }
 
 impl NonceIndex {
@@ -58,7 +62,7 @@ impl NonceIndex {
 
     /// Prefetches the next level after [`Self::prefetch_key`].
     pub fn prefetch_session(&self, key: NonceKey) {
-        if let Some((_, KeyCell { content: Content::Session(session), .. })) = self.find_cell(key) {
+        if let Some(session) = self.find_cell(key).and_then(|(_, cell)| decode_slot(cell.session_slot)) {
             self.sessions.prefetch_value(session);
         }
     }
@@ -70,37 +74,27 @@ impl NonceIndex {
 
     pub fn find_exact(&self, key: NonceKey, valid_from: Timestamp) -> Option<Slot> {
         let (_, cell) = self.find_cell(key).filter(|(_, cell)| valid_from <= cell.max_valid_from)?;
-        match cell.content {
-            Content::Single(slot) if cell.max_valid_from == valid_from => Some(slot),
-            Content::Session(session) => self.sessions[session].get(&valid_from).copied(),
-            _ => None,
+        if valid_from == cell.max_valid_from {
+            return decode_slot(cell.last_slot);
         }
+        self.sessions[decode_slot(cell.session_slot)?].find_exact(valid_from)
     }
 
     /// Returns the first entry of `key` whose `valid_from` is above `floor`.
     pub fn find_next(&self, key: NonceKey, floor: Option<Timestamp>) -> Option<Slot> {
         let (_, cell) = self.find_cell(key).filter(|(_, cell)| Some(cell.max_valid_from) > floor)?;
-        match cell.content {
-            Content::Single(slot) => Some(slot),
-            Content::Session(session) => {
-                let mut later = self.sessions[session].range((floor.map_or(Unbounded, Excluded), Unbounded));
-                later.next().map(|(_, slot)| *slot)
-            }
-            Content::Empty => None,
+        match cell.session_slot {
+            NO_SLOT => Some(cell.last_slot),
+            session => self.sessions[session].find_next(floor).map(|(_, slot)| slot),
         }
     }
 
     /// Appends to `slots` the last `max_count` entries of `key` whose `valid_from` is at most `floor`.
     pub fn list_superseded(&self, key: NonceKey, floor: Timestamp, max_count: usize, slots: &mut Vec<Slot>) {
         let Some((_, cell)) = self.find_cell(key) else { return };
-        match cell.content {
-            Content::Single(slot) if cell.max_valid_from <= floor => slots.push(slot),
-            Content::Session(session) => {
-                let start = slots.len();
-                slots.extend(self.sessions[session].range(..=floor).rev().take(max_count).map(|item| item.1));
-                slots[start..].reverse();
-            }
-            _ => {}
+        match cell.session_slot {
+            NO_SLOT => slots.extend((cell.max_valid_from <= floor).then_some(cell.last_slot)),
+            session => self.sessions[session].list_superseded(floor, max_count, slots),
         }
     }
 
@@ -113,19 +107,16 @@ impl NonceIndex {
         slots: &mut Vec<Slot>,
     ) -> Option<Slot> {
         let (index, cell) = self.find_cell(key)?;
-        match cell.content {
-            Content::Single(slot) if floor < cell.max_valid_from => return Some(slot),
-            Content::Single(slot) => slots.push(slot),
-            Content::Session(session) => {
-                let positions = &mut self.sessions[session];
-                if let Some((&valid_from, &next)) = positions.range((Excluded(floor), Unbounded)).next() {
-                    let remaining = positions.split_off(&valid_from);
-                    slots.extend(std::mem::replace(positions, remaining).into_values());
+        match cell.session_slot {
+            NO_SLOT if floor < cell.max_valid_from => return Some(cell.last_slot),
+            NO_SLOT => slots.push(cell.last_slot),
+            session => {
+                self.sessions[session].take_superseded(floor, slots);
+                if let Some((_, next)) = self.sessions[session].find_next(None) {
                     return Some(next);
                 }
-                slots.extend(self.sessions.remove_value(session).into_values());
+                self.sessions.remove_value(session);
             }
-            Content::Empty => {}
         }
         self.cells.remove_item(index);
         None
@@ -136,31 +127,45 @@ impl NonceIndex {
     pub fn insert_slot(&mut self, key: NonceKey, valid_from: Timestamp, slot: Slot) -> Option<Slot> {
         let Some((index, cell)) = self.find_cell(key) else {
             let hash = self.cells.hash_key(key);
-            let content = Content::Single(slot);
-            self.cells
-                .insert_item(hash, KeyCell { key, hash: hash as u32, max_valid_from: valid_from, content });
+            let cell = KeyCell {
+                key,
+                hash: hash as u32,
+                max_valid_from: valid_from,
+                last_slot: slot,
+                session_slot: NO_SLOT,
+            };
+            self.cells.insert_item(hash, cell);
             return Some(slot);
         };
-        let session = match cell.content {
-            Content::Session(session) => session,
-            Content::Single(other) => self.sessions.insert_value([(cell.max_valid_from, other)].into()),
-            Content::Empty => unreachable!("a lookup returns no empty cell"),
-        };
-        let (max_valid_from, content) = (cell.max_valid_from.max(valid_from), Content::Session(session));
-        self.cells.replace_item(index, KeyCell { max_valid_from, content, ..cell });
-        let positions = &mut self.sessions[session];
-        positions.insert(valid_from, slot);
-        let may_be_leading = valid_from < max_valid_from || positions.len() <= 2;
-        let is_leading = may_be_leading && positions.values().take(2).any(|other| *other == slot);
-        is_leading.then(|| positions.values().next().copied())?
+        let session_slot = decode_slot(cell.session_slot).unwrap_or_else(|| {
+            self.sessions.insert_value(SessionPositions::new(cell.max_valid_from, cell.last_slot))
+        });
+        let positions = &mut self.sessions[session_slot];
+        if cell.max_valid_from <= valid_from {
+            self.cells.replace_item(
+                index,
+                KeyCell { max_valid_from: valid_from, last_slot: slot, session_slot, ..cell },
+            );
+            positions.push_slot(valid_from, slot);
+            if positions.get_count() > 2 {
+                return None;
+            }
+        } else {
+            self.cells.replace_item(index, KeyCell { session_slot, ..cell });
+            positions.insert_slot(valid_from, slot);
+        }
+        let (first_valid_from, first_slot) = positions.find_next(None)?;
+        (first_slot == slot || positions.find_next(Some(first_valid_from))?.1 == slot).then_some(first_slot)
     }
 
     pub fn remove_slot(&mut self, key: NonceKey, valid_from: Timestamp) {
         let (index, cell) = self.find_cell(key).expect("each entry is indexed under its key");
-        if let Content::Session(session) = cell.content {
-            self.sessions[session].remove(&valid_from);
-            if !self.sessions[session].is_empty() {
-                return;
+        if let Some(session) = decode_slot(cell.session_slot) {
+            if self.sessions[session].get_count() > 1 {
+                if valid_from == cell.max_valid_from {
+                    self.cells.replace_item(index, KeyCell { last_slot: NO_SLOT, ..cell });
+                }
+                return self.sessions[session].remove_slot(valid_from);
             }
             self.sessions.remove_value(session);
         }

@@ -13,6 +13,8 @@ use super::{CheckedBlock, Mempool, PREFETCH_COUNT};
 
 pub(super) struct UndecidedBlock {
     block: CheckedBlock,
+    /// That of the pool when `block` was checked.
+    arrival_count: u64,
     /// How many records of `block` have been looked up.
     visited_count: usize,
     /// The entries that moved to `Location::Included`. Some may have left the pool since.
@@ -23,7 +25,12 @@ impl Mempool {
     /// Notes a valid block that is likely to commit. It replaces an earlier one of its height.
     pub fn record_undecided(&mut self, block: &CheckedBlock) {
         self.forget_undecided(|other| other.height == block.height);
-        self.undecided.push(UndecidedBlock { block: block.clone(), visited_count: 0, slots: Vec::new() });
+        self.undecided.push(UndecidedBlock {
+            block: block.clone(),
+            arrival_count: self.arrival_count,
+            visited_count: 0,
+            slots: Vec::new(),
+        });
     }
 
     /// Shortens the next [`Self::select_transactions`] by work on `max_count` transactions, and on the others of their
@@ -80,6 +87,7 @@ impl Mempool {
     pub(super) fn forget_decided(&mut self, committed: &Block) -> Option<Arc<BlockRecords>> {
         let decided = self.undecided.extract_if(.., |item| item.block.id == committed.get_id()).last();
         self.forget_undecided(|block| block.height <= committed.get_height());
+        self.decided_arrival_count = decided.as_ref().map_or(self.arrival_count, |item| item.arrival_count);
         decided.map(|item| item.block.records)
     }
 
