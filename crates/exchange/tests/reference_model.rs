@@ -1372,11 +1372,10 @@ fn receipts_and_state_match_the_reference_model() {
             *digest = jonquil_types::hash_parts(&[&digest.0, &chain.state.get_result_hash().0]);
             committed_blocks.push((Arc::new(block), chain.state.get_result_hash()));
         }
-        // The same blocks, each executed beside the roots of its parent.
+        // The same blocks, each executed on its undecided parent.
         let mut tree = OverlayTree::default();
-        for (index, (block, result_hash)) in committed_blocks.iter().enumerate().filter(|_| deposit == 1) {
-            let find_child = || committed_blocks.get(index + 1).map(|(child, _)| child.clone());
-            let output = tree.execute_block::<Exchange>(block, &genesis_state, find_child).unwrap();
+        for (block, result_hash) in committed_blocks.iter().filter(|_| deposit == 1) {
+            let output = tree.execute_block::<Exchange>(block, &genesis_state).unwrap();
             assert_eq!(output.result.compute_hash(), *result_hash);
         }
     };

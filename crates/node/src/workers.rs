@@ -17,8 +17,7 @@ use jonquil_network::{FrameSender, ThreadHeartbeat};
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
 use jonquil_types::{
-    Block, BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction,
-    ValidatorIndex,
+    BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
     BackfillWorker, BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker,
@@ -44,12 +43,6 @@ const MAX_QUEUED_BLOCK_JOBS: usize = 128;
 const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 /// The serial part of execution leaves little for more to gain.
 pub const MAX_EXECUTION_HELPERS: usize = 3;
-/// An application that runs beside the roots of its parent costs CPU time, which a smaller host or block does not
-/// regain. See `journal/execution-pipeline.md`.
-const MIN_PIPELINE_CORES: usize = 4;
-const MIN_PIPELINED_TRANSACTIONS: usize = 512;
-/// Execution jobs in which the next block is searched.
-const MAX_LOOKAHEAD_JOBS: usize = 8;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.
@@ -134,14 +127,7 @@ pub(crate) fn spawn_execution(
     let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
     threads.spawn_watched_thread("execution", priority, move |heartbeat| {
         start_execution_helpers()?;
-        let (mut received, is_pipelined) = (VecDeque::new(), count_cores() >= MIN_PIPELINE_CORES);
-        while let Some(job) = received.pop_front().or_else(|| receive_jobs(&jobs, heartbeat).next()) {
-            heartbeat.record_beat();
-            let find_child =
-                |parent_id| is_pipelined.then(|| find_queued_child(&mut received, &jobs, parent_id))?;
-            stage.perform_job(job, find_child, &handle_event)?;
-        }
-        Ok(())
+        receive_jobs(&jobs, heartbeat).try_for_each(|job| stage.perform_job(job, &handle_event))
     })?;
     Ok(queue)
 }
@@ -322,32 +308,15 @@ fn start_execution_helpers() -> Result<()> {
     Ok(jonquil_state::start_helper_threads((count_cores() - 1).min(MAX_EXECUTION_HELPERS))?)
 }
 
-/// Moves the next `jobs` to `received`, and returns the first block of those whose parent is `parent_id`.
-fn find_queued_child(
-    received: &mut VecDeque<ExecutionJob>,
-    jobs: &Receiver<ExecutionJob>,
-    parent_id: BlockId,
-) -> Option<Arc<Block>> {
-    received.extend(jobs.try_iter().take(MAX_LOOKAHEAD_JOBS - received.len()));
-    let mut blocks = received.iter().filter_map(|job| match job {
-        ExecutionJob::Execute(block) => Some(block),
-        ExecutionJob::Commit(certified) => Some(&certified.block),
-        _ => None,
-    });
-    let child = blocks.find(|block| block.get_header().parent_id == parent_id)?;
-    (child.get_transactions().len() >= MIN_PIPELINED_TRANSACTIONS).then(|| child.clone())
-}
-
 impl ExecutionStage {
     pub(crate) fn perform_job(
         &mut self,
         job: ExecutionJob,
-        find_child: impl FnOnce(BlockId) -> Option<Arc<Block>>,
         mut handle_event: impl FnMut(Event),
     ) -> Result<()> {
         self.publisher.publish_job(&job);
         let executed_block = if let ExecutionJob::Execute(block) = &job { Some(block.clone()) } else { None };
-        for outcome in self.worker.handle_pipelined_job(job, find_child)? {
+        for outcome in self.worker.handle_job(job)? {
             match outcome {
                 ExecutionOutcome::Event(event) => handle_event(event),
                 ExecutionOutcome::Committed(committed) => {

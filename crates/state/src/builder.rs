@@ -15,12 +15,6 @@ pub struct OverlayBuilder<'a> {
     entry_count: usize,
 }
 
-/// What remains of a builder when the application has finished.
-pub(crate) struct BlockWrites {
-    pub cache: EntryCache,
-    entry_count: usize,
-}
-
 impl<'a> OverlayBuilder<'a> {
     pub fn new(state: &'a State) -> Self {
         Self::with_capacity(state, 0)
@@ -36,20 +30,9 @@ impl<'a> OverlayBuilder<'a> {
         Self { state, cache, key_order, undo_log: None, entry_count }
     }
 
-    /// Returns a builder for exactly one block. `state` is that of its parent, or that on which the parent has made the
-    /// writes `parent`.
-    pub(crate) fn for_block(state: &'a State, key_count: usize, parent: Option<&BlockWrites>) -> Self {
-        let key_count = key_count + parent.map_or(0, |parent| parent.cache.get_entries().len());
-        let mut builder = Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, true));
-        let Some(parent) = parent else { return builder };
-        builder
-            .cache
-            .inherit_writes(&parent.cache, |key, index| builder.key_order.log_presence_change(key, index));
-        Self { entry_count: parent.entry_count, ..builder }
-    }
-
-    pub(crate) fn into_writes(self) -> BlockWrites {
-        BlockWrites { cache: self.cache, entry_count: self.entry_count }
+    /// Returns a builder for exactly one block.
+    pub(crate) fn for_block(state: &'a State, key_count: usize) -> Self {
+        Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, true))
     }
 
     /// Allocates for `key_count` further keys.

@@ -10,7 +10,6 @@ use hashbrown::DefaultHashBuilder;
 use prefetch_index::prefetch_index;
 
 use crate::index::{KeyHash, hash_key};
-use crate::pages::{PREFETCH_BATCH_LENGTH, iter_with_lookahead};
 use crate::record::{Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::state::State;
@@ -21,7 +20,7 @@ pub(crate) type EntryIndex = u32;
 /// A typical key with its value; it sizes the byte buffer.
 const EXPECTED_ENTRY_BYTES: usize = 64;
 
-/// Every call before [`Self::rebase_entries`] must pass the same state.
+/// Every call must pass the same state.
 pub(crate) struct EntryCache {
     /// Seeded anew for each block. Nothing iterates over `table`, so the seed affects no result.
     hasher: DefaultHashBuilder,
@@ -30,8 +29,6 @@ pub(crate) struct EntryCache {
     entries: Vec<Entry>,
     /// The keys and the values that the spans of `entries` refer to.
     bytes: Vec<u8>,
-    /// The first entries, which [`Self::inherit_writes`] has added.
-    inherited_count: usize,
     /// Whether `table` omits the new entries of typed tables, which find them by their own rows. Only a cache that
     /// no reader uses after those tables may.
     omits_typed_entries: bool,
@@ -51,8 +48,6 @@ pub(crate) enum Status {
     Absent,
     /// Has its committed value, which only the state holds.
     Unchanged,
-    /// Has the value that the parent block wrote, which the state lacks so far.
-    Inherited,
     Written,
 }
 
@@ -98,7 +93,6 @@ impl EntryCache {
             table: SlotTable::with_capacity(if omits_typed_entries { 0 } else { entry_count }),
             entries: Vec::with_capacity(entry_count),
             bytes: Vec::with_capacity(entry_count * EXPECTED_ENTRY_BYTES),
-            inherited_count: 0,
             omits_typed_entries,
         }
     }
@@ -137,7 +131,7 @@ impl EntryCache {
         match entry.status {
             Status::Absent => None,
             Status::Unchanged => entry.slot.map(|slot| state.records.get_record(slot).value),
-            Status::Inherited | Status::Written => Some(self.get_bytes(entry.value)),
+            Status::Written => Some(self.get_bytes(entry.value)),
         }
     }
 
@@ -176,61 +170,15 @@ impl EntryCache {
         })
     }
 
-    /// Finds the slots of the entries at `indexes`, in one pass per dependent memory access.
-    fn find_slots(&mut self, state: &State, indexes: impl Iterator<Item = usize> + Clone) {
-        indexes.clone().for_each(|index| state.index.prefetch_bucket(self.entries[index].hash));
-        for index in indexes.clone() {
-            self.entries[index].slot = state.index.find_candidate(self.entries[index].hash);
-        }
-        state.records.prefetch_records(indexes.clone().filter_map(|index| self.entries[index].slot));
-        for index in indexes {
-            let Entry { key, hash, slot, .. } = &mut self.entries[index];
-            *slot =
-                slot.and_then(|_| state.index.find_slot(&state.records, &self.bytes[key.to_range()], *hash));
-        }
-    }
-
-    /// Reads the new entries from `first_index` on from `state`.
+    /// Reads the new entries from `first_index` on from `state`, in one pass per dependent memory access.
     fn read_entries(&mut self, state: &State, first_index: usize) {
-        self.find_slots(state, first_index..self.entries.len());
-        for entry in self.entries[first_index..].iter_mut().filter(|entry| entry.slot.is_some()) {
-            entry.status = Status::Unchanged;
-        }
-    }
-
-    /// Adds the writes of `parent` to this empty cache, and passes those that differ from the state in presence to
-    /// `log_change`.
-    pub fn inherit_writes(&mut self, parent: &Self, mut log_change: impl FnMut(&[u8], EntryIndex)) {
-        for entry in &parent.entries {
-            let status = match (entry.status, entry.slot) {
-                (Status::Written, _) => Status::Inherited,
-                (Status::Absent, Some(_)) => Status::Absent,
-                _ => continue,
-            };
-            if entry.slot.is_some() == (status == Status::Absent) {
-                log_change(parent.get_key(entry), self.entries.len() as EntryIndex);
-            }
-            let [key, value] =
-                [entry.key, entry.value].map(|it| Span::append_bytes(&mut self.bytes, parent.get_bytes(it)));
-            self.entries.push(Entry { key, value, status, ..*entry });
-        }
-        self.inherited_count = self.entries.len();
-        self.table.reserve_slots(self.inherited_count);
-        let fingerprints =
-            Vec::from_iter(self.entries.iter().map(|it| self.compute_fingerprint(self.get_key(it))));
-        for ((&fingerprint, &later_fingerprint), number) in iter_with_lookahead(&fingerprints).zip(1..) {
-            self.table.prefetch_bucket(later_fingerprint);
-            self.table.insert_slot(fingerprint, number);
-        }
-    }
-
-    /// Gives the changed ones of the inherited entries their slots in `state`, which now has the parent's writes.
-    pub fn rebase_entries(&mut self, state: &State) {
-        let is_changed = |index: &usize| self.entries[*index].status != Status::Inherited;
-        for indexes in
-            Vec::from_iter((0..self.inherited_count).filter(is_changed)).chunks(PREFETCH_BATCH_LENGTH)
-        {
-            self.find_slots(state, indexes.iter().copied());
+        let entries = &mut self.entries[first_index..];
+        entries.iter().for_each(|entry| state.index.prefetch_bucket(entry.hash));
+        entries.iter_mut().for_each(|entry| entry.slot = state.index.find_candidate(entry.hash));
+        state.records.prefetch_records(entries.iter().filter_map(|entry| entry.slot));
+        for entry in entries.iter_mut().filter(|entry| entry.slot.is_some()) {
+            entry.slot = state.index.find_slot(&state.records, &self.bytes[entry.key.to_range()], entry.hash);
+            entry.status = entry.slot.map_or(Status::Absent, |_| Status::Unchanged);
         }
     }
 

@@ -10,7 +10,7 @@ use jonquil_types::{
 };
 
 use crate::accumulator::append_parent;
-use crate::builder::{BlockWrites, OverlayBuilder};
+use crate::builder::OverlayBuilder;
 use crate::debits::{BlockDebits, DebitRates};
 use crate::delta::Delta;
 use crate::parallel::{run_both, set_work_size};
@@ -127,61 +127,29 @@ pub fn execute_block<A: Application>(
     state: &State,
     block: &Block,
 ) -> Result<(Overlay, Arc<ExecutionOutput>), ParentMismatch> {
-    state.check_parent(block.get_height(), block.get_header().parent_id)?;
-    let (mut writes, receipts) = run_application(A::execute_block, state, None, block);
-    writes.finish_block(state, block);
-    let overlay = Overlay::new(state, block, &writes, receipts);
-    let output = overlay.committed_output.output.clone();
-    Ok((overlay, output))
-}
-
-/// An [`Application::execute_block`].
-pub(crate) type BlockExecutor = fn(&Block, &mut OverlayBuilder<'_>) -> Receipts;
-
-/// `state` is that of the parent of `block`, or that on which the parent has made `parent_writes`.
-pub(crate) fn run_application(
-    execute_block: BlockExecutor,
-    state: &State,
-    parent_writes: Option<&BlockWrites>,
-    block: &Block,
-) -> (BlockWrites, Receipts) {
-    let key_count = EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len();
-    let mut builder = OverlayBuilder::for_block(state, key_count, parent_writes);
-    let receipts = execute_block(block, &mut builder);
-    (builder.into_writes(), receipts)
-}
-
-impl BlockWrites {
-    /// Does what needs `state`, which is that of the parent of `block`.
-    pub(crate) fn finish_block(&mut self, state: &State, block: &Block) {
-        append_parent(block, state, &mut self.cache);
-        self.cache.rebase_entries(state);
-    }
+    let (height, parent_id) = (block.get_height(), block.get_header().parent_id);
+    state.check_parent(height, parent_id)?;
+    let mut builder =
+        OverlayBuilder::for_block(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
+    let receipts = A::execute_block(block, &mut builder);
+    let mut cache = builder.cache;
+    append_parent(block, state, &mut cache);
+    set_work_size(cache.get_entries().len());
+    let build_trees =
+        || run_both(|| Arc::new(receipts.build_tree(block)), || receipts.events.build_tree().get_root());
+    let (delta, (receipt_tree, events_root)) = run_both(|| Delta::from_writes(state, &cache), build_trees);
+    let result =
+        ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
+    let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };
+    let output = Arc::new(ExecutionOutput { result, receipts });
+    let committed_output = CommittedOutput { output: output.clone(), receipt_tree };
+    Ok((
+        Overlay { height, parent_id, parent_root: state.get_root(), decision, delta, committed_output },
+        output,
+    ))
 }
 
 impl Overlay {
-    /// Computes the roots of `block` from its finished `writes`.
-    pub(crate) fn new(state: &State, block: &Block, writes: &BlockWrites, receipts: Receipts) -> Self {
-        set_work_size(writes.cache.get_entries().len());
-        let build_trees =
-            || run_both(|| Arc::new(receipts.build_tree(block)), || receipts.events.build_tree().get_root());
-        let (delta, (receipt_tree, events_root)) =
-            run_both(|| Delta::from_writes(state, &writes.cache), build_trees);
-        let result =
-            ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
-        Self {
-            height: block.get_height(),
-            parent_id: block.get_header().parent_id,
-            parent_root: state.get_root(),
-            decision: Decision { block_id: block.get_id(), result_hash: result.compute_hash() },
-            delta,
-            committed_output: CommittedOutput {
-                output: Arc::new(ExecutionOutput { result, receipts }),
-                receipt_tree,
-            },
-        }
-    }
-
     pub fn get_height(&self) -> Height {
         self.height
     }

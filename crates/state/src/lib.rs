@@ -28,7 +28,6 @@ mod restorer;
 mod samples;
 mod slot_table;
 mod snapshot;
-mod speculative;
 mod state;
 mod tree;
 mod typed_table;

@@ -3,13 +3,14 @@
 //! Execution reads one flat state, which keeps its lookups fast. A block whose parent is undecided therefore runs
 //! on a private copy of the state, to which the overlays of its ancestors are applied. Nothing else can read it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{Block, BlockId, Certificate, ExecutionOutput};
 
 use crate::execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
-use crate::speculative::SpeculativeState;
+use crate::parallel::run_with_helpers;
 use crate::state::{ApplyError, State};
 
 /// The overlays of the descendants of one committed state, which every call must pass.
@@ -19,6 +20,33 @@ pub struct OverlayTree {
     overlays: Vec<Arc<Overlay>>,
     /// Exists from the first block whose parent is undecided.
     speculative: Option<SpeculativeState>,
+}
+
+struct SpeculativeState {
+    state: State,
+    /// What `state` has beyond the committed state, in ascending order of height.
+    applied: VecDeque<Arc<Overlay>>,
+}
+
+impl SpeculativeState {
+    fn new(committed: &State) -> Self {
+        let state = run_with_helpers(committed.layout.slot_count as usize, usize::MAX, || committed.clone());
+        Self { state, applied: VecDeque::new() }
+    }
+
+    /// Makes the state that of the last of `branch`, which starts at a child of `committed`.
+    fn move_to(&mut self, branch: &[Arc<Overlay>], committed: &State) {
+        let is_prefix = self.applied.len() <= branch.len()
+            && self.applied.iter().zip(branch).all(|(left, right)| Arc::ptr_eq(left, right));
+        if !is_prefix {
+            self.state.revert_deltas(self.applied.iter().map(|overlay| &overlay.delta), committed);
+            self.applied.clear();
+        }
+        for overlay in &branch[self.applied.len()..] {
+            self.state.write_overlay(overlay);
+            self.applied.push_back(overlay.clone());
+        }
+    }
 }
 
 impl OverlayTree {
@@ -39,33 +67,30 @@ impl OverlayTree {
         &mut self,
         block: &Block,
         committed: &State,
-        find_child: impl FnOnce() -> Option<Arc<Block>>,
     ) -> Result<Arc<Overlay>, ParentMismatch> {
         if let Some(overlay) = self.find_overlay(block.get_id()) {
             return Ok(overlay.clone());
         }
         let branch = self.list_branch(block.get_header().parent_id);
-        let overlay = Arc::new(if branch.is_empty() && self.speculative.is_none() {
-            execute_block::<A>(committed, block)?.0
+        let state = if branch.is_empty() {
+            committed
         } else {
             let speculative = self.speculative.get_or_insert_with(|| SpeculativeState::new(committed));
             speculative.move_to(&branch, committed);
-            speculative.get_state().check_parent(block.get_height(), block.get_header().parent_id)?;
-            speculative.execute_block(A::execute_block, block, find_child)
-        });
+            &speculative.state
+        };
+        let overlay = Arc::new(execute_block::<A>(state, block)?.0);
         self.overlays.push(overlay.clone());
         Ok(overlay)
     }
 
-    /// The parent of `block` is that of `committed`, or has an overlay. `find_child` may return a block that is
-    /// executed next, whose application then runs beside the roots of this one. That affects no result.
+    /// The parent of `block` is that of `committed`, or has an overlay.
     pub fn execute_block<A: Application>(
         &mut self,
         block: &Block,
         committed: &State,
-        find_child: impl FnOnce() -> Option<Arc<Block>>,
     ) -> Result<Arc<ExecutionOutput>, ParentMismatch> {
-        Ok(self.find_or_execute::<A>(block, committed, find_child)?.committed_output.output.clone())
+        Ok(self.find_or_execute::<A>(block, committed)?.committed_output.output.clone())
     }
 
     /// Returns the output of an executed block, which may never be committed, and the tree of its receipts.
@@ -80,9 +105,7 @@ impl OverlayTree {
     /// Applies the newest overlay to the speculative state before a child waits for that. It affects no result.
     pub fn prepare_next_block(&mut self, committed: &State) {
         let branch = self.overlays.last().map(|newest| self.list_branch(newest.get_block_id()));
-        if let Some((speculative, branch)) = self.speculative.as_mut().zip(branch)
-            && !speculative.has_running_child()
-        {
+        if let Some((speculative, branch)) = self.speculative.as_mut().zip(branch) {
             speculative.move_to(&branch, committed);
         }
     }
@@ -106,9 +129,12 @@ impl OverlayTree {
         committed: &State,
     ) -> Result<PreparedCommit, ParentMismatch> {
         committed.check_parent(block.get_height(), block.get_header().parent_id)?;
-        let overlay = self.find_or_execute::<A>(block, committed, || None)?;
+        let overlay = self.find_or_execute::<A>(block, committed)?;
         if let Some(speculative) = &mut self.speculative {
-            speculative.prepare_commit(&overlay, committed);
+            if speculative.applied.front().is_none_or(|first| !Arc::ptr_eq(first, &overlay)) {
+                speculative.move_to(std::slice::from_ref(&overlay), committed);
+            }
+            speculative.applied.pop_front();
         }
         let mut kept_ids = vec![block.get_id()];
         self.overlays.retain(|other| {

@@ -2,8 +2,6 @@
 
 mod support;
 
-use std::sync::Arc;
-
 use jonquil_state::{OverlayTree, State, execute_block};
 use jonquil_types::{Block, BlockId, Certificate};
 use proptest::prelude::*;
@@ -16,10 +14,6 @@ enum Step {
     Extend(Vec<Operation>),
     /// Executes a child of the committed block or of any undecided one.
     Fork(Index, Vec<Operation>),
-    /// As `Extend`, and starts a child of that block, which a later `ExecuteStarted` takes.
-    StartChild(Vec<Operation>, Vec<Operation>),
-    /// Executes the started child, and starts one of that.
-    ExecuteStarted(Vec<Operation>),
     PrepareNextBlock,
     Discard(Index),
     Commit(Index),
@@ -40,7 +34,6 @@ struct Fixture {
     reference: Chain,
     /// Each block follows its parent.
     undecided: Vec<ReferenceBlock>,
-    started: Option<ReferenceBlock>,
 }
 
 fn build_child(parent: &Chain, operations: &[Operation]) -> ReferenceBlock {
@@ -55,18 +48,8 @@ impl Fixture {
     fn run_step(&mut self, step: Step) {
         let count = self.undecided.len();
         match step {
-            Step::Extend(operations) => self.execute_child(count.saturating_sub(1), &operations, None),
-            Step::StartChild(operations, next) => {
-                self.execute_child(count.saturating_sub(1), &operations, Some(&next))
-            }
-            Step::ExecuteStarted(next) => {
-                if let Some(child) =
-                    self.started.take().filter(|it| self.has_block(it.block.get_header().parent_id))
-                {
-                    self.execute_block(child, Some(&next));
-                }
-            }
-            Step::Fork(index, operations) => self.execute_child(index.index(count + 1), &operations, None),
+            Step::Extend(operations) => self.execute_child(count.saturating_sub(1), &operations),
+            Step::Fork(index, operations) => self.execute_child(index.index(count + 1), &operations),
             Step::PrepareNextBlock => self.tree.prepare_next_block(&self.committed),
             Step::Discard(_) | Step::Commit(_) if count == 0 => {}
             Step::Discard(index) => {
@@ -93,17 +76,10 @@ impl Fixture {
     }
 
     /// A `parent_index` past the undecided blocks selects the committed one.
-    fn execute_child(&mut self, parent_index: usize, operations: &[Operation], next: Option<&[Operation]>) {
+    fn execute_child(&mut self, parent_index: usize, operations: &[Operation]) {
         let parent = self.undecided.get(parent_index).map_or(&self.reference, |parent| &parent.chain);
-        self.execute_block(build_child(parent, operations), next);
-    }
-
-    /// Starts a block with the operations `next` on `child`.
-    fn execute_block(&mut self, child: ReferenceBlock, next: Option<&[Operation]>) {
-        let find_child =
-            || Some(Arc::new(self.started.insert(build_child(&child.chain, next?)).block.clone()));
-        let output =
-            self.tree.execute_block::<MapApplication>(&child.block, &self.committed, find_child).unwrap();
+        let child = build_child(parent, operations);
+        let output = self.tree.execute_block::<MapApplication>(&child.block, &self.committed).unwrap();
         // The result covers the state root and the receipts, which list every read.
         assert_eq!(output.result.compute_hash(), child.certificate.get_decision().unwrap().result_hash);
         if !self.has_block(child.block.get_id()) {
@@ -134,7 +110,7 @@ impl Fixture {
 
     fn assert_discarded(&mut self, discarded: &ReferenceBlock) {
         let child = discarded.chain.build_block([]);
-        assert!(self.tree.execute_block::<MapApplication>(&child, &self.committed, || None).is_err());
+        assert!(self.tree.execute_block::<MapApplication>(&child, &self.committed).is_err());
     }
 }
 
@@ -152,8 +128,6 @@ fn generate_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         6 => generate_block().prop_map(Step::Extend),
         4 => (any::<Index>(), generate_block()).prop_map(|(index, operations)| Step::Fork(index, operations)),
-        4 => (generate_block(), generate_block()).prop_map(|(first, next)| Step::StartChild(first, next)),
-        8 => generate_block().prop_map(Step::ExecuteStarted),
         4 => Just(Step::PrepareNextBlock),
         1 => any::<Index>().prop_map(Step::Discard),
         3 => any::<Index>().prop_map(Step::Commit),
@@ -162,7 +136,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
 }
 
 proptest! {
-    #![proptest_config(build_config(350))]
+    #![proptest_config(build_config(200))]
 
     #[test]
     fn branches_match_sequential_execution(
@@ -170,7 +144,7 @@ proptest! {
         steps in prop::collection::vec(generate_step(), 1..40),
     ) {
         let (committed, reference) = (Chain::new(&model).state, Chain::new(&model));
-        let mut fixture = Fixture { tree: OverlayTree::default(), committed, reference, undecided: Vec::new(), started: None };
+        let mut fixture = Fixture { tree: OverlayTree::default(), committed, reference, undecided: Vec::new() };
         steps.into_iter().for_each(|step| fixture.run_step(step));
     }
 }

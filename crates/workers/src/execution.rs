@@ -10,8 +10,7 @@ use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, S
 use jonquil_storage::AccumulatorStore;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, BlockId, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange,
-    RulesVersion,
+    Block, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange, RulesVersion,
 };
 use parking_lot::{RwLock, RwLockReadGuard};
 
@@ -148,25 +147,14 @@ impl<A: Application> ExecutionWorker<A> {
     }
 
     pub fn handle_job(&mut self, job: ExecutionJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
-        self.handle_pipelined_job(job, |_| None)
-    }
-
-    /// `find_child` may return a child of the given block that a queued job executes or commits. Its application then
-    /// starts on another thread, which affects no outcome.
-    pub fn handle_pipelined_job(
-        &mut self,
-        job: ExecutionJob,
-        find_child: impl FnOnce(BlockId) -> Option<Arc<Block>>,
-    ) -> Result<Vec<ExecutionOutcome>, WorkerError> {
         let mut outcomes = Vec::new();
         match job {
             ExecutionJob::Execute(block) => {
-                let output = self.execute_block(&block, find_child)?;
+                let output = self.execute_block(&block)?;
                 outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
             }
             ExecutionJob::Discard(block_id) => self.overlays.discard_block(block_id),
             ExecutionJob::Commit(certified) => {
-                self.execute_block(&certified.block, find_child)?;
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
                 let change = committed.block.get_metadata().get_parameter_change();
@@ -243,7 +231,7 @@ impl<A: Application> ExecutionWorker<A> {
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
     pub(crate) fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
         let CertifiedBlock { block, certificate } = certified;
-        let output = self.execute_block(&block, |_| None)?;
+        let output = self.execute_block(&block)?;
         let commit = self.overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
         let certified = Arc::new(CertifiedHeader {
             header: block.get_header().clone(),
@@ -277,18 +265,12 @@ impl<A: Application> ExecutionWorker<A> {
         Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
 
-    fn execute_block(
-        &mut self,
-        block: &Block,
-        find_child: impl FnOnce(BlockId) -> Option<Arc<Block>>,
-    ) -> Result<Arc<ExecutionOutput>, WorkerError> {
+    fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
         let version = block.get_rules_version();
         if version > RulesVersion::LATEST {
             return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
         }
-        let find_child =
-            || find_child(block.get_id()).filter(|child| child.get_rules_version() <= RulesVersion::LATEST);
-        Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state, find_child)?)
+        Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state)?)
     }
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {

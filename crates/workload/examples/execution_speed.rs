@@ -30,6 +30,8 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The number of resting orders is stable after 10 s.
+const WARM_UP_SECONDS: u32 = 12;
 /// Read before each phase, because a validator's other threads evict the state from the caches.
 const EVICTION_BYTES: usize = 64 << 20;
 const BOOK_ORDER_COUNT: u64 = 1_000_000;
@@ -67,12 +69,6 @@ struct Arguments {
     /// Adds this many batches of 100 replacements to each block, each from its own account and with new order IDs.
     #[arg(long, default_value_t = 0)]
     requote_count: u32,
-    /// Afterwards queues this many blocks at once, and prints the time per block of executing them in a pipeline.
-    #[arg(long, default_value_t = 0)]
-    backlog_count: u32,
-    /// The number of resting orders is stable after 10 s.
-    #[arg(long, default_value_t = 12)]
-    warm_up_seconds: u32,
     /// Executes under version 1 of the rules.
     #[arg(long)]
     version_1: bool,
@@ -191,37 +187,6 @@ impl Pipeline {
         Ok((outcomes, start, outcome_time, read_process_time() - cpu_start))
     }
 
-    /// Takes the `outcomes` of executing `block`, and returns its ancestor at `depth`.
-    fn certify_block(
-        &mut self,
-        block: Arc<Block>,
-        outcomes: &[ExecutionOutcome],
-    ) -> Result<Option<CertifiedBlock>> {
-        let [ExecutionOutcome::Event(Event::Executed { block_id, output })] = outcomes else {
-            bail!("the execution of height {} gave no output", block.get_height());
-        };
-        let decision = Decision { block_id: *block_id, result_hash: output.result.compute_hash() };
-        let vote =
-            Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
-        self.undecided
-            .push_back(CertifiedBlock { block, certificate: Certificate { vote, signatures: Vec::new() } });
-        Ok((self.undecided.len() > self.depth).then(|| self.undecided.pop_front()).flatten())
-    }
-
-    /// Returns the time and the CPU time of executing and committing `blocks`, without evictions.
-    fn time_backlog(&mut self, blocks: &[Arc<Block>]) -> Result<[Duration; 2]> {
-        let (start, cpu_start) = (Instant::now(), read_process_time());
-        for (index, block) in blocks.iter().enumerate() {
-            let job = ExecutionJob::Execute(block.clone());
-            let outcomes = self.worker.handle_pipelined_job(job, |_| blocks.get(index + 1).cloned())?;
-            self.worker.prepare_next_block();
-            if let Some(oldest) = self.certify_block(block.clone(), &outcomes)? {
-                self.worker.handle_job(ExecutionJob::Commit(oldest))?;
-            }
-        }
-        Ok([start.elapsed(), read_process_time() - cpu_start])
-    }
-
     /// Executes `block` and commits its ancestor at `depth`. Returns the times of the application, the roots, the
     /// commit and their sum, the CPU time of all threads, and the time of the fee check.
     fn push_block(&mut self, block: Arc<Block>) -> Result<[Duration; 6]> {
@@ -229,9 +194,18 @@ impl Pipeline {
         let (outcomes, start, execution_time, execution_cpu_time) =
             self.time_job(ExecutionJob::Execute(block.clone()))?;
         let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - start;
-        let oldest = self.certify_block(block, &outcomes)?;
+        let [ExecutionOutcome::Event(Event::Executed { block_id, output })] = &outcomes[..] else {
+            bail!("the execution of height {} gave no output", block.get_height());
+        };
+        let decision = Decision { block_id: *block_id, result_hash: output.result.compute_hash() };
+        let vote =
+            Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+        self.undecided
+            .push_back(CertifiedBlock { block, certificate: Certificate { vote, signatures: Vec::new() } });
         let (mut apply_time, mut apply_cpu_time) = Default::default();
-        if let Some(oldest) = oldest {
+        if self.undecided.len() > self.depth
+            && let Some(oldest) = self.undecided.pop_front()
+        {
             (_, _, apply_time, apply_cpu_time) = self.time_job(ExecutionJob::Commit(oldest))?;
         }
         Ok([
@@ -258,8 +232,6 @@ fn main() -> Result<()> {
         sweep_count,
         helper_count,
         requote_count,
-        backlog_count,
-        warm_up_seconds,
         version_1,
     } = Arguments::parse();
     let rules_version = if version_1 { RulesVersion::V1 } else { RulesVersion::LATEST };
@@ -280,8 +252,8 @@ fn main() -> Result<()> {
     let mut pipeline =
         Pipeline { worker, depth, undecided: VecDeque::new(), eviction_buffer: vec![1; EVICTION_BYTES] };
     let (mut parent_id, mut height) = (BlockId::default(), Height(0));
-    let warm_up_block_count = warm_up_seconds * blocks_per_second;
-    let mut build_next_block = |mut transactions: Vec<Transaction>| {
+    let warm_up_block_count = WARM_UP_SECONDS * blocks_per_second;
+    let mut commit_next_block = |mut transactions: Vec<Transaction>| {
         for record in generator.by_ref().take(transaction_count as usize) {
             transactions.push(convert_record(record)?);
         }
@@ -292,7 +264,7 @@ fn main() -> Result<()> {
         let position = BlockPosition { height, parent_id, ..Default::default() };
         let block = Block::new(position, BlockMetadata { rules_version, ..Default::default() }, transactions);
         parent_id = block.get_id();
-        anyhow::Ok(Arc::new(block))
+        pipeline.push_block(Arc::new(block))
     };
     let build_order = |account, index, side, price, quantity| {
         let (order_id, time_in_force) = (FIRST_BOOK_ORDER_ID + index, TimeInForce::Gtc);
@@ -308,14 +280,13 @@ fn main() -> Result<()> {
     let mut asks = (0..if sweep_count > 0 { BOOK_ORDER_COUNT } else { 0 }).map(build_ask);
     for _ in 0..warm_up_block_count {
         let batch = asks.by_ref().take(BOOK_ORDER_COUNT.div_ceil(warm_up_block_count.into()) as usize);
-        pipeline.push_block(build_next_block(batch.collect::<Result<_>>()?)?)?;
+        commit_next_block(batch.collect::<Result<_>>()?)?;
     }
     let _snapshot = snapshot.then(|| committed.read_committed().state.begin_snapshot());
     let mut samples = Vec::new();
     for _ in 0..block_count {
         let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
-        let sweeps = (0..sweep_count).map(build_sweep).collect::<Result<_>>()?;
-        samples.push(pipeline.push_block(build_next_block(sweeps)?)?);
+        samples.push(commit_next_block((0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
     }
     for (phase, name) in
         ["application", "roots", "apply", "total", "cpu", "fee check"].into_iter().enumerate()
@@ -325,13 +296,5 @@ fn main() -> Result<()> {
         print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
     }
     println!("state root {:?}", committed.read_committed().state.get_root());
-    if backlog_count > 0 {
-        let blocks: Vec<_> =
-            (0..backlog_count).map(|_| build_next_block(Vec::new())).collect::<Result<_>>()?;
-        let [time, cpu_time] =
-            pipeline.time_backlog(&blocks)?.map(|sum| (sum / backlog_count).as_secs_f64() * 1e3);
-        let root = committed.read_committed().state.get_root();
-        println!("backlog {time:.2} ms, cpu {cpu_time:.2} ms, state root {root:?}");
-    }
     Ok(())
 }

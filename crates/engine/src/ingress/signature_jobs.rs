@@ -21,9 +21,9 @@ const ISOLATED_JOB_WORK: u64 = 128 * TYPICAL_WORK;
 const ISOLATION_DURATION: Duration = Duration::from_secs(5);
 /// The mean time between jobs that are not full. Each job has the fixed cost of about 20 signatures.
 const SMALL_JOB_INTERVAL: Duration = Duration::from_millis(3);
-/// A job takes a further interval per this many signatures. Jobs so grow faster than the rate, and are full from about 60,000
-/// signatures per second.
-const SIGNATURES_PER_INTERVAL: u32 = 220;
+/// That time grows by a quarter per this many signatures of a job. Jobs so grow faster than the rate, and are full from about
+/// 60,000 signatures per second.
+const SIGNATURES_PER_QUARTER: u32 = 50;
 /// So many of them may follow each other at once, so that a light load does not wait.
 const SMALL_JOB_BURST: u32 = 8;
 /// So many jobs of one signature count as one small job. They have no fixed cost, and a caller that awaits each answer
@@ -128,7 +128,7 @@ impl SignatureJobs {
         if !draft.is_full() && !draft.is_isolated {
             let interval = match draft.tickets.len() as u32 {
                 1 => self.small_job_interval / SINGLE_JOBS_PER_INTERVAL,
-                count => self.small_job_interval + self.small_job_interval * count / SIGNATURES_PER_INTERVAL,
+                count => self.small_job_interval * (4 + count / SIGNATURES_PER_QUARTER) / 4,
             };
             self.small_job_budget.add_cost(interval, context.now.monotonic);
         }
