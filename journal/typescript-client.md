@@ -63,4 +63,4 @@ and removes it. An access log would record it; the shipped configuration has non
 | 5,000 tx/s | 109 / 208 | 283 µs each |
 | Certificate of 67 signatures, with decoding; the first takes 14 | 3.8 / 13.1 | |
 
-These are from one run. Speed in a browser was not measured.
+These are from one run. Speed in a browser was not measured. A burst of 5,000 payments to a follower that allows 1,000 a second was confirmed whole in 7.9 s.
