@@ -1,6 +1,6 @@
 """What the client returns. Addresses are bech32m text, and hashes are hexadecimal text."""
 
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, fields
 from datetime import UTC, datetime, timedelta
 from typing import Generic, Literal, TypeVar
 
@@ -109,6 +109,27 @@ class Confirmation(Verified):
     receipt: Receipt
     failure_reason: str | None
     """Why the transaction as a whole failed, or `None`. A failure keeps its fee, and still voids orders."""
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class TransactionDetails(Confirmation):
+    """A confirmation with its transaction. It equals the `Confirmation` that the submission has returned."""
+
+    transaction: Transaction
+    """It has the `signer`, the `operation` and the `memo`."""
+    payer: str
+    """The sponsor if it has paid, or else the account for which the signer acts."""
+    fee: int | None
+    """As in `AccountEntry`, for `payer`."""
+    deposit: int | None
+    refund: int | None
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Confirmation):
+            return NotImplemented
+        return all(getattr(self, field.name) == getattr(other, field.name) for field in fields(Confirmation))
+
+    __hash__ = Confirmation.__hash__
 
 
 @dataclass(frozen=True, slots=True)

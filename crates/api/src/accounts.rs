@@ -1,6 +1,6 @@
 //! The transactions of one account, and their pages.
 
-use jonquil_exchange::{Charges, ListHeads, Payload, Position, Receipt};
+use jonquil_exchange::{Charges, LinkedReceipt, ListHeads, Payload, Position, Receipt};
 use jonquil_types::{Address, Height, Timestamp, Transaction};
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +27,23 @@ pub struct DecodedTransaction {
     /// The same in RFC 3339.
     #[serde(rename = "timeText")]
     pub time_text: String,
-    pub signer: Address,
-    /// `None` if it is malformed, as the receipt then says.
-    pub payload: Option<Payload>,
+    #[serde(flatten)]
+    pub content: TransactionContent,
     pub receipt: Receipt,
-    /// What the account has paid. `None` for a transaction that it sent before rules version 5.
+}
+
+/// What a committed transaction does and costs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TransactionContent {
+    pub signer: Address,
+    /// The sponsor if it has paid, or else the account for which the signer acts.
+    pub payer: Address,
+    /// `None` for a skip, and if it is malformed, as the receipt then says.
+    pub payload: Option<Payload>,
+    /// `None` unless the memo is UTF-8.
+    pub memo_text: Option<String>,
+    /// What the payer, or in a history that account, has paid. `None` before rules version 5.
     #[serde(flatten)]
     pub charges: Option<Charges>,
 }
@@ -54,21 +66,29 @@ pub struct HistoryResult<B = AccountBatch> {
     pub next_cursor: Option<Position>,
 }
 
+impl TransactionContent {
+    pub fn new(transaction: &Transaction, receipt: &LinkedReceipt, charges: Option<Charges>) -> Self {
+        let payload = Payload::from_bytes(transaction.get_payload()).ok();
+        let memo_text =
+            payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()).map(String::from);
+        Self {
+            signer: transaction.get_signer(),
+            payer: receipt.get_payer(transaction),
+            payload,
+            memo_text,
+            charges,
+        }
+    }
+}
+
 impl DecodedTransaction {
     pub fn new(
         transaction: &Transaction,
-        receipt: Receipt,
+        receipt: LinkedReceipt,
         charges: Option<Charges>,
         time: Timestamp,
     ) -> Self {
-        let payload = Payload::from_bytes(transaction.get_payload()).ok();
-        Self {
-            time,
-            time_text: time.to_rfc3339(),
-            signer: transaction.get_signer(),
-            payload,
-            receipt,
-            charges,
-        }
+        let content = TransactionContent::new(transaction, &receipt, charges);
+        Self { time, time_text: time.to_rfc3339(), content, receipt: receipt.receipt }
     }
 }

@@ -10,7 +10,7 @@ use jonquil_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Base64, Encoded, RpcError};
+use crate::{Base64, DecodedTransaction, Encoded, ProvenTopic, RpcError, TransactionContent};
 
 /// Absent if the request listed the height in `knownHeights`.
 pub type OptionalHeader = Option<Encoded<CertifiedHeader>>;
@@ -49,11 +49,13 @@ pub struct ConfirmedTransaction {
     pub outcome: Option<Box<Receipt>>,
 }
 
-/// One transaction of a block, with its decoded receipt.
+/// One transaction of a block, decoded.
 #[derive(Clone, Debug, Serialize)]
 pub struct TransactionOutcome {
     pub id: TransactionId,
     pub outcome: Receipt,
+    #[serde(flatten)]
+    pub content: TransactionContent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ pub enum TransactionStatus {
     Expired,
 }
 
-/// The result of `getTransaction` and `sendTransaction`. Only `confirmed` has a proof.
+/// The result of `sendTransaction`. Only `confirmed` has a proof.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransactionResult {
     pub id: TransactionId,
@@ -77,6 +79,21 @@ pub struct TransactionResult {
     /// Answers a submission: the node already held the transaction, so an earlier send has spread.
     #[serde(default, rename = "wasPending", skip_serializing_if = "std::ops::Not::not")]
     pub was_pending: bool,
+}
+
+/// The result of `getTransaction`. Only a confirmed transaction has the optional members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupResult {
+    #[serde(flatten)]
+    pub result: TransactionResult,
+    /// Its hash is the confirmed ID, which proves the signer and the payload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transaction: Option<Base64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub charges: Option<ProvenTopic>,
+    /// The same decoded, for callers that trust the node.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub value: Option<Box<DecodedTransaction>>,
 }
 
 /// The result of `sendTransactionAndWait`.
@@ -137,7 +154,7 @@ pub struct BlockResult {
     pub transaction_ids: Option<Vec<TransactionId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub contents: Option<Encoded<(Arc<Block>, Receipts)>>,
-    /// The receipts of `contents` decoded, for callers that trust the node.
+    /// `contents` decoded, for callers that trust the node.
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub outcomes: Option<Vec<TransactionOutcome>>,
 }

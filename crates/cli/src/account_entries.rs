@@ -1,9 +1,12 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
 use jonquil_client::units::Units;
-use jonquil_client::{AccountEntry, AccountOrderEnd};
-use jonquil_exchange::{Charges, MarketId, Operation, QUOTE_ASSET, Receipt};
+use jonquil_client::{AccountEntry, AccountOrderEnd, Confirmation};
+use jonquil_exchange::{Charges, Payload, QUOTE_ASSET, Receipt};
+use jonquil_types::{Address, Header, Transaction};
 use serde_json::{Value, json};
+
+use crate::operation_text::{format_memo, format_operation};
 
 /// Returns `None` if the operation, and every item of a batch, was carried out in full.
 fn describe_shortfall(receipt: &Receipt) -> Option<String> {
@@ -25,6 +28,14 @@ fn describe_shortfall(receipt: &Receipt) -> Option<String> {
     }
 }
 
+pub fn describe_result(receipt: &Receipt) -> String {
+    describe_shortfall(receipt).unwrap_or_else(|| "success".into())
+}
+
+pub fn describe_payload(units: &Units, signer: Address, payload: Option<&Payload>) -> String {
+    payload.map_or("malformed payload".into(), |payload| format_operation(units, signer, &payload.operation))
+}
+
 /// Omits each amount that is 0.
 fn format_charges(units: &Units, Charges { fee, deposit, refund }: Charges) -> String {
     let amounts = [("fee", fee.into()), ("deposit", deposit), ("refund", refund)];
@@ -37,11 +48,6 @@ fn format_charges(units: &Units, Charges { fee, deposit, refund }: Charges) -> S
         .collect()
 }
 
-pub fn format_terms(units: &Units, market: MarketId, price: u64, quantity: u64) -> String {
-    let quantity = units.get_quantity_unit(market).format_amount(quantity);
-    format!("{quantity} at {}", units.get_price_unit(market).format_amount(price))
-}
-
 pub fn format_order_end(units: &Units, AccountOrderEnd { market, end, .. }: &AccountOrderEnd) -> String {
     let quantity = units.get_quantity_unit(*market).format_amount(end.remaining_quantity);
     format!("market {market}  order {}  {}  unfilled {quantity}", end.order_id, end.reason)
@@ -52,51 +58,43 @@ fn format_entry(
     AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry,
 ) -> String {
     let signer = transaction.get_signer();
-    let operation = match payload.as_ref().map(|payload| &payload.operation) {
-        Some(Operation::Transfer { to, asset, amount }) => {
-            format!("transfer {} from {signer} to {to}", units.describe_amount(*asset, *amount))
-        }
-        Some(Operation::Mint { to, asset, amount }) => {
-            format!("mint {} to {to}", units.describe_amount(*asset, *amount))
-        }
-        Some(Operation::Burn { asset, amount }) => format!("burn {}", units.describe_amount(*asset, *amount)),
-        Some(&Operation::Place { market, order_id, side, price, quantity, time_in_force }) => {
-            format!(
-                "place order {order_id} in market {market}: {side} {} {time_in_force}",
-                format_terms(units, market, price, quantity)
-            )
-        }
-        Some(&Operation::Replace { market, order_id, new_order_id, price, quantity, .. }) => {
-            format!(
-                "replace order {order_id} in market {market} with order {new_order_id}: {}",
-                format_terms(units, market, price, quantity)
-            )
-        }
-        operation => json!(operation).to_string(),
-    };
-    let result = describe_shortfall(receipt).unwrap_or_else(|| "success".into());
+    let (operation, result) = (describe_payload(units, signer, payload.as_ref()), describe_result(receipt));
     let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
-    // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
-    let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
+    let memo = memo.map(|memo| format!("  memo {}", format_memo(memo))).unwrap_or_default();
     let charges = charges.map_or_else(|| "  fee unknown".into(), |it| format_charges(units, it));
     let sponsor = payload.as_ref().and_then(|payload| payload.sponsor);
     let sponsor = sponsor.map(|sponsor| format!("  signer {signer}  sponsor {sponsor}")).unwrap_or_default();
     format!("{}  {operation}  {result}{charges}{sponsor}{memo}", confirmation.transaction_id)
 }
 
+pub fn build_transaction_json(
+    confirmation: &Confirmation,
+    transaction: &Transaction,
+    payload: Option<&Payload>,
+    receipt: &Receipt,
+    charges: Option<Charges>,
+) -> Value {
+    let Header { height, time, .. } = confirmation.header.header;
+    let mut value = json!({"id": confirmation.transaction_id, "height": height, "index": confirmation.index,
+        "time": time, "timeText": time.to_rfc3339(), "signer": transaction.get_signer(), "payload": payload,
+        "memoText": payload.and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt});
+    if let (Value::Object(members), Value::Object(charges)) = (&mut value, json!(charges)) {
+        members.extend(charges);
+    }
+    value
+}
+
 /// Returns the JSON members, and one line for each of `entries`.
 pub fn format_entries(units: &Units, entries: &[AccountEntry]) -> (Value, Vec<String>) {
-    let build_value =
-        |AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry| {
-            let mut value = json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
-            "time": confirmation.header.header.time, "timeText": confirmation.header.header.time.to_rfc3339(),
-            "signer": transaction.get_signer(), "payload": payload,
-            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt});
-            if let (Value::Object(members), Value::Object(charges)) = (&mut value, json!(charges)) {
-                members.extend(charges);
-            }
-            value
-        };
+    let build_value = |it: &AccountEntry| {
+        build_transaction_json(
+            &it.confirmation,
+            &it.transaction,
+            it.payload.as_ref(),
+            &it.receipt,
+            it.charges,
+        )
+    };
     (
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
         entries.iter().map(|entry| format_entry(units, entry)).collect(),

@@ -14,10 +14,11 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::account_entries::{format_entries, format_order_end};
+use crate::history_csv::{COLUMN_NAMES, HistoryRow};
 use crate::output::{build_row, format_table};
 use crate::parameters::format_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
-use crate::transaction::print_confirmation;
+use crate::transaction::decoding::{build_details_json, format_details};
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis net/genesis.json";
 /// A node that was killed rebuilds the newest part of its transaction index after it has become active.
@@ -35,8 +36,15 @@ pub enum QueryCommand {
         session: SessionOptions,
     },
     /// Show the transactions that an account sent and the payments that it received, newest first
-    #[command(after_help = "Example:\n  jonquil query history 1 --limit 20")]
-    History(PageArguments),
+    #[command(after_help = "Example:\n  jonquil query history 1 --limit 20\n  \
+        jonquil query history 1 --from-time 2027-01-08T00:00:00Z --to-time 2027-01-08T23:59:59.999999Z --csv > day.csv")]
+    History {
+        /// Print the whole range as CSV instead of one page
+        #[arg(long, conflicts_with_all = ["json", "limit"])]
+        csv: bool,
+        #[command(flatten)]
+        page: PageArguments,
+    },
     /// Show how the orders of an account have ended, newest first. A page may be empty
     #[command(after_help = "Example:\n  jonquil query order-history 1 --limit 20")]
     OrderHistory(PageArguments),
@@ -108,11 +116,14 @@ pub enum QueryCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
-    /// Show the status and the receipt of a transaction
+    /// Show the status of a transaction, and its signer, operation, memo, fee and receipt
     #[command(after_help = "Example:\n  jonquil query transaction \"$TRANSACTION_ID\" --json")]
     Transaction {
         /// 64 hexadecimal digits
         id: TransactionId,
+        /// Start of its validity window, as `tx decode` prints it. Earlier blocks are then neither searched nor needed
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        valid_from: Option<Timestamp>,
         #[command(flatten)]
         session: SessionOptions,
     },
@@ -127,6 +138,9 @@ pub enum QueryCommand {
         /// Also list the transaction IDs
         #[arg(long)]
         transactions: bool,
+        /// Also show each transaction, as `query transaction` does
+        #[arg(long, conflicts_with = "transactions")]
+        full: bool,
         #[command(flatten)]
         session: SessionOptions,
     },
@@ -176,7 +190,7 @@ impl PageArguments {
 pub async fn run_query(command: QueryCommand) -> Result<()> {
     use QueryCommand::*;
     let (Account { session, .. }
-    | History(PageArguments { session, .. })
+    | History { page: PageArguments { session, .. }, .. }
     | OrderHistory(PageArguments { session, .. })
     | Book { session, .. }
     | Orders { session, .. }
@@ -191,7 +205,8 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
         OrderHistory(page) => show_order_history(session, &page).await,
-        History(page) => show_history(session, &page).await,
+        History { csv: true, page } => export_history(session, &page).await,
+        History { csv: false, page } => show_history(session, &page).await,
         Book { market, depth, .. } => show_book(session, &market, depth).await,
         Orders { account, after, limit, .. } => {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
@@ -201,8 +216,8 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         Keys { account, .. } => show_keys(session, account).await,
         CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
         Parameters { .. } => show_parameters(session).await,
-        Transaction { id, .. } => show_transaction(session, id).await,
-        Block { at_time: Some(time), transactions, .. } => {
+        Transaction { id, valid_from, .. } => show_transaction(session, id, valid_from).await,
+        Block { at_time: Some(time), transactions, full, .. } => {
             async {
                 let height = session.client.get_height_at_time(time).await?.value;
                 anyhow::ensure!(
@@ -210,11 +225,13 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
                     "--at-time {} precedes the first block",
                     time.to_rfc3339()
                 );
-                show_block(session, Some(height), transactions).await
+                show_block(session, Some(height), select_detail(transactions, full)).await
             }
             .await
         }
-        Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
+        Block { height, transactions, full, .. } => {
+            show_block(session, height.map(Height), select_detail(transactions, full)).await
+        }
     };
     result.map_err(|error| session.explain_error(error))
 }
@@ -270,6 +287,27 @@ async fn show_history(
         .map(|(header, line)| format!("{}  {}  {line}\n", header.height, header.time.to_rfc3339()))
         .collect();
     print_page(session, &header, cursor, page.next_cursor, value, text)
+}
+
+/// Holds one page at a time. A failure leaves the rows of the earlier pages, and names the cursor that continues them.
+async fn export_history(session: &Session, arguments: &PageArguments) -> Result<()> {
+    let (address, range) = (session.resolve_address(arguments.account)?, arguments.get_range());
+    let (units, mut cursor) = (session.get_output_units().await?, arguments.cursor);
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(std::io::stdout());
+    writer.write_record(COLUMN_NAMES)?;
+    loop {
+        let page = session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT).await;
+        if let (Err(_), Some(cursor)) = (&page, cursor) {
+            eprintln!("The export is incomplete; continue it with --cursor {cursor}");
+        }
+        let page = page?.value;
+        session.store_progress()?;
+        page.entries.iter().try_for_each(|entry| writer.serialize(HistoryRow::new(&units, entry)))?;
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            return Ok(writer.flush()?);
+        }
+    }
 }
 
 async fn show_order_history(
@@ -402,21 +440,34 @@ async fn wait_for_nodes<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) ->
     }
 }
 
-async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
-    let status = match wait_for_nodes(async || session.client.get_transaction(id).await).await? {
-        TransactionLookup::Confirmed(confirmation) => {
-            return print_confirmation(session, &confirmation, &Units::default(), None).map(drop);
-        }
-        TransactionLookup::Pending => "pending",
-        TransactionLookup::Expired => "expired",
-        TransactionLookup::Unknown => "unknown",
-    };
+async fn show_transaction(session: &Session, id: TransactionId, valid_from: Option<Timestamp>) -> Result<()> {
+    let status =
+        match wait_for_nodes(async || session.client.get_transaction_details(id, valid_from).await).await? {
+            TransactionLookup::Confirmed(details) => {
+                let mut value = build_details_json(&details);
+                (value["status"], value["blockId"]) =
+                    (json!("confirmed"), json!(details.confirmation.get_block_id()));
+                // A node that serves no current state can still prove a confirmation, which then has integers.
+                let units = session.get_output_units().await.unwrap_or_default();
+                return session.print_result(&value, format_details(&units, &details));
+            }
+            TransactionLookup::Pending => "pending",
+            TransactionLookup::Expired => "expired",
+            TransactionLookup::Unknown => "unknown",
+        };
     let value = json!({"id": id, "status": status, "verified": false});
     session.print_result(&value, format!("{status} {id} (the claim of one node, not verified)"))
 }
 
-async fn show_block(session: &Session, height: Option<Height>, lists_transactions: bool) -> Result<()> {
-    let detail = if lists_transactions { BlockDetail::TransactionIds } else { BlockDetail::Header };
+fn select_detail(lists_ids: bool, is_full: bool) -> BlockDetail {
+    match (lists_ids, is_full) {
+        (_, true) => BlockDetail::Full,
+        (true, false) => BlockDetail::TransactionIds,
+        (false, false) => BlockDetail::Header,
+    }
+}
+
+async fn show_block(session: &Session, height: Option<Height>, detail: BlockDetail) -> Result<()> {
     let block = session.client.get_block(height, detail).await?;
     let (header, result) = (&block.header.header, block.header.result);
     session.client.raise_highest_height(header.height);
@@ -430,6 +481,11 @@ async fn show_block(session: &Session, height: Option<Height>, lists_transaction
         ["field", "value"],
         fields.map(|(name, value)| build_row![name, value.to_string().trim_matches('"')]),
     );
+    if detail == BlockDetail::Full {
+        let (units, transactions) = (session.get_output_units().await?, block.decode_transactions()?);
+        text.extend(transactions.iter().map(|details| format!("\n{}", format_details(&units, details))));
+        value["transactions"] = transactions.iter().map(build_details_json).collect();
+    }
     if let Some(ids) = block.transaction_ids {
         text.extend(ids.iter().map(|id| format!("{id}\n")));
         value["transactionIds"] = json!(ids);

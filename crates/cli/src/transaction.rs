@@ -1,5 +1,6 @@
 //! The `tx` commands. The exit code is 0 only for a verified confirmation with a successful receipt.
 
+pub mod decoding;
 mod orders;
 pub mod receipt;
 mod trailing_cancels;
@@ -20,6 +21,7 @@ use jonquil_node::read_key_file;
 use jonquil_types::{Address, Timestamp, Transaction};
 use serde_json::json;
 
+use self::decoding::{DecodeArguments, decode_transaction, parse_transaction};
 use self::orders::{convert_items, convert_terms, read_items};
 use self::receipt::format_receipt;
 use self::trailing_cancels::{sign_trailing_cancels, submit_trailing_cancels};
@@ -179,11 +181,16 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
+    /// Show what a signed transaction does. Needs no network
+    #[command(
+        after_help = "Example:\n  jonquil tx transfer --account 0 --to 1 --amount 100 --sign-only | jonquil tx decode -"
+    )]
+    Decode(DecodeArguments),
     /// Submit a signed transaction. It executes at most once, however often it is submitted
     #[command(after_help = "Example:\n  \
         jonquil tx submit \"$(jonquil tx transfer --account 0 --to 1 --amount 100 --sign-only)\"")]
     Submit {
-        /// The output of --sign-only
+        /// The output of --sign-only; - is standard input
         #[arg(value_name = "BASE64")]
         transaction: String,
         #[command(flatten)]
@@ -370,13 +377,12 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
             })
             .await
         }
+        TransactionCommand::Decode(arguments) => decode_transaction(&arguments),
         TransactionCommand::Submit { transaction, session } => {
-            let bytes =
-                BASE64_STANDARD.decode(transaction.trim()).context("the transaction is not base64")?;
             submit_transaction(
                 &Session::new(&session)?,
                 &Units::default(),
-                Transaction::from_bytes(&bytes)?,
+                parse_transaction(&transaction)?,
                 Client::resubmit_transaction,
             )
             .await
@@ -480,7 +486,7 @@ async fn submit_transaction<F: Future<Output = Outcome>>(
     bail!("the transaction is {status}: {cause}")
 }
 
-pub fn print_confirmation(
+fn print_confirmation(
     session: &Session,
     confirmation: &Confirmation,
     units: &Units,

@@ -10,7 +10,8 @@ use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
-use crate::account_entries::{format_entries, format_order_end, format_terms};
+use crate::account_entries::{format_entries, format_order_end};
+use crate::operation_text::format_terms;
 use crate::output::ignore_closed_output;
 use crate::query::warn_outdated_block;
 use crate::session::{AccountName, Session, SessionOptions};

@@ -21,7 +21,10 @@ fn payments_orders_and_queries_are_verified() {
         workspace.run_json(&format!("tx transfer --account 500 --to {address} --amount 1000 --memo rent"));
     let id = payment["id"].as_str().unwrap();
     assert_eq!(
-        workspace.run_json(&format!("query transaction {id} --endpoints {}", localnet.get_endpoints()[3])),
+        support::select_confirmation(
+            workspace
+                .run_json(&format!("query transaction {id} --endpoints {}", localnet.get_endpoints()[3]))
+        ),
         payment
     );
     let block = workspace.run_json(&format!("query block {} --transactions", payment["height"]));
@@ -184,7 +187,7 @@ fn validators_recover_from_kills_under_load() {
     wait_until_active(localnet);
     for endpoint in &endpoints {
         let query = format!("query transaction {} --endpoints {endpoint}", payment["id"].as_str().unwrap());
-        assert_eq!(workspace.run_json(&query), payment);
+        assert_eq!(support::select_confirmation(workspace.run_json(&query)), payment);
     }
     workspace.run_json(&format!("tx transfer --account 900 --to {address} --amount 6"));
     assert_eq!(get_balance(workspace, &address)["free"], "11");

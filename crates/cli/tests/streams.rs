@@ -58,7 +58,13 @@ fn streams_history_and_status_survive_killed_nodes() {
         let query =
             |arguments: String| workspace.run_json(&format!("query {arguments} --endpoints {endpoint}"));
         for payment in &payments {
-            assert_eq!(&query(format!("transaction {}", payment["id"].as_str().unwrap())), payment);
+            assert_eq!(
+                &support::select_confirmation(query(format!(
+                    "transaction {}",
+                    payment["id"].as_str().unwrap()
+                ))),
+                payment
+            );
         }
         let first = query(format!("history {address} --limit 3"));
         let second = query(format!("history {address} --cursor {}", first["nextCursor"].as_str().unwrap()));

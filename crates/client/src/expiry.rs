@@ -159,7 +159,11 @@ impl Client {
     }
 
     async fn look_up_successor(&self, id: TransactionId, group: Vec<&mut Request>) {
-        if let Ok((TransactionLookup::Confirmed(successor), _)) = self.look_up_transaction(id, false).await {
+        // A successor is valid later than each of its predecessors.
+        let valid_from = group.iter().map(|request| request.window.valid_from).min().unwrap_or_default();
+        if let Ok((TransactionLookup::Confirmed(successor), _)) =
+            self.look_up_transaction::<crate::Confirmation>(id, valid_from, false).await
+        {
             let time = successor.header.header.time;
             // A retired set can certify only times before its end, which would leave no block to scan.
             for request in group.into_iter().filter(|request| request.window.valid_from <= time) {
@@ -252,7 +256,14 @@ impl Client {
 
     async fn look_up_receipt(&self, request: &mut Request, listing_height: Option<Height>) {
         let client = self.with_min_height(listing_height.unwrap_or_default());
-        match client.look_up_transaction(request.transaction.get_id(), listing_height.is_some()).await {
+        match client
+            .look_up_transaction(
+                request.transaction.get_id(),
+                request.transaction.get_window().valid_from,
+                listing_height.is_some(),
+            )
+            .await
+        {
             Ok((TransactionLookup::Confirmed(confirmation), _)) => {
                 request.outcome = Outcome::from_confirmation(&request.transaction, confirmation);
             }

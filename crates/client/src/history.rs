@@ -16,6 +16,7 @@ use jonquil_types::{Address, CertificateError, Height, Timestamp, Transaction};
 use serde::de::DeserializeOwned;
 
 use crate::connection::Purpose;
+use crate::details::verify_transaction_bytes;
 use crate::links::check_consecutive;
 use crate::topics::verify_topic;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, VerifiedHeader, Verifier};
@@ -107,9 +108,7 @@ impl Verifier {
         }
         let mut entries = Vec::with_capacity(confirmations.len());
         for (confirmation, encoded) in confirmations.into_iter().zip(&batch.transactions) {
-            let transaction = Transaction::from_bytes(&encoded.decode_bytes()?).ok();
-            let transaction = transaction.filter(|item| item.get_id() == confirmation.transaction_id);
-            let transaction = transaction.ok_or(VerificationError::WrongTransaction)?;
+            let transaction = verify_transaction_bytes(&confirmation, encoded)?;
             let linked = LinkedReceipt::from_bytes(&confirmation.receipt_bytes).map_err(QueryError::from)?;
             let link = linked.find_link(&transaction, address);
             let link = link.ok_or(VerificationError::WrongSubject("a transaction of another account"))?;

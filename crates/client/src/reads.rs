@@ -4,7 +4,7 @@ use jonquil_api::locks::Mutex;
 use jonquil_api::{
     BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetAllowanceParameters, GetBlockParameters,
     GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
-    NodeStatus, StateResult, TransactionResult, methods,
+    LookupResult, NodeStatus, StateResult, methods,
 };
 use jonquil_exchange::{
     Account, AccountQuery, AllOpenOrdersQuery, Allowance, AllowanceQuery, CancelDeadline,
@@ -16,8 +16,11 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 
 use crate::connection::Purpose;
+use crate::details::LookupAnswer;
 use crate::verification::check_min_height;
-use crate::{Client, ClientError, TransactionLookup, VerificationError, Verified, VerifiedBlock};
+use crate::{
+    Client, ClientError, TransactionDetails, TransactionLookup, VerificationError, Verified, VerifiedBlock,
+};
 
 impl Client {
     /// `build_parameters` takes `minHeight` and `knownHeights`.
@@ -159,54 +162,75 @@ impl Client {
     /// Asks further nodes while none proves a confirmation, since nothing else can be proven. Fails with
     /// `HistoryPruned` if each of them lacks blocks that may include the transaction.
     pub async fn get_transaction(&self, id: TransactionId) -> Result<TransactionLookup, ClientError> {
-        let (lookup, height) = self.look_up_transaction(id, false).await?;
+        self.search_transaction(id, Timestamp(0)).await
+    }
+
+    /// [`Self::get_transaction`] with the signer, the payload and the charges. Pass the transaction's `valid_from` if it
+    /// is known: a node then needs and searches only the blocks from that time on.
+    pub async fn get_transaction_details(
+        &self,
+        id: TransactionId,
+        valid_from: Option<Timestamp>,
+    ) -> Result<TransactionLookup<TransactionDetails>, ClientError> {
+        self.search_transaction(id, valid_from.unwrap_or_default()).await
+    }
+
+    async fn search_transaction<T: LookupAnswer>(
+        &self,
+        id: TransactionId,
+        valid_from: Timestamp,
+    ) -> Result<TransactionLookup<T>, ClientError> {
+        let (lookup, height) = self.look_up_transaction(id, valid_from, false).await?;
         if matches!(lookup, TransactionLookup::Confirmed(_)) || self.route.order.len() == 1 {
             return Ok(lookup);
         }
         // A claim has no header that would show that its nodes are cut off.
         match Box::pin(self.get_block(None, BlockDetail::Header)).await.map(|block| block.header.get_height())
         {
-            Ok(latest_height) if latest_height > height => {
-                Ok(self.with_required_height(latest_height).look_up_transaction(id, false).await?.0)
-            }
+            Ok(latest_height) if latest_height > height => Ok(self
+                .with_required_height(latest_height)
+                .look_up_transaction(id, valid_from, false)
+                .await?
+                .0),
             _ => Ok(lookup),
         }
     }
 
     /// Also returns the highest height that a node claimed. With `is_listed`, a block up to the minimum height is known
     /// to include the transaction, so that any answer but its confirmation is false.
-    pub(crate) async fn look_up_transaction(
+    pub(crate) async fn look_up_transaction<T: LookupAnswer>(
         &self,
         id: TransactionId,
+        valid_from: Timestamp,
         is_listed: bool,
-    ) -> Result<(TransactionLookup, Height), ClientError> {
+    ) -> Result<(TransactionLookup<T>, Height), ClientError> {
         let verifier = self.get_verifier();
         let build_parameters = |min_height| GetTransactionParameters {
             id,
-            valid_from: Timestamp(0),
+            valid_from,
             min_height,
             known_heights: verifier.get_known_heights(),
         };
         let claims = Mutex::new(Vec::new());
-        let verify = |min_height, result: TransactionResult| match verifier.verify_transaction(id, &result)? {
+        let verify = |min_height, answer: LookupResult| match T::verify_lookup(verifier, id, &answer)? {
             TransactionLookup::Confirmed(confirmation) => Ok(Some(confirmation)),
             _ if is_listed => Err(VerificationError::MissingMember("confirmation")),
             lookup => {
-                check_min_height(result.height, min_height)?;
-                claims.lock().push((lookup, result.height));
+                check_min_height(answer.result.height, min_height)?;
+                claims.lock().push((lookup, answer.result.height));
                 Ok(None)
             }
         };
         match self.try_current_endpoints(methods::GET_TRANSACTION, build_parameters, verify).await {
             Ok(confirmation) => {
-                let height = confirmation.get_height();
+                let height = confirmation.get_confirmation().get_height();
                 self.raise_highest_height(height);
                 Ok((TransactionLookup::Confirmed(confirmation), height))
             }
             Err(error) if error.is_fork() => Err(error),
             Err(error) => {
                 let (lookups, heights): (Vec<_>, Vec<_>) = claims.into_inner().into_iter().unzip();
-                let lookup = lookups.into_iter().find(|lookup| *lookup != TransactionLookup::Unknown);
+                let lookup = lookups.into_iter().find(|lookup| !matches!(lookup, TransactionLookup::Unknown));
                 Ok((lookup.unwrap_or(TransactionLookup::Unknown), heights.into_iter().max().ok_or(error)?))
             }
         }

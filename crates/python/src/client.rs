@@ -44,6 +44,10 @@ fn convert_time(name: &str, object: &Bound<'_, PyAny>) -> PyResult<Timestamp> {
     Ok(Timestamp((object.call_method0("timestamp")?.extract::<f64>()? * 1e6).round() as u64))
 }
 
+fn check_block_height(height: Option<u64>) -> PyResult<()> {
+    if height == Some(0) { Err(build_value_error("height must be at least 1, found 0")) } else { Ok(()) }
+}
+
 fn build_range(
     heights: [Option<u64>; 2],
     [from_time, to_time]: [Option<&Bound<'_, PyAny>>; 2],
@@ -221,10 +225,34 @@ impl NativeClient {
         })
     }
 
-    /// Return the verified confirmation, or else the status that a node claims, which is not verified.
-    fn get_transaction(&self, py: Python<'_>, transaction_id: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let id = convert_argument("transaction_id", transaction_id)?;
-        self.start_call(py, async move |client| client.get_transaction(id).await)
+    /// Return the verified transaction with its result and its fee, or else the status that a node claims.
+    ///
+    /// With a `Transaction`, or with its `valid_from_us`, a node needs and searches only the blocks from that time on.
+    #[pyo3(signature = (transaction_id, *, valid_from_us=None))]
+    fn get_transaction(
+        &self,
+        py: Python<'_>,
+        transaction_id: &Bound<'_, PyAny>,
+        valid_from_us: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Call> {
+        let (id, valid_from) = match transaction_id.extract() {
+            Ok(Transaction(transaction)) => (transaction.get_id(), Some(transaction.get_window().valid_from)),
+            Err(_) => (
+                convert_argument("transaction_id", transaction_id)?,
+                valid_from_us.map(|time| convert_argument("valid_from_us", time)).transpose()?,
+            ),
+        };
+        self.start_call(py, async move |client| client.get_transaction_details(id, valid_from).await)
+    }
+
+    /// Return the verified transactions of the block at `height`, in block order, with their results and fees.
+    fn get_block_transactions(&self, py: Python<'_>, height: u64) -> PyResult<Call> {
+        check_block_height(Some(height))?;
+        self.start_call(py, async move |client| {
+            anyhow::Ok(
+                client.get_block(Some(Height(height)), BlockDetail::Full).await?.decode_transactions()?,
+            )
+        })
     }
 
     /// Return the verified balances. An account that does not exist has none.
@@ -361,9 +389,7 @@ impl NativeClient {
         height: Option<u64>,
         include_transaction_ids: bool,
     ) -> PyResult<Call> {
-        if height == Some(0) {
-            return Err(build_value_error("height must be at least 1, found 0"));
-        }
+        check_block_height(height)?;
         let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
         self.start_call(py, async move |client| {
             let block = client.get_block(height.map(Height), detail).await;

@@ -2,7 +2,7 @@
 
 use jonquil_client::{
     AccountEntry, AccountFill, AccountOrderEnd, BookUpdate, Confirmation, HistoryPage, NodeStatus,
-    SignedOrder, TransactionLookup, Verified, VerifiedBlock,
+    SignedOrder, TransactionDetails, TransactionLookup, Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
     Account, Allowance, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill,
@@ -240,6 +240,19 @@ convert_records! {
         deposit: charges.map(|charges| charges.deposit),
         refund: charges.map(|charges| charges.refund),
     }
+    TransactionDetails: TransactionDetails { confirmation, transaction, receipt, payer, charges, .. } => TransactionDetails {
+        height: confirmation.header.header.height,
+        time_us: confirmation.header.header.time,
+        transaction_id: confirmation.transaction_id,
+        index: confirmation.index,
+        failure_reason: receipt.get_failure_reason(),
+        receipt,
+        transaction,
+        payer,
+        fee: charges.map(|charges| charges.fee),
+        deposit: charges.map(|charges| charges.deposit),
+        refund: charges.map(|charges| charges.refund),
+    }
     Verified<HistoryPage>: Verified { header, value } => HistoryPage {
         height: header.header.height,
         time_us: header.header.time,
@@ -347,7 +360,7 @@ impl ToPython for Confirmation {
     }
 }
 
-impl ToPython for TransactionLookup {
+impl ToPython for TransactionLookup<TransactionDetails> {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         match self {
             Self::Confirmed(confirmation) => confirmation.to_python(py),

@@ -67,7 +67,7 @@ impl EventProver {
         Ok((self.output.receipts.events.get_events(topic).into(), self.get_tree().build_proof(topic)))
     }
 
-    fn prove_topic(&self, topic: EventTopic) -> ProvenTopic {
+    pub fn prove_topic(&self, topic: EventTopic) -> ProvenTopic {
         ProvenTopic::new(&self.output.receipts.events, self.get_tree(), topic)
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
     AccountBatch, Base64, BlockResult, ConfirmationBatch, ConfirmedTransaction, DecodedTransaction, Encoded,
-    ReceiptsCommitment, TransactionOutcome,
+    LookupResult, ReceiptsCommitment, TransactionContent, TransactionOutcome, TransactionResult,
 };
 use jonquil_exchange::{Charges, Link, LinkedReceipt, Receipt, get_charges_topic};
 use jonquil_types::merkle::MerkleTree;
@@ -112,7 +112,12 @@ pub fn build_account_batch<'a, E>(
             Some(topic) => Charges::from_page(&pages[&topic].0, *index as u32).ok()?,
             None => Some(Charges::default()),
         };
-        Some(DecodedTransaction::new(transaction, Receipt::from_bytes(receipt).ok()?, charges, summary.time))
+        Some(DecodedTransaction::new(
+            transaction,
+            LinkedReceipt::from_bytes(receipt).ok()?,
+            charges,
+            summary.time,
+        ))
     };
     Ok(AccountBatch {
         confirmations: ConfirmationBatch {
@@ -165,14 +170,37 @@ impl BlockReceipts {
         self.output.receipts.get_receipt(index).unwrap_or_default()
     }
 
-    fn decode_receipt(&self, index: usize) -> Option<Receipt> {
-        Receipt::from_bytes(self.get_receipt(index)).ok()
+    fn decode_entry(&self, index: usize) -> Option<(&Transaction, LinkedReceipt, Option<Charges>)> {
+        let page = self.output.receipts.events.get_events(get_charges_topic(index as u32));
+        let receipt = LinkedReceipt::from_bytes(self.get_receipt(index)).ok()?;
+        Some((&self.block.get_transactions()[index], receipt, Charges::from_page(page, index as u32).ok()?))
     }
 
     pub fn list_outcomes(&self) -> Option<Vec<TransactionOutcome>> {
-        let decode_outcome =
-            |(index, &id)| Some(TransactionOutcome { id, outcome: self.decode_receipt(index)? });
+        let decode_outcome = |(index, &id)| {
+            let (transaction, linked, charges) = self.decode_entry(index)?;
+            let content = TransactionContent::new(transaction, &linked, charges);
+            Some(TransactionOutcome { id, outcome: linked.receipt, content })
+        };
         self.ids.iter().enumerate().map(decode_outcome).collect()
+    }
+
+    /// Adds the transaction at `index` and its charges to `result`, which confirms it.
+    pub fn build_lookup_result(
+        &self,
+        result: TransactionResult,
+        index: usize,
+        has_outcomes: bool,
+    ) -> LookupResult {
+        let entry = has_outcomes.then(|| self.decode_entry(index)).flatten();
+        LookupResult {
+            result,
+            transaction: Some(Base64::from_bytes(self.block.get_transactions()[index].as_bytes())),
+            charges: Some(self.events.prove_topic(get_charges_topic(index as u32))),
+            value: entry.map(|(transaction, receipt, charges)| {
+                Box::new(DecodedTransaction::new(transaction, receipt, charges, self.summary.time))
+            }),
+        }
     }
 
     /// Proves the transactions at `indexes`, which must be non-empty, ascending and in range.

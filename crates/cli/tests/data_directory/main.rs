@@ -98,12 +98,13 @@ fn wait_for_height(workspace: &Workspace, height: Height) {
 /// Returns the verified answer, without the block at which the state was read.
 fn run_query(workspace: &Workspace, arguments: &str) -> Value {
     let mut answer = workspace.run_json(arguments);
-    if answer.get("id").is_none() {
-        answer
-            .as_object_mut()
-            .unwrap()
-            .retain(|key, _| !["height", "time", "outdated"].contains(&key.as_str()));
+    if answer.get("id").is_some() {
+        return support::select_confirmation(answer);
     }
+    answer
+        .as_object_mut()
+        .unwrap()
+        .retain(|key, _| !["height", "time", "outdated", "activity"].contains(&key.as_str()));
     // The stored answers predate this rendering of each entry's `time`.
     for entry in answer.get_mut("entries").and_then(Value::as_array_mut).into_iter().flatten() {
         entry.as_object_mut().unwrap().remove("timeText");

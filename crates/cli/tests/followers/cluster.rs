@@ -115,7 +115,9 @@ impl Cluster {
 
     pub fn assert_confirmation(&self, index: usize, payment: &Value) {
         assert_eq!(
-            self.run_json(index, &format!("query transaction {}", payment["id"].as_str().unwrap())),
+            crate::support::select_confirmation(
+                self.run_json(index, &format!("query transaction {}", payment["id"].as_str().unwrap()))
+            ),
             *payment
         );
     }

@@ -110,3 +110,10 @@ pub fn start_cluster() -> Cluster {
     workspace.endpoints = localnet.get_endpoints().join(",");
     Cluster { localnet, workspace }
 }
+
+/// Reduces the output of `query transaction` to the members that `tx` prints for a confirmation.
+pub fn select_confirmation(mut output: Value) -> Value {
+    let names = ["id", "status", "height", "blockId", "index", "receipt"];
+    output.as_object_mut().unwrap().retain(|name, _| names.contains(&name.as_str()));
+    output
+}

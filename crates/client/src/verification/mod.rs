@@ -93,8 +93,8 @@ pub struct VerifiedBlock {
 
 /// Only `Confirmed` is verified; the others are the claim of one node.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum TransactionLookup {
-    Confirmed(Confirmation),
+pub enum TransactionLookup<T = Confirmation> {
+    Confirmed(T),
     Pending,
     Expired,
     Unknown,

@@ -1,6 +1,6 @@
 //! `getTransaction`.
 
-use jonquil_api::{GetTransactionParameters, RpcError, TransactionResult, TransactionStatus};
+use jonquil_api::{GetTransactionParameters, LookupResult, RpcError, TransactionResult, TransactionStatus};
 use jonquil_types::{Height, Transaction};
 
 use super::verdict::{Subject, Verdict};
@@ -11,7 +11,7 @@ impl Submissions {
         &self,
         GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
         has_outcomes: bool,
-    ) -> Result<TransactionResult, RpcError> {
+    ) -> Result<LookupResult, RpcError> {
         self.look_up_status(Subject::Id { id, valid_from }, min_height, &known_heights, has_outcomes).await
     }
 
@@ -21,7 +21,7 @@ impl Submissions {
         transaction: Transaction,
         has_outcomes: bool,
     ) -> ItemResult {
-        self.look_up_status(Subject::Unverified(transaction), Height(0), &[], has_outcomes).await
+        Ok(self.look_up_status(Subject::Unverified(transaction), Height(0), &[], has_outcomes).await?.result)
     }
 
     async fn look_up_status(
@@ -30,7 +30,7 @@ impl Submissions {
         min_height: Height,
         known_heights: &[Height],
         has_outcomes: bool,
-    ) -> ItemResult {
+    ) -> Result<LookupResult, RpcError> {
         let (id, tip) = (subject.get_id(), self.wait_for_search_tip(min_height).await?);
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
         let is_dispatched = tip.height <= self.tip.get_dispatched_height();
@@ -45,7 +45,8 @@ impl Submissions {
         let status = match result.map(|(_, verdict)| verdict) {
             Ok(Verdict::Confirmed(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
-                return Ok(build_confirmed_result(&inclusion, needs_header, has_outcomes));
+                let result = build_confirmed_result(&inclusion, needs_header, has_outcomes);
+                return Ok(inclusion.0.build_lookup_result(result, inclusion.1, has_outcomes));
             }
             Ok(Verdict::Expired) => TransactionStatus::Expired,
             Ok(Verdict::Absent) if window.is_some() => TransactionStatus::Pending,
@@ -53,6 +54,7 @@ impl Submissions {
             Err(_) if is_uncommitted => self.tip.check_recency().map(|()| TransactionStatus::Pending)?,
             Err(error) => return Err(error),
         };
-        Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false })
+        let result = TransactionResult { id, status, height, confirmation: None, was_pending: false };
+        Ok(LookupResult { result, transaction: None, charges: None, value: None })
     }
 }

@@ -228,3 +228,26 @@ async fn no_single_character_change_verifies_as_a_different_confirmation() {
         }
     }
 }
+
+#[tokio::test]
+async fn false_transaction_details_are_rejected() {
+    let (chain, honest) = start_market().await;
+    let (paid, other) = (chain.sign_transfer(1), chain.sign_transfer(3));
+    let id = paid.get_id();
+    chain.commit_block(vec![paid]);
+    let false_charges =
+        jonquil_exchange::EventError::InvalidTopicProof(jonquil_exchange::get_charges_topic(0));
+    for (pointer, replacement, expected) in [
+        ("/transaction", json!(Base64::from_bytes(other.as_bytes())), VerificationError::WrongTransaction),
+        ("/transaction", Value::Null, VerificationError::MissingMember("transaction")),
+        ("/charges", Value::Null, VerificationError::MissingMember("charges")),
+        ("/charges/events", json!(Base64::from_bytes(&[2, 1, 77])), false_charges.into()),
+        ("/charges/events", json!(""), false_charges.into()),
+    ] {
+        let rewrite_result = move |result: &mut Value| replace_member(result, pointer, replacement.clone());
+        let proxy = start_proxy(honest.get_endpoint(), |_| (), rewrite_result).await;
+        let read_details =
+            async |client: Client| client.with_min_height(Height(3)).get_transaction_details(id, None).await;
+        assert_eq!(detect_lie(&chain, proxy, &honest, read_details).await, expected);
+    }
+}
