@@ -10,6 +10,7 @@ from .results import (
     Account,
     AccountEntry,
     AccountFill,
+    ActivityReport,
     AllowanceLookup,
     Asset,
     Block,
@@ -239,6 +240,7 @@ class NativeClient:
         self, change: str | PathLike[str], approvals: Sequence[str | PathLike[str]]
     ) -> Call[Parameters]: ...
     def fetch_checkpoint(self) -> Call[str]: ...
+    def get_validator_activity(self) -> Call[ActivityReport]: ...
     def get_status(self) -> Call[NodeStatus]: ...
     def get_account_history(
         self,

@@ -350,6 +350,33 @@ class NodeStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class ValidatorActivity:
+    name: str
+    public_key: str
+    state: Literal["voting", "reachable", "halted", "down", "absent"]
+    """docs/validators.md defines the states."""
+    vote_count: int
+    last_vote_height: int | None
+    proposal_count: int
+    is_suspended: bool
+    """Whether the proposer election skips it."""
+    suspended_until: int | None
+    """The last height of a suspension for a failed round."""
+
+
+@dataclass(frozen=True, slots=True)
+class ActivityReport:
+    """What one node has seen of the validators in its last `block_count` blocks. None of it is verified."""
+
+    epoch: int
+    block_count: int
+    certificate_count: int
+    failures_to_stall: int | None
+    """How many more validators must fail to stall the chain. A follower cannot tell."""
+    validators: tuple[ValidatorActivity, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class AccountEntry:
     """A committed transaction that the account sent or sponsored, or a successful transfer or mint to it.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import jonquil
-from localnet import BINARY, TIMEOUT_SECONDS, Localnet
+from localnet import BINARY, TIMEOUT_SECONDS, Localnet, wait_until
 
 
 def commit_change(localnet: Localnet, directory: Path, kind: str, *options: str) -> None:
@@ -140,3 +140,12 @@ def test_adopted_governance_key_replaces_the_voting_key(tmp_path: Path) -> None:
         with pytest.raises(ValueError, match="only with its governance key"):
             submit_with_keys(*keys[:3])
         assert submit_with_keys(governance_key, *keys[1:3]) == 3
+
+
+def test_activity_comes_from_a_validator_if_one_answers(localnet: Localnet) -> None:
+    with localnet.create_client(4) as follower, localnet.create_client(4, 0) as both:
+        wait_until(lambda: both.get_validator_activity().failures_to_stall == 2)
+        wait_until(lambda: all(it.state == "voting" for it in follower.get_validator_activity().validators))
+        report = follower.get_validator_activity()
+        assert report.failures_to_stall is None
+        assert sum(it.proposal_count for it in report.validators) == report.block_count > 0

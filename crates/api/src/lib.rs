@@ -48,6 +48,7 @@ pub mod methods {
     pub const GET_BLOCK_PROOF: &str = "getBlockProof";
     pub const GET_STATUS: &str = "getStatus";
     pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
+    pub const GET_VALIDATOR_ACTIVITY: &str = "getValidatorActivity";
     pub const GET_LINKS: &str = "getLinks";
     pub const GET_EVIDENCE: &str = "getEvidence";
     pub const GET_VALIDATOR_CHANGES: &str = "getValidatorChanges";

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
+use futures_util::future::join;
+use jonquil_client::ActivityReport;
 use jonquil_client::changes::describe_change_offline;
 use jonquil_client::set_proposals::{SetProposal, list_warnings};
 use jonquil_node::{load_keyless_home, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{Committee, PublicKey};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::approvals::{
     ReviewArguments, SignArguments, SubmitArguments, print_change, sign_change, submit_change,
@@ -26,7 +28,7 @@ pub const EXAMPLE: &str = "Example:\n  jonquil validators propose --add epsilon/
 
 #[derive(Debug, Subcommand)]
 pub enum ValidatorsCommand {
-    /// Print the verified current set
+    /// Print the verified current set, and who votes, proposes and is down
     #[command(after_help = "Example:\n  jonquil validators list --save-checkpoint checkpoint.json")]
     List {
         /// Also write the set as a trusted checkpoint, for --checkpoint
@@ -83,7 +85,50 @@ pub struct ProposeArguments {
     session: SessionOptions,
 }
 
+fn format_activity(report: &ActivityReport) -> String {
+    let rows = report.validators.iter().enumerate().map(|(index, it)| {
+        let suspension = match (it.is_suspended, it.suspended_until) {
+            (false, _) => "no".to_owned(),
+            (true, None) => "yes".to_owned(),
+            (true, Some(height)) => format!("until {height}"),
+        };
+        let last_vote = it.last_vote_height.map_or("none".to_owned(), |height| height.to_string());
+        let votes = format!("{}/{}", it.vote_count, report.certificate_count);
+        build_row![index, it.name.escape_debug(), it.state, votes, last_vote, it.proposal_count, suspension]
+    });
+    let table =
+        format_table(["index", "name", "state", "votes", "last vote", "proposals", "suspended"], rows);
+    let margin =
+        report.failures_to_stall.map_or("unknown to a follower".to_owned(), |count| count.to_string());
+    format!("last {} blocks, as one node sees them\n{table}failures to a stall: {margin}", report.block_count)
+}
+
+async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> Result<()> {
+    let (history, report) =
+        join(session.client.get_validator_history(), session.client.get_validator_activity()).await;
+    let history = match history {
+        // A node that has started in a stall serves no block, but knows who is down.
+        Err(error) if report.is_ok() && checkpoint_path.is_none() && error.get_rpc_error().is_some() => {
+            eprintln!("warning: the set may be outdated: {error}");
+            session.client.fetch_validator_changes().await?
+        }
+        result => result?,
+    };
+    checkpoint_path.map(|path| write_json_file(path, &**history.get_latest())).transpose()?;
+    let (mut value, mut text) = format_committee(history.get_latest());
+    let report =
+        report.inspect_err(|error| eprintln!("warning: cannot read the validators' activity: {error}")).ok();
+    value["activity"] = json!(report);
+    text.extend(report.map(|report| format!("\n{}", format_activity(&report))));
+    session.print_result(&value, text)
+}
+
 fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
+    let (value, text) = format_committee(committee);
+    session.print_result(&value, text)
+}
+
+fn format_committee(committee: &Committee) -> (Value, String) {
     let Committee { epoch, epoch_id, first_height, validators, .. } = committee;
     let entries = || validators.iter_indexes().zip(validators.as_slice());
     let rows = entries().map(|(index, it)| {
@@ -105,8 +150,8 @@ fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
             "governanceKey": it.governance_key})
         })
         .collect();
-    session.print_result(
-        &json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list}),
+    (
+        json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list}),
         format!("epoch {epoch} ({epoch_id}) from height {first_height}, quorum {quorum}\n{table}"),
     )
 }
@@ -162,10 +207,7 @@ async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<
 pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
     match command {
         ValidatorsCommand::List { save_checkpoint, session } => {
-            let session = Session::new(&session)?;
-            let history = session.client.get_validator_history().await?;
-            save_checkpoint.map(|path| write_json_file(&path, &**history.get_latest())).transpose()?;
-            print_committee(&session, history.get_latest())
+            list_validators(&Session::new(&session)?, save_checkpoint.as_deref()).await
         }
         ValidatorsCommand::Propose(arguments) => {
             propose_change(&Session::new(&arguments.session)?, &arguments).await

@@ -54,7 +54,10 @@ pub use details::TransactionDetails;
 pub use endpoint_address::EndpointAddress;
 pub use error::ClientError;
 pub use history::{AccountEntry, HistoryPage, HistoryRange};
-pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
+pub use jonquil_api::{
+    ActivityReport, BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError, ValidatorActivity,
+    ValidatorState,
+};
 pub use order_status::*;
 pub use session::SignedOrder;
 pub use session::registry::adopt_transaction;

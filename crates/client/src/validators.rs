@@ -4,11 +4,11 @@
 //! proofs, and is rejected only if it has none.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jonquil_api::{
-    BlockDetail, Encoded, GetValidatorChangesParameters, SendValidatorChangeParameters,
+    ActivityReport, BlockDetail, Encoded, GetValidatorChangesParameters, SendValidatorChangeParameters,
     ValidatorChangesResult, methods,
 };
 use jonquil_exchange::ChainParameters;
@@ -103,6 +103,20 @@ impl Client {
         self.get_block(None, BlockDetail::Header).await?;
         // That block may itself be the last of its epoch.
         self.fetch_validator_changes().await
+    }
+
+    /// Not verified: who votes, proposes and is down, according to the first validator that answers, or else the first follower.
+    pub async fn get_validator_activity(&self) -> Result<ActivityReport, ClientError> {
+        let follower_report = OnceLock::new();
+        let select_report = |report: ActivityReport| {
+            if report.failures_to_stall.is_some() {
+                return Ok(Some(report));
+            }
+            _ = follower_report.set(report);
+            Ok(None)
+        };
+        let result = self.try_endpoints(methods::GET_VALIDATOR_ACTIVITY, [(); 0], select_report).await;
+        result.or_else(|error| follower_report.into_inner().ok_or(error))
     }
 
     /// Adds the proofs of the first node that answers, whatever its height, and returns all known sets.

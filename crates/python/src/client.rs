@@ -408,6 +408,11 @@ impl NativeClient {
         })
     }
 
+    /// Return who votes, proposes and is down, as one node sees it. It is not verified.
+    fn get_validator_activity(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, async move |client| client.get_validator_activity().await)
+    }
+
     /// Return what the first node that answers says about itself. It is not verified.
     fn get_status(&self, py: Python<'_>) -> PyResult<Call> {
         self.start_call(py, async move |client| client.get_status().await)

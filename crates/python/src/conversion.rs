@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::RetryHint;
+use jonquil_client::{RetryHint, ValidatorState};
 use jonquil_exchange::{BatchMode, FailureReason, MarketStatus, OrderEndReason, Position, Side, TimeInForce};
-use jonquil_types::{Address, BlockId, ChainId, Hash, Height, NodePhase, Timestamp, TransactionId};
+use jonquil_types::{Address, BlockId, ChainId, Epoch, Hash, Height, NodePhase, Timestamp, TransactionId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -116,9 +116,10 @@ macro_rules! convert_through {
 convert_integers!(i32, u8, u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
 convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
-convert_as_text!(MarketStatus, OrderEndReason, Position, RetryHint);
+convert_as_text!(MarketStatus, OrderEndReason, Position, RetryHint, ValidatorState);
 convert_through!(
     bool: |value| value,
+    Epoch: |value| value.0,
     u128: |value| value,
     &str: |value| value,
     String: |value| value,

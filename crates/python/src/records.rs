@@ -1,8 +1,9 @@
 //! Conversions to and from the dataclasses of `operations.py` and `results.py`, by class and field name.
 
 use jonquil_client::{
-    AccountEntry, AccountFill, AccountOrderEnd, BookUpdate, Confirmation, HistoryPage, NodeStatus,
-    SignedOrder, TransactionDetails, TransactionLookup, Verified, VerifiedBlock,
+    AccountEntry, AccountFill, AccountOrderEnd, ActivityReport, BookUpdate, Confirmation, HistoryPage,
+    NodeStatus, SignedOrder, TransactionDetails, TransactionLookup, ValidatorActivity, Verified,
+    VerifiedBlock,
 };
 use jonquil_exchange::{
     Account, Allowance, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill,
@@ -158,6 +159,8 @@ convert_structs! {
     LevelChange { side, price, quantity, order_count }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }
     PriceLevel { price, quantity, order_count }
+    ActivityReport { epoch, block_count, certificate_count, failures_to_stall, validators }
+    ValidatorActivity { name, public_key, state, vote_count, last_vote_height, proposal_count, is_suspended, suspended_until }
 }
 
 /// A market as the dataclass `MarketRules`.

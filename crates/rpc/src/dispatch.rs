@@ -105,6 +105,7 @@ impl Dispatcher {
         service.tip.set_dispatched_height(block.summary.height);
         service.idle_streams.wake_streams(&block);
         service.submissions.commit_signals.wake_waiters(&block.ids);
+        service.record_validator_activity(&block.block);
         if block.summary.time >= self.next_sweep_time {
             service.submissions.expire_transactions(block.summary.time);
             self.next_sweep_time = block.summary.time + EXPIRY_SWEEP_INTERVAL;

@@ -81,6 +81,11 @@ impl Feed {
         Some(self.service.upgrade()?.get_status())
     }
 
+    /// Returns the result of `getValidatorActivity`, or `None` once the server has stopped.
+    pub fn get_validator_activity(&self) -> Option<jonquil_api::ActivityReport> {
+        Some(self.service.upgrade()?.get_validator_activity())
+    }
+
     /// Whether the transaction index makes this node refuse new transactions.
     pub fn lacks_recent_index(&self) -> bool {
         self.service.upgrade().is_some_and(|service| service.submissions.lacks_recent_index())

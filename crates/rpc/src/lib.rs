@@ -39,6 +39,7 @@ mod telemetry;
 mod tip;
 mod topics;
 mod transport;
+mod validator_activity;
 mod validators;
 mod windowed_json;
 

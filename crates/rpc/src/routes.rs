@@ -199,6 +199,9 @@ fn build_table() -> RouteTable {
     table.add_method(GET_BLOCK_PROOF, |service, parameters, _| {
         block_proofs::get_block_proof(service, parameters)
     });
+    table.add_method(GET_VALIDATOR_ACTIVITY, async |service, NoParameters {}, _| {
+        Ok::<_, RpcError>(service.get_validator_activity())
+    });
     table.add_method(GET_LINKS, async |service, NoParameters {}, _| {
         Ok::<_, RpcError>(service.telemetry.list_links())
     });

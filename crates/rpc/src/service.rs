@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_api::NodeStatus;
+use jonquil_api::{ActivityReport, NodeStatus};
 use jonquil_types::metrics::RpcOverloadMetrics;
-use jonquil_types::{Counters, NodePhase};
+use jonquil_types::{Block, Counters, NodePhase};
+use parking_lot::Mutex;
 
 use crate::blocks::BlockStore;
 use crate::idle_streams::IdleStreams;
@@ -17,6 +18,7 @@ use crate::state::StateReader;
 use crate::submission::Submissions;
 use crate::telemetry::Telemetry;
 use crate::tip::ChainTip;
+use crate::validator_activity::ActivityWindow;
 use crate::{Backend, RpcConfig};
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,6 +33,7 @@ pub struct Service {
     pub notifications: Arc<NotificationSource>,
     pub idle_streams: IdleStreams,
     pub telemetry: Telemetry,
+    activity: Mutex<ActivityWindow>,
     pub quotas: QuotaTable,
     pub memory: Arc<MemoryPool>,
 }
@@ -53,6 +56,7 @@ impl Service {
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
             idle_streams: IdleStreams::default(),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
+            activity: Mutex::default(),
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
             genesis_interval: config.block_interval,
             backend,
@@ -74,6 +78,26 @@ impl Service {
             }
             tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         }
+    }
+
+    pub fn record_validator_activity(&self, block: &Block) {
+        if let Some(committee) = self.backend.get_validator_history().get_committee(block.get_height()) {
+            self.activity.lock().record_block(block, committee);
+        }
+    }
+
+    /// Answers in every phase, because it matters most in a stall.
+    pub fn get_validator_activity(&self) -> ActivityReport {
+        let (history, interval) = (self.backend.get_validator_history(), self.get_block_interval());
+        // The validators refuse the connections of a node outside the set.
+        let contacts =
+            self.backend.get_validator_index().map(|_| self.backend.get_status().validator_contacts);
+        self.activity.lock().build_report(
+            history.get_latest(),
+            &contacts.unwrap_or_default(),
+            interval,
+            self.backend.read_clock(),
+        )
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -43,6 +43,9 @@ pub struct EngineStatus {
     pub last_vote_height: Height,
     /// Includes this validator.
     pub reachable_validator_count: usize,
+    /// Indexed by validator. A follower has none.
+    #[serde(skip)]
+    pub validator_contacts: Vec<ValidatorContact>,
     pub pending_transaction_count: usize,
     /// The pending transactions that are not post-dated.
     pub selectable_transaction_count: usize,
@@ -52,6 +55,16 @@ pub struct EngineStatus {
     #[serde(skip)]
     pub disk_delay_ms: u32,
     pub counters: Counters,
+}
+
+/// What a validator knows about another one from their connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValidatorContact {
+    Reachable,
+    /// It is reachable, but says that it signs no vote.
+    Halted,
+    /// It is disconnected, silent or far behind.
+    Unreachable,
 }
 
 /// When one node finished each stage of a committed block, by its own wall clock.

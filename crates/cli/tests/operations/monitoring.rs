@@ -42,6 +42,7 @@ fn every_alert_links_to_its_procedure() {
     for rule in rules {
         let anchor = rule.lines().find_map(|line| line.trim().strip_prefix("runbook: docs/operations.md#"));
         assert!(anchors.iter().any(|it| Some(it.as_str()) == anchor), "no procedure for {rule}");
+        assert!(["warning", "critical"].iter().any(|it| rule.contains(&format!("severity: {it}"))), "{rule}");
     }
 }
 
@@ -169,4 +170,39 @@ fn follower_reports_its_health_and_halts() {
     assert_eq!(follower.read_metric("missed_blocks_total"), Some(0.0));
     network.operators[0].stop_node();
     follower.wait_for_readiness("stalled");
+}
+
+#[test]
+fn validator_list_and_metrics_name_the_stopped_validators() {
+    let mut network = Network::create_homes();
+    let wait_for_states = |network: &Network, expected: [&str; 4], failures_to_stall: u8| {
+        let operator = &network.operators[0];
+        let command = format!("validators list --endpoints 127.0.0.1:{}", operator.rpc_port);
+        wait_until(&format!("the validators are {expected:?}"), || {
+            let activity = network.workspace.run_json(&command)["activity"].take();
+            let has_state = |(validator, state): (&Value, &str)| {
+                let name = format!(
+                    "validator_up{{name={},public_key={}}}",
+                    validator["name"], validator["publicKey"]
+                );
+                validator["state"] == state && operator.read_metric(&name) == Some((state != "down").into())
+            };
+            activity["validators"].as_array().unwrap().iter().zip(expected).all(has_state)
+                && activity["failuresToStall"] == failures_to_stall
+                && operator.read_metric("failures_to_stall") == Some(failures_to_stall.into())
+                && (failures_to_stall != 1 || activity["validators"][3]["isSuspended"] == true)
+        });
+    };
+    network.start_nodes([0]);
+    network.operators[0].wait_for_readiness("recovering");
+    wait_until("the RPC port opens", || {
+        TcpStream::connect(("127.0.0.1", network.operators[0].rpc_port)).is_ok()
+    });
+    wait_for_states(&network, ["reachable", "down", "down", "down"], 0);
+    network.start_nodes(1..VALIDATOR_COUNT);
+    wait_for_states(&network, ["voting"; 4], 2);
+    network.operators[3].stop_node();
+    wait_for_states(&network, ["voting", "voting", "voting", "down"], 1);
+    network.operators[2].stop_node();
+    wait_for_states(&network, ["reachable", "reachable", "down", "down"], 0);
 }

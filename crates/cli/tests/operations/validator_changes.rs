@@ -83,7 +83,9 @@ fn set_changes_under_load_without_a_halt() {
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
     let set = workspace.run_json(&rotation);
     assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
-    assert_eq!(workspace.run_json("validators list --save-checkpoint checkpoint.json"), set);
+    let mut listed = workspace.run_json("validators list --save-checkpoint checkpoint.json");
+    listed.as_object_mut().unwrap().remove("activity").unwrap();
+    assert_eq!(listed, set);
     assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
     rotated.start_node(workspace);
     wait_for_vote(&rotated, &set);

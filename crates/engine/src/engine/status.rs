@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics, VoteLogMetrics};
-use jonquil_types::{Counters, EngineStatus, NodePhase, Round, scale_block_count};
+use jonquil_types::{Counters, EngineStatus, NodePhase, Round, ValidatorContact, scale_block_count};
 
 use super::Engine;
 use crate::Refusal;
@@ -109,6 +109,21 @@ impl Engine {
         counters
     }
 
+    fn list_validator_contacts(&self) -> Vec<ValidatorContact> {
+        let Self { context, consensus, .. } = self;
+        let is_halted = |index| match index == context.get_own_index() {
+            true => consensus.get_progress(context).is_halted,
+            false => context.peers.get_peer(index).progress.is_halted,
+        };
+        let validators = context.get_committee().validators.iter_indexes().zip(context.peers.get_reachable());
+        let contacts = validators.map(|(index, is_reachable)| match is_reachable {
+            false => ValidatorContact::Unreachable,
+            true if is_halted(index) => ValidatorContact::Halted,
+            true => ValidatorContact::Reachable,
+        });
+        contacts.collect()
+    }
+
     pub fn get_status(&self) -> EngineStatus {
         let Self { context, ingress, pipeline, consensus, sync, .. } = self;
         let mut counters = self.collect_component_counters();
@@ -132,6 +147,7 @@ impl Engine {
             round: consensus.get_round_offset(),
             last_vote_height: consensus.get_last_vote_height(),
             reachable_validator_count: context.peers.get_reachable_count(),
+            validator_contacts: self.list_validator_contacts(),
             pending_transaction_count: ingress.get_mempool().get_transaction_count(),
             selectable_transaction_count: ingress.get_mempool().get_selectable_count(),
             block_transaction_limit: MAX_BLOCK_TRANSACTIONS

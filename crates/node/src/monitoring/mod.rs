@@ -8,6 +8,7 @@ mod metrics;
 mod resources;
 mod status_collector;
 mod timed_disk;
+mod validators;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use jonquil_api::NodeStatus;
+use jonquil_rpc::Feed;
 use jonquil_types::LinkStatus;
 use jonquil_types::metrics::{MetricKind, describe_metric};
 use prometheus_client::collector::Collector;
@@ -14,6 +15,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 
 use super::Monitor;
+use super::validators::encode_validators;
 use crate::logging::count_dropped_lines;
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);
@@ -48,6 +50,9 @@ impl Collector for StatusCollector {
         encode_metric(&mut encoder, "dropped_log_lines", "Log lines that were not written.", dropped_lines)?;
         if let Some(mesh) = self.0.mesh.get() {
             encode_links(&mut encoder, &mesh.list_links())?;
+        }
+        if let Some(report) = self.0.feed.get().and_then(Feed::get_validator_activity) {
+            encode_validators(&mut encoder, &report)?;
         }
         health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
     }

@@ -1,0 +1,59 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: four healthy validators
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 2+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="a", name="delta", public_key="jq1"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+  - name: one of seven is down
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 2+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="a", name="delta", public_key="jq1"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TwoFailuresFromStall", severity="warning"}', value: 1}
+          - {labels: '{alertname="ValidatorDown", severity="warning"}', value: 1}
+  - name: one of four is down
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 1+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="a", name="delta", public_key="jq1"}', values: 0+0x30}
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="b"}', values: 1+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="b", name="delta", public_key="jq1"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="OneFailureFromStall", severity="critical"}', value: 1}
+          - {labels: '{alertname="ValidatorDown", severity="warning"}', value: 1}
+  - name: only one node is cut off
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 0+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="a", name="delta", public_key="jq1"}', values: 0+0x30}
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="b"}', values: 33+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="b", name="delta", public_key="jq1"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+  - name: no quorum
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 0+0x30}
+      - {series: 'jonquil_validator_up{job="jonquil", instance="a", name="delta", public_key="jq1"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}
+          - {labels: '{alertname="ValidatorDown", severity="warning"}', value: 1}
