@@ -15,21 +15,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The next failure of a validator stalls the chain.
-          runbook: docs/operations.md#stall
+          runbook: docs/operations.md#validators-down
       - alert: TwoFailuresFromStall
         expr: max by (job) (jonquil_failures_to_stall) == 2 and on (job) max by (job, public_key) (jonquil_validator_up) == 0
         for: 15s
         labels: {severity: warning}
         annotations:
           summary: Two more failures of validators stall the chain.
-          runbook: docs/operations.md#stall
+          runbook: docs/operations.md#validators-down
       - alert: ValidatorDown
         expr: max by (job, name, public_key) (jonquil_validator_up) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The validator in the labels neither votes nor is ready to.
-          runbook: docs/operations.md#stall
+          runbook: docs/operations.md#validators-down
       - alert: NodeDown
         expr: up{job="jonquil"} == 0
         for: 30s

@@ -110,7 +110,9 @@ impl ActivityWindow {
             epoch: committee.epoch,
             block_count: window.blocks.len() as u32,
             certificate_count: window.blocks.iter().filter(|(_, signers)| !signers.is_empty()).count() as u32,
-            failures_to_stall: up_count.map(|count| (count + 1).saturating_sub(set.get_quorum())),
+            failures_to_stall: up_count
+                .filter(|_| !contacts.is_empty())
+                .map(|count| (count + 1).saturating_sub(set.get_quorum())),
             validators,
         }
     }
