@@ -63,6 +63,17 @@ Four validators with slow execution, one run each. The goodput moves by about 5%
 `fivefold_overload_keeps_the_goodput` allows a ratio of 1.05 between the two columns. It failed with these figures, and passed after unrelated changes to the pool and the client, so it is marginal.
 In the mild overload the goodput falls from 10,000 to 7,000 as the backlog grows. The cause was not isolated.
 
+## After an overload
+
+`refusals_end_two_seconds_after_a_fivefold_overload` began to fail after an unrelated change of timing, and had always failed with some other seeds. A trace of each validator's credit showed two causes.
+
+**A fast validator left the saturated state early.** Its window was three times that of the slowest, so it had room, and admitted 19,000 transactions at once into a chain that commits 8,000 a second.
+It now stays saturated while it holds its whole share. In the two of twelve runs that had such a burst, the busiest second fell from 25,000 admissions to 10,000 and 14,000.
+
+**A slow validator stays saturated while it catches up,** because its pool still holds what the chain has committed. That remains, in one of six seeds: about 100 refusals a second, of 5,500.
+
+Shrinking the reserve for removals after twelve saturated commits was not kept. With one share it changed little, and with half a share one seed refused a cancel within the fair share.
+
 ## What failed
 
 Jobs were first limited by their count, with one computation of the credit for all of them. The window depends on the mix of costs, which is unknown before the first job, so 512 costly batches were admitted where 100 fit.

@@ -93,6 +93,15 @@ fn refusals_end_two_seconds_after_a_fivefold_overload() {
 }
 
 #[test]
+#[ignore = "known issue"]
+fn lagging_validator_refuses_after_an_overload() {
+    assert!((1..20).any(|seed| {
+        let options = format!("--surge-rate 55000 --surge-duration 10s --duration 19s --seed {seed}");
+        predict_surge(&options).report.per_second[16..].iter().any(|it| it.counts.refused > 0)
+    }));
+}
+
+#[test]
 fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
     let latencies = FIVEFOLD_OVERLOAD.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
     assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");

@@ -142,15 +142,17 @@ impl Credit {
                     .max(self.holdings.get_total_work() as f64)
         };
         let spare_work = compute_spare_work(pending_count as f64 + undecided_count as f64);
+        let own_work = ((total_window * self.compute_share(now)).ceil() as u64)
+            .saturating_sub(self.holdings.get_total_work());
+        // The window of a validator that is faster than the quorum has room even while the overload lasts.
+        let is_overloaded = own_work == 0 && self.is_saturated();
         if compute_spare_work(pending_count as f64) <= 0.0 {
             self.congested_until = now + CONGESTION_DURATION;
             self.full_commit_count = self.full_commit_count.saturating_add(has_committed.into());
-        } else if spare_work <= 0.0 && now < self.congested_until {
+        } else if (spare_work <= 0.0 || is_overloaded) && now < self.congested_until {
             // Otherwise every origin would take a whole window while the previous one still waits for its execution.
             self.congested_until = now + CONGESTION_DURATION;
         }
-        let own_work = ((total_window * self.compute_share(now)).ceil() as u64)
-            .saturating_sub(self.holdings.get_total_work());
         if now < self.congested_until { own_work } else { own_work.max(spare_work as u64) }
     }
 
@@ -253,5 +255,22 @@ mod tests {
         assert_eq!(compute_share(85_000, [85_000; 2].into_iter().chain([464; 97])), 284);
         assert_eq!(compute_share(1000, [u32::MAX.into(); 99]), 10);
         assert_eq!(compute_share(0, [u32::MAX.into(); 99]), 10);
+    }
+
+    #[test]
+    fn saturation_lasts_while_the_origin_holds_its_whole_share() {
+        for (work, is_saturated) in [(250, true), (200, false)] {
+            let mut credit = Credit::new(ValidatorIndex(0), 4, 0);
+            (0..4).for_each(|origin| {
+                credit.record_demand(ValidatorIndex(origin), 1 << 20, 1, MonotonicTime(0))
+            });
+            let (client, kind) = (Default::default(), CreditKind::Common);
+            credit.holdings.add_holding(Holding { client, kind, work, signer_index: None });
+            for commit_index in 0..20 {
+                let now = MonotonicTime(0) + Duration::from_millis(100 * commit_index);
+                credit.compute_available_work(999.0, usize::from(commit_index < 2), 0, true, now);
+            }
+            assert_eq!(credit.is_saturated(), is_saturated);
+        }
     }
 }
