@@ -310,10 +310,13 @@ fn replay_blocks<A: Application>(
 ) -> Result<(), WorkerError> {
     let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BLOCK_COUNT);
     let entry_count = execution.get_shared_state().read_committed().state.get_entry_count();
+    // A helper that waits for a core delays every block.
+    let thread_count =
+        thread::available_parallelism().map_or(1, |count| (count.get() / 2).clamp(1, MAX_REPLAY_THREADS));
     let execute_blocks =
         || receiver.into_iter().try_for_each(|certified| execution.commit_block(certified).map(drop));
     let (execution_result, read_result) = run_concurrently(
-        || run_with_helpers(entry_count, MAX_REPLAY_THREADS, execute_blocks),
+        || run_with_helpers(entry_count, thread_count, execute_blocks),
         move || {
             while cursor.read_next_block(blocks)?.is_some_and(|certified| sender.send(certified).is_ok()) {}
             StorageResult::Ok(())

@@ -113,7 +113,8 @@ impl TransactionIndex {
             .rev()
             .filter(|run| !run.is_archived() && run.get_period().overlaps_heights(heights));
         for run in runs.take(MAX_POSITION_RUN_READS) {
-            if indexes.len() < count {
+            // After a rebuild, the memory can have lower heights than a run.
+            if indexes.range(run.get_period().last_height..).count() < count {
                 let positions = self.read_run(run, |run| run.read_account_positions(key, heights, count));
                 indexes.extend(positions.into_iter().flatten().map(|it| (it.height, it.index)));
             }

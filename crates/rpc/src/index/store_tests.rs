@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use jonquil_exchange::Position;
-use jonquil_types::{BlockId, Height, Timestamp, TransactionId, hash_value};
+use jonquil_types::{BlockId, Height, PublicKey, Timestamp, TransactionId, hash_value};
 use rustix::io::Errno;
 
 use super::progress::Progress;
@@ -245,6 +245,22 @@ fn submission_reads_no_run_and_lookup_only_those_of_its_window() {
     assert_eq!(find_height(0, get_time(2)..=get_time(2)).unwrap(), Some(Height(2)));
     assert_eq!(find_height(1, get_time(2)..=get_time(2)).unwrap(), None);
     assert!(find_height(1, ALL_TIMES).is_err());
+}
+
+#[test]
+fn account_positions_are_the_highest_although_the_memory_has_lower_ones() {
+    let (_directory, mut store) = create_store();
+    (3..=5).for_each(|height| write_height(&mut store, height, 1).unwrap());
+    let (index, mut address) = (build_index(&store), PublicKey([0; 32]));
+    address.0[7] = 1;
+    for height in 1..=2 {
+        let (time, accounts) = (get_time(height), vec![(1, Some(7))]);
+        index.insert_block(IndexedBlock { height: Height(height), time, ids: &[], accounts, outline: None });
+    }
+    for (count, expected) in [(2, &[4, 3][..]), (3, &[4, 3, 2])] {
+        let positions = index.list_account_positions(address, &(Height(1)..=Height(4)), count);
+        assert_eq!(Vec::from_iter(positions.iter().map(|position| position.height.0)), expected);
+    }
 }
 
 #[test]
