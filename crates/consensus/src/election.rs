@@ -7,12 +7,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, Hash, Height, ReputationEntry, Round, RulesVersion, ValidatorIndex, ValidatorSet, hash_value,
+    Certificate, Hash, Height, RegionRoute, ReputationEntry, Round, RulesVersion, ValidatorIndex,
+    ValidatorSet, hash_value,
 };
 
 use crate::FIRST_PLAIN_ROUND;
+use crate::region_route::{RouteSearch, arrange_turns, update_region_route};
 
 /// A run lasts the window divided by this, about 160 ms, in which the chain regains the time that the change of region
 /// has cost. Each block of a Byzantine region's run can be empty and almost a propose timeout late.
@@ -34,6 +37,9 @@ const COMPLAINT_MARGIN: u8 = 15;
 const COMPLAINT_HEADROOM: u8 = 8;
 /// A `complaint_count` has eight bits. Only a set of 700 or more validators in small regions reaches this limit.
 const MAX_COMPLAINT_THRESHOLD: u8 = u8::MAX - COMPLAINT_HEADROOM;
+/// The support, beyond the threshold for complaints, with which a route is replaced. Byzantine proposers alone reach
+/// it at about one height in 2^40.
+const ROUTE_SUPPORT_MARGIN: u16 = 25;
 
 /// Returns the rotations for which a first failure or complaint counts. More heights pass in the same time when
 /// more are in flight.
@@ -53,6 +59,7 @@ struct Thresholds {
 #[derive(Clone, Debug)]
 pub struct Rotation {
     regions: Vec<Vec<ValidatorIndex>>,
+    run_length: usize,
     /// The index into `regions` for each turn.
     turns: Vec<usize>,
     /// Covers the validator set and no block, so a proposer cannot influence the order.
@@ -94,35 +101,25 @@ fn count_byzantine_turns(
     (0..turns.len()).map(count_turns_from).max().unwrap_or(1)
 }
 
-/// Returns the region and the cycle of each turn. A cycle has a run of each region, and visits the regions in pairs:
-/// the run of one from the second half lies inside that of its counterpart in the first half. If the central regions
-/// are listed first, a block so travels only between those, or between a remote region and its neighbour.
-fn arrange_turns(regions: &[Vec<ValidatorIndex>], run_length: usize) -> Vec<(usize, usize)> {
-    let cycle_count = regions.iter().map(|members| members.len().div_ceil(run_length)).max().unwrap_or(1);
-    let (pair_count, mut turns) = (regions.len().div_ceil(2), Vec::new());
-    for (region, members) in regions.iter().enumerate() {
-        for rank in 0..members.len() {
-            let half_cycle = ((2 * rank + 1) * cycle_count - 1) / members.len();
-            let position = if region < pair_count { 2 * (half_cycle % 2) } else { 1 };
-            turns.push((half_cycle / 2, region % pair_count, position, region));
-        }
-    }
-    turns.sort_unstable();
-    turns.into_iter().map(|(cycle, .., region)| (region, cycle)).collect()
-}
-
 impl Rotation {
     pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
-        Self::with_rules(validators, height_window, RulesVersion::LATEST)
+        Self::with_rules(validators, height_window, RulesVersion::LATEST, &[])
     }
 
-    pub fn with_rules(validators: &ValidatorSet, height_window: u64, rules_version: RulesVersion) -> Self {
+    /// `route` is `RegionRoute::regions`.
+    pub fn with_rules(
+        validators: &ValidatorSet,
+        height_window: u64,
+        rules_version: RulesVersion,
+        route: &[u16],
+    ) -> Self {
         let (regions, fault_tolerance) = (validators.group_by_region(), validators.get_fault_tolerance());
         let max_run_length = match rules_version >= RulesVersion::V5 {
             true => MIN_RUN_LENGTH.max(height_window as usize / RUNS_PER_WINDOW),
             false => MIN_RUN_LENGTH,
         };
-        let turns = arrange_turns(&regions, fault_tolerance.clamp(1, max_run_length));
+        let run_length = fault_tolerance.clamp(1, max_run_length);
+        let turns = arrange_turns(&regions, route, run_length);
         let turn_count = count_byzantine_turns(&turns, &regions, fault_tolerance);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
         let thresholds = Thresholds {
@@ -133,12 +130,38 @@ impl Rotation {
         };
         Self {
             regions,
+            run_length,
             turns: turns.into_iter().map(|(region, _)| region).collect(),
             seed: hash_value("rotation", &keys),
             height_window: height_window as usize,
             fault_tolerance,
             thresholds,
         }
+    }
+
+    /// Returns the route for which the proposer of a child of `parent` votes. `delays` has the one-way delay between
+    /// each two regions.
+    pub fn choose_route(
+        &self,
+        parent: &RegionRoute,
+        delays: &[Vec<Duration>],
+        block_interval: Duration,
+    ) -> Option<Vec<u16>> {
+        let search =
+            RouteSearch { regions: &self.regions, run_length: self.run_length, delays, block_interval };
+        search.choose_supported_route(&parent.regions, &parent.candidate)
+    }
+
+    /// Returns the `RegionRoute` of the block at `height`, whose proposer votes for `supported_route`.
+    pub fn update_route(
+        &self,
+        parent: &RegionRoute,
+        height: Height,
+        supported_route: Option<&[u16]>,
+    ) -> RegionRoute {
+        let starts_rotation = (height.0 + self.height_window as u64).is_multiple_of(self.turns.len() as u64);
+        let min_support = u16::from(self.thresholds.complaint_count) + ROUTE_SUPPORT_MARGIN;
+        update_region_route(parent, supported_route, self.regions.len(), min_support, starts_rotation)
     }
 
     fn derive_number(&self, purpose: &str, inputs: (u64, u16)) -> u64 {

@@ -4,10 +4,12 @@
 
 mod election;
 mod machine;
+mod region_route;
 mod tally;
 
 pub use election::{Rotation, Schedule, compute_penalty_rotations, has_complaint, update_reputation};
 pub use machine::{BlockStatus, Input, Output, RoundMachine, Step};
+pub use region_route::MAX_ROUTED_REGION_COUNT;
 
 use jonquil_types::Round;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::{
-    Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Height, ReputationEntry, Round,
-    RulesVersion, SignedVote, Timestamp, ValidatorIndex, ValidatorSet,
+    Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Height, RegionRoute,
+    ReputationEntry, Round, RulesVersion, SignedVote, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in the first round of a height.
@@ -22,8 +22,8 @@ pub(crate) struct Chain {
     validators: ValidatorSet,
     /// The rotation of the newest schedule.
     rotation: Rotation,
-    /// The rules version of the tip, from which `rotation` follows.
-    rotation_version: RulesVersion,
+    /// The rules version and the route of the tip, from which `rotation` follows.
+    rotation_inputs: (RulesVersion, Vec<u16>),
     genesis_id: BlockId,
     /// First height of the latest epoch, which the chain may not have reached.
     first_height: Height,
@@ -41,7 +41,7 @@ fn get_block_time(block: Option<&Block>) -> Timestamp {
 
 impl Chain {
     pub(crate) fn new(committee: &Committee, height_window: u64, recent_blocks: Vec<CertifiedBlock>) -> Self {
-        let rotation = Rotation::with_rules(&committee.validators, height_window, FIRST_WINDOW_VERSION);
+        let rotation = Rotation::with_rules(&committee.validators, height_window, FIRST_WINDOW_VERSION, &[]);
         let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
         let schedules =
             (0..height_window).map(|offset| rotation.build_schedule(first_height + offset, &[])).collect();
@@ -49,7 +49,7 @@ impl Chain {
         let mut chain = Self {
             validators: committee.validators.clone(),
             rotation,
-            rotation_version: FIRST_WINDOW_VERSION,
+            rotation_inputs: (FIRST_WINDOW_VERSION, Vec::new()),
             genesis_id,
             first_height,
             height_window,
@@ -69,9 +69,11 @@ impl Chain {
     pub(crate) fn append_block(&mut self, certified: CertifiedBlock) {
         let block = &certified.block;
         if block.get_height() >= self.first_height {
-            let version = block.get_rules_version();
-            if std::mem::replace(&mut self.rotation_version, version) != version {
-                self.rotation = Rotation::with_rules(&self.validators, self.height_window, version);
+            let inputs = (block.get_rules_version(), block.get_metadata().region_route.regions.clone());
+            if self.rotation_inputs != inputs {
+                self.rotation =
+                    Rotation::with_rules(&self.validators, self.height_window, inputs.0, &inputs.1);
+                self.rotation_inputs = inputs;
             }
             self.schedules.remove(0);
             self.schedules.push(
@@ -163,6 +165,7 @@ impl Chain {
         round: Round,
         reachable: &[bool],
         has_complaint: impl Fn(ValidatorIndex) -> bool,
+        choose_route: impl FnOnce(&Rotation, &RegionRoute) -> Option<Vec<u16>>,
     ) -> Option<BlockMetadata> {
         let height = parent.map_or(Height(0), Block::get_height) + 1;
         let mut certificate = self.get_included_certificate(height).cloned();
@@ -179,10 +182,13 @@ impl Chain {
             certificate.as_ref(),
             has_complaint,
         );
+        let parent_route = self.get_region_route(parent);
+        let supported_route = choose_route(&self.rotation, &parent_route);
         Some(BlockMetadata {
             rules_version: RulesVersion::LATEST,
             certificate,
             reputation,
+            region_route: self.rotation.update_route(&parent_route, height, supported_route.as_deref()),
             validator_change: None,
         })
     }
@@ -198,11 +204,14 @@ impl Chain {
             |validator| has_complaint(schedule, parent_reputation, &metadata.reputation, validator);
         let (parent_version, round_offset) =
             (parent.map_or(RulesVersion::V1, Block::get_rules_version), header.round - first_round.0);
+        let (route, parent_route) = (&metadata.region_route, self.get_region_route(parent));
+        let yields_route = |vote| self.rotation.update_route(&parent_route, header.height, vote) == *route;
         let follows_election = || {
             header.round >= first_round
                 && header.proposer == schedule.get_proposer(round_offset)
                 && certificate.map(get_subject)
                     == self.get_included_certificate(header.height).map(get_subject)
+                && (yields_route(None) || yields_route(Some(&route.candidate)))
                 && metadata.reputation
                     == update_reputation(parent_reputation, schedule, round_offset, certificate, is_accused)
         };
@@ -231,6 +240,11 @@ impl Chain {
 
     pub(crate) fn get_tip_time(&self) -> Timestamp {
         get_block_time(self.get_tip())
+    }
+
+    fn get_region_route(&self, block: Option<&Block>) -> RegionRoute {
+        let block = block.filter(|block| block.get_height() >= self.first_height);
+        block.map(|block| block.get_metadata().region_route.clone()).unwrap_or_default()
     }
 
     fn get_reputation<'a>(&self, block: Option<&'a Block>) -> &'a [ReputationEntry] {

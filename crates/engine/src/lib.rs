@@ -47,4 +47,4 @@ pub use peer_table::{MeshPeer, PeerTable};
 pub use quarantine::Misbehavior;
 pub use sync::MAX_PENDING_SYNC_REQUESTS;
 pub use verifier::*;
-pub use vote_relay::MAX_UNCOMBINED_GROUP_COUNT;
+pub use vote_relay::combines_votes;

@@ -135,6 +135,24 @@ impl LinkDelays {
         (first_hop + last_hop).saturating_sub(direct) / 2
     }
 
+    /// Returns the one-way delay between each two of `regions`, from the median of what the members of both report.
+    pub(crate) fn build_delay_matrix(&self, regions: &[Vec<ValidatorIndex>]) -> Vec<Vec<Duration>> {
+        let find_report = |reporter: &ValidatorIndex, target: ValidatorIndex| {
+            let report = self.reported_round_trips_ms[reporter.to_usize()]
+                .get(self.topology.get_group_index(target))?;
+            // The first reports of an epoch precede the measurements.
+            Some(Duration::from_millis((*report).into())).filter(|it| *it != INITIAL_REMOTE_ROUND_TRIP)
+        };
+        let estimate_delay = |from: &[ValidatorIndex], to: &[ValidatorIndex]| {
+            let reports = from
+                .iter()
+                .map(|it| find_report(it, to[0]))
+                .chain(to.iter().map(|it| find_report(it, from[0])));
+            find_median(reports.flatten()).unwrap_or(INITIAL_REMOTE_ROUND_TRIP).min(MAX_ROUND_TRIP) / 2
+        };
+        regions.iter().map(|from| regions.iter().map(|to| estimate_delay(from, to)).collect()).collect()
+    }
+
     /// Returns `now` with the median of the reachable validators' clocks as its wall time.
     pub(crate) fn read_median_clock(&self, now: Now) -> Now {
         let origin = self.median_clock_origin.unwrap_or(compute_clock_origin(now));

@@ -23,8 +23,9 @@ const MAX_VOTES_PER_STEP: u8 = 3;
 /// third lying, two relays both lie in one of 9 groups, and six in one of 729.
 const EXTRA_RELAY_WINDOWS: u64 = 64;
 const MAX_RELAY_SET_COUNT: usize = 3;
-/// Up to this many groups, the hop that combining adds costs more time than the frames that it saves.
-pub const MAX_UNCOMBINED_GROUP_COUNT: usize = 6;
+/// Up to this many groups and validators, the hop that combining adds costs more time than the frames that it saves.
+const MAX_UNCOMBINED_GROUP_COUNT: usize = 8;
+const MAX_UNCOMBINED_VALIDATOR_COUNT: usize = 150;
 /// Longest wait for the votes of two thirds of the own group.
 const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(25);
 /// The later votes of a group share a message for this long per receiving group, doubling with each message.
@@ -51,6 +52,12 @@ struct Collection {
     sent_message_count: u32,
     queue: Vec<SignedVote>,
     deadline: Option<MonotonicTime>,
+}
+
+/// Whether a validator sends its votes only to the relays of its own group, if that has any.
+pub fn combines_votes(topology: &Topology) -> bool {
+    topology.get_groups().len() > MAX_UNCOMBINED_GROUP_COUNT
+        || topology.get_validator_count() > MAX_UNCOMBINED_VALIDATOR_COUNT
 }
 
 impl StepFilter {
@@ -162,9 +169,8 @@ impl VoteRelay {
         route
     }
 
-    /// Whether a validator sends its votes only to the relays of its own group, if that has any.
     pub(crate) fn combines_votes(&self) -> bool {
-        self.topology.get_groups().len() > MAX_UNCOMBINED_GROUP_COUNT
+        combines_votes(&self.topology)
     }
 
     /// Drops the state of old heights, and returns whether `vote` may be relayed. The limit on the heights bounds

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jonquil_engine::{MAX_UNCOMBINED_GROUP_COUNT, PeerTable, VerificationWork};
+use jonquil_engine::{PeerTable, VerificationWork, combines_votes};
 use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIndex};
 
 /// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
@@ -50,8 +50,8 @@ impl CpuQuota {
         let certificate_cost = NEW_SIGNATURE_COST * count as u32;
         let block_interval = table.get_committee().get_block_interval(genesis_interval);
         let vote_fraction = (certificate_cost * 2).div_duration_f64(block_interval.max(MIN_BLOCK_INTERVAL));
-        let combines_votes = topology.get_groups().len() > MAX_UNCOMBINED_GROUP_COUNT;
-        let combined_fraction = if combines_votes { vote_fraction * COMBINED_SHARE_MULTIPLIER } else { 0.0 };
+        let combined_fraction =
+            if combines_votes(&topology) { vote_fraction * COMBINED_SHARE_MULTIPLIER } else { 0.0 };
         let bucket = Bucket {
             core_fraction: (BASE_CORE_FRACTION + combined_fraction) / count as f64,
             tokens: TokenBucket::new(now),

@@ -13,6 +13,8 @@ use crate::{Certificate, Hash, Height, ParameterChange, SignedChange, ValidatorI
 
 /// The encoding of an earlier version begins with the tag of an `Option`, which is 0 or 1.
 const VERSION_FIELD_TAG: u8 = 2;
+/// Replaces it if a `RegionRoute` other than the default follows the reputation.
+const REGION_ROUTE_TAG: u8 = 3;
 /// The reserved index of the entry that holds a rules version from 2 to 4.
 const RULES_VERSION_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
 
@@ -34,6 +36,18 @@ pub struct ReputationEntry {
     pub complaint_count: u8,
 }
 
+/// The order in which the proposer's turn visits the regions, and the vote on another. Regions are indexes into
+/// `ValidatorSet::group_by_region`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegionRoute {
+    /// Empty for the initial route of an epoch.
+    pub regions: Vec<u16>,
+    /// The proposed replacement. It is empty while `support` is 0.
+    pub candidate: Vec<u16>,
+    /// Rises with each proposer that finds `candidate` faster, and falls with each other one.
+    pub support: u16,
+}
+
 /// Input to execution, to the proposer election and to the next validator set, certified through
 /// `Header::metadata_hash`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,6 +58,8 @@ pub struct BlockMetadata {
     pub certificate: Option<Certificate>,
     /// The entries are in ascending order of validator.
     pub reputation: Vec<ReputationEntry>,
+    /// The default before rules version 5.
+    pub region_route: RegionRoute,
     /// Makes this block the last of its epoch.
     pub validator_change: Option<Arc<SignedChange>>,
 }
@@ -107,7 +123,11 @@ struct LeadingFields<'a>(&'a BlockMetadata);
 
 impl BorshSerialize for LeadingFields<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let BlockMetadata { rules_version, certificate, reputation, .. } = self.0;
+        let BlockMetadata { rules_version, certificate, reputation, region_route, .. } = self.0;
+        if *rules_version >= RulesVersion::V5 && *region_route != RegionRoute::default() {
+            return (REGION_ROUTE_TAG, rules_version.0, certificate, reputation, region_route)
+                .serialize(writer);
+        }
         if *rules_version >= RulesVersion::V5 {
             return (VERSION_FIELD_TAG, rules_version.0, certificate, reputation).serialize(writer);
         }
@@ -125,17 +145,29 @@ impl BorshSerialize for BlockMetadata {
 impl BorshDeserialize for BlockMetadata {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let tag = u8::deserialize_reader(reader)?;
-        if tag != VERSION_FIELD_TAG {
+        if tag != VERSION_FIELD_TAG && tag != REGION_ROUTE_TAG {
             return decode_before_version_5(&mut io::Read::chain(&[tag][..], reader));
         }
-        let (version, certificate, reputation, validator_change) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        let (version, certificate, reputation) = BorshDeserialize::deserialize_reader(reader)?;
+        let region_route =
+            (tag == REGION_ROUTE_TAG).then(|| RegionRoute::deserialize_reader(reader)).transpose()?;
+        if region_route == Some(RegionRoute::default()) {
+            return Err(io::Error::other(format!("metadata with tag {tag} has an empty region route")));
+        }
+        let (region_route, validator_change) =
+            (region_route.unwrap_or_default(), BorshDeserialize::deserialize_reader(reader)?);
         if RulesVersion(version) < RulesVersion::V5 {
             return Err(io::Error::other(format!(
                 "metadata of rules version {version} has no version field"
             )));
         }
-        Ok(Self { rules_version: RulesVersion(version), certificate, reputation, validator_change })
+        Ok(Self {
+            rules_version: RulesVersion(version),
+            certificate,
+            reputation,
+            region_route,
+            validator_change,
+        })
     }
 }
 
@@ -151,5 +183,5 @@ fn decode_before_version_5(reader: &mut impl io::Read) -> io::Result<BlockMetada
     let version_entry =
         reputation.pop_if(|entry| RulesVersion(entry.absence_count).to_entry() == Some(*entry));
     let rules_version = version_entry.map_or(RulesVersion::V1, |entry| RulesVersion(entry.absence_count));
-    Ok(BlockMetadata { rules_version, certificate, reputation, validator_change })
+    Ok(BlockMetadata { rules_version, certificate, reputation, validator_change, ..BlockMetadata::default() })
 }

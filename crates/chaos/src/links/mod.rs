@@ -23,7 +23,7 @@ use jonquil_node::{load_config, write_config};
 use self::conditions::{LinkConditions, LinkRule, parse_rules};
 use self::forwarder::{EmulatedLinks, Forwarder, LATE_DELIVERY_THRESHOLD, NodeLink};
 use self::namespaces::{CLIENT_ADDRESS, NodeNamespace, enter_client_namespace, get_node_address};
-use self::topology::SiteTopology;
+pub use self::topology::SiteTopology;
 
 const RULES_POLL_INTERVAL: Duration = Duration::from_millis(20);
 

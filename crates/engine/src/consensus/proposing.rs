@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_consensus::Step;
+use jonquil_consensus::{MAX_ROUTED_REGION_COUNT, Step};
 use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
@@ -19,6 +19,8 @@ use crate::pipeline::BlockPipeline;
 
 /// A validator verifies gossip eagerly from this many heights before its turn.
 const EAGER_HEIGHT_COUNT: u64 = 3;
+/// An idle chain doubles a shorter block interval up to this, because each height costs six fsyncs.
+const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 /// The longest time for which a due proposal waits for the signature checks of the batches that were in time.
 const MAX_VERIFICATION_WAIT: Duration = Duration::from_millis(20);
 
@@ -40,13 +42,23 @@ impl ProposalSlot {
     }
 }
 
+/// Whether neither the pool nor any block of the last window has a transaction.
+fn is_chain_idle(slot: &ProposalSlot, Parts { pipeline, mempool, .. }: &Parts) -> bool {
+    let mut blocks = pipeline.get_chain().iter_recent_blocks().chain(&slot.branch);
+    mempool.get_selectable_count() == 0 && blocks.all(|block| block.get_transactions().is_empty())
+}
+
 /// Returns the start of the height's slot, but at most one interval after the parent's arrival, from which the propose
-/// timeout counts. If gossip from before that is still unverified, the result is later.
+/// timeout counts. If gossip from before that is still unverified, or the chain is idle, the result is later.
 fn compute_due_time(
     slot: &ProposalSlot,
     unverified_since: Option<MonotonicTime>,
-    context: &Context,
+    parts: &Parts,
 ) -> MonotonicTime {
+    let context = &*parts.context;
+    if context.block_interval < IDLE_BLOCK_INTERVAL && is_chain_idle(slot, parts) {
+        return slot.parent_arrived_at + IDLE_BLOCK_INTERVAL.min(2 * context.block_interval);
+    }
     let latest = slot.parent_arrived_at + context.block_interval;
     let due_at = context.find_slot(slot.height).map_or(latest, |(_, start)| start.min(latest));
     if unverified_since.is_some_and(|time| time + context.config.mempool.min_age <= due_at) {
@@ -71,7 +83,7 @@ impl Consensus {
         let valid_vote = self.find_valid_vote(&slot, parts.pipeline);
         let valid_block =
             valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
-        let mut due_at = compute_due_time(&slot, unverified_since, parts.context);
+        let mut due_at = compute_due_time(&slot, unverified_since, parts);
         if valid_vote.is_some() && valid_block.is_none() {
             // Its prevoters may all have crashed before they stored it, so the fetch may never end.
             let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round_offset);
@@ -228,6 +240,12 @@ impl Consensus {
             slot.round,
             context.peers.get_reachable(),
             |validator| is_accused[validator.to_usize()],
+            |rotation, parent_route| {
+                let regions = context.get_committee().validators.group_by_region();
+                let delays = (regions.len() <= MAX_ROUTED_REGION_COUNT)
+                    .then(|| context.link_delays.build_delay_matrix(&regions))?;
+                rotation.choose_route(parent_route, &delays, context.block_interval)
+            },
         )?;
         metadata.validator_change = self.pending_change.get_due_change(context);
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use jonquil_types::testing::REGION_NAMES;
 use jonquil_workload::LoadOptions;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -12,13 +11,17 @@ use serde::de::DeserializeOwned;
 
 use super::environment::Environment;
 use crate::behavior::Behavior;
+use crate::links::SiteTopology;
 use crate::simulator::LinkConditions;
 
 #[derive(Clone, Debug, Args)]
 pub struct PredictArguments {
-    /// Number of validators, in four regions of equal size
+    /// Number of validators
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=1024))]
     pub validators: u16,
+    /// The sites of the validators and clients
+    #[arg(long, default_value = "reference")]
+    pub topology: SiteTopology,
     /// Cores of each validator's machine
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub cores: u8,
@@ -57,7 +60,7 @@ pub struct PredictArguments {
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,
     /// The frozen or lying validators fill this region first [default: they are random]
-    #[arg(long, value_name = "REGION", value_parser = REGION_NAMES)]
+    #[arg(long, value_name = "REGION")]
     pub faulty_region: Option<String>,
     /// Threads of the simulator, which do not change the result [default: one per core]
     #[arg(long, value_name = "COUNT")]
@@ -108,8 +111,9 @@ impl PredictArguments {
 
     /// Returns the validators in the order in which they become faulty.
     pub(super) fn draw_fault_order(&self, environment: &Environment, rng: &mut ChaCha8Rng) -> Vec<usize> {
-        let is_in_region =
-            |index: usize| self.faulty_region.as_deref() == Some(REGION_NAMES[environment.regions[index]]);
+        let is_in_region = |index: usize| {
+            self.faulty_region.as_deref() == Some(&environment.region_names[environment.regions[index]])
+        };
         self.shuffle_validators(is_in_region, rng)
     }
 

@@ -10,7 +10,6 @@ use jonquil_client::routing::{
 use jonquil_client::{ClientConfig, ClientError};
 use jonquil_mempool::Inserted;
 use jonquil_rpc::{Refusal, RefusalMeaning};
-use jonquil_types::testing::REGION_NAMES;
 use jonquil_types::{BlockId, Height, MonotonicTime, TransactionId};
 use jonquil_workload::report::{OutcomeTallies, RequestKey};
 use jonquil_workload::{Request, RequestContent, build_failover_order};
@@ -47,7 +46,7 @@ struct Read {
 
 #[derive(Default)]
 struct Connection {
-    region_name: &'static str,
+    region_name: String,
     unsent_calls: Option<Calls>,
     next_flush_at: MonotonicTime,
     /// The notifications of one connection are verified serially.
@@ -104,7 +103,10 @@ impl Client {
             connections: environment
                 .regions
                 .iter()
-                .map(|region| Connection { region_name: REGION_NAMES[*region], ..Connection::default() })
+                .map(|region| Connection {
+                    region_name: environment.region_names[*region].clone(),
+                    ..Connection::default()
+                })
                 .collect(),
             calls: BTreeMap::new(),
             next_request_id: 0,
@@ -347,9 +349,10 @@ impl Client {
             Purpose::Send { .. } => unreachable!("a send is answered by Response::Admission"),
             Purpose::Watch => Event::Watched(endpoint),
             Purpose::Probe => Event::Probed { endpoint, result: Ok(height) },
-            Purpose::FetchRegion => {
-                Event::RegionFetched { endpoint, region: Some(self.connections[endpoint].region_name.into()) }
-            }
+            Purpose::FetchRegion => Event::RegionFetched {
+                endpoint,
+                region: Some(self.connections[endpoint].region_name.clone()),
+            },
             Purpose::Read(read) => {
                 tallies.record_read(read.key, to_run_micros(self.now));
                 self.handle_event(Event::Certified { endpoint, height });

@@ -8,7 +8,6 @@ use jonquil_exchange::Exchange;
 use jonquil_node::NodeConfig;
 use jonquil_state::State;
 use jonquil_storage::{SimulatedDisk, VoteLog};
-use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 use jonquil_types::{ChainId, Genesis, MonotonicTime, Now, Transaction, VerifiedTransaction};
 use jonquil_workers::{BootParameters, StorageConfig, Workers, boot_workers};
 use parking_lot::Mutex;
@@ -16,10 +15,13 @@ use parking_lot::Mutex;
 use super::costs::Costs;
 use super::ledger::Ledger;
 use super::packet::TransactionIndex;
+use crate::links::SiteTopology;
 use crate::simulator::simulation::START_TIME;
 
 /// No block is written to a simulated disk, so a segment of the default size would only take memory.
 const SEGMENT_BYTES: u64 = 1 << 16;
+/// The sites of the largest `SiteTopology`.
+pub(super) const MAX_REGION_COUNT: usize = 6;
 
 pub(super) struct Environment {
     pub genesis: Genesis,
@@ -30,10 +32,11 @@ pub(super) struct Environment {
     pub ledger: Mutex<Ledger>,
     /// The load that is signed so far.
     pub transactions: Vec<VerifiedTransaction>,
-    /// The index in `REGION_NAMES` of each validator. Client `i` is in region `i`.
+    pub region_names: Vec<String>,
+    /// The index in `region_names` of each validator. Client `i` is in region `i`.
     pub regions: Vec<usize>,
     /// The one-way delays between regions.
-    pub delays: [[Duration; REGION_NAMES.len()]; REGION_NAMES.len()],
+    pub delays: Vec<Vec<Duration>>,
 }
 
 pub(super) fn boot_empty_node(
@@ -62,18 +65,27 @@ pub(super) fn read_clock(monotonic: MonotonicTime) -> Now {
 }
 
 impl Environment {
-    pub fn new(genesis: Genesis, state: &State, config: NodeConfig, costs: Costs) -> Result<Self> {
+    pub fn new(
+        genesis: Genesis,
+        topology: SiteTopology,
+        state: &State,
+        config: NodeConfig,
+        costs: Costs,
+    ) -> Result<Self> {
+        let region_names = jonquil_workload::list_regions(&genesis);
+        let list_delays =
+            |from: &String| region_names.iter().flat_map(|to| topology.get_delay(from, to)).collect();
         let validators = genesis.validators.as_slice().iter();
         let regions =
-            validators.filter_map(|validator| REGION_NAMES.iter().position(|name| *name == validator.region));
+            validators.filter_map(|validator| region_names.iter().position(|name| *name == validator.region));
         Ok(Self {
             chain_id: genesis.compute_chain_id(),
             verifier: Verifier::new(genesis.to_committee()),
             ledger: Mutex::new(Ledger::new(boot_empty_node(&genesis, state, &config, 0)?.1)),
             transactions: Vec::new(),
             regions: regions.collect(),
-            delays: REGION_NAMES
-                .map(|from| REGION_NAMES.map(|to| get_reference_delay(from, to).unwrap_or_default())),
+            delays: region_names.iter().map(list_delays).collect(),
+            region_names,
             genesis,
             config,
             costs,

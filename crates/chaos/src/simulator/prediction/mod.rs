@@ -18,7 +18,7 @@ mod validator;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_types::testing::{REGION_NAMES, build_genesis};
+use jonquil_types::testing::build_genesis;
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 use jonquil_workload::report::{Measurements, NodeFigures, OutcomeTallies, RunDescription};
 use jonquil_workload::{Report, list_regions};
@@ -61,10 +61,17 @@ impl Cluster {
         let state =
             arguments.load.build_allocations()?.with_fee(arguments.fee).build_genesis_state(network_seed)?;
         let block_interval = arguments.block_interval.unwrap_or(jonquil::DEFAULT_BLOCK_INTERVAL);
-        let genesis =
+        let mut genesis =
             build_genesis(network_seed, arguments.validators.into(), block_interval, state.get_root());
+        let sites = arguments.topology.assign_sites(arguments.validators.into());
+        if let Some(region) = &arguments.faulty_region {
+            ensure!(sites.contains(region), "--faulty-region {region} is the region of no validator");
+        }
+        let mut members = genesis.validators.as_slice().to_vec();
+        members.iter_mut().zip(sites).for_each(|(member, site)| member.region = site);
+        genesis.validators = members.try_into()?;
         let load = Load::new(&arguments.load, &genesis, network_seed)?;
-        let environment = Environment::new(genesis, &state, config, costs)?;
+        let environment = Environment::new(genesis, arguments.topology, &state, config, costs)?;
 
         let mut rng = ChaCha8Rng::seed_from_u64(arguments.load.seed);
         let cost_factors = arguments.draw_cost_factors(&environment, &mut rng);
@@ -85,7 +92,9 @@ impl Cluster {
         };
         let mut cluster = Self {
             validators: cost_factors.into_iter().enumerate().map(build_validator).collect::<Result<_>>()?,
-            clients: (0..REGION_NAMES.len()).map(|region| Client::new(region, &environment)).collect(),
+            clients: (0..environment.region_names.len())
+                .map(|region| Client::new(region, &environment))
+                .collect(),
             tallies: OutcomeTallies::new(list_regions(&environment.genesis)),
             usage_per_second: Vec::new(),
             environment,

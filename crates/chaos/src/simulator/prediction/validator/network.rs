@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use jonquil_engine::{Event, Message};
 use jonquil_node::queues::{Input, Lane};
-use jonquil_types::testing::REGION_NAMES;
 use jonquil_types::{Channel, MonotonicTime, ValidatorIndex};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{Step, Validator};
 use crate::simulator::LinkConditions;
 use crate::simulator::link_model::LinkModel;
-use crate::simulator::prediction::environment::Environment;
+use crate::simulator::prediction::environment::{Environment, MAX_REGION_COUNT};
 use crate::simulator::prediction::packet::{Frame, Outbox, Packet, Payload};
 
 const MAX_JITTER_MICROS: u64 = 1000;
@@ -42,7 +41,7 @@ pub(super) struct Network {
     links: LinkModel,
     /// When the last packet to each peer arrives, by channel. TCP delivers in order.
     last_peer_arrivals: Vec<[MonotonicTime; 2]>,
-    last_client_arrivals: [MonotonicTime; REGION_NAMES.len()],
+    last_client_arrivals: [MonotonicTime; MAX_REGION_COUNT],
     rng: ChaCha8Rng,
     outbox: Outbox,
 }

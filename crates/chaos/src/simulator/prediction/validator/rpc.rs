@@ -7,12 +7,11 @@ use jonquil_api::WATCH_DURATION;
 use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_node::queues::{Input, Lane};
 use jonquil_rpc::{Admission, CallArrival, Refusal};
-use jonquil_types::testing::REGION_NAMES;
 use jonquil_types::{BlockId, Height, MonotonicTime, PredecessorId};
 use tokio::sync::oneshot;
 
 use super::{Step, Validator};
-use crate::simulator::prediction::environment::Environment;
+use crate::simulator::prediction::environment::{Environment, MAX_REGION_COUNT};
 use crate::simulator::prediction::ledger::ExecutedBlock;
 use crate::simulator::prediction::packet::{Calls, Packet, Payload, RequestId, Response, TransactionIndex};
 
@@ -22,7 +21,7 @@ const CONFIRMATION_BYTES: usize = 300;
 const CERTIFICATE_BYTES: usize = 9000;
 const READ_BYTES: usize = 2500;
 /// In `RpcServer::subscriptions`, marks a transaction that this validator has committed.
-const COMMITTED_FLAG: u8 = 1 << REGION_NAMES.len();
+const COMMITTED_FLAG: u8 = 1 << MAX_REGION_COUNT;
 
 /// The admitted transactions of a call, which wait for the engine's verdicts.
 struct PendingCall {
@@ -34,7 +33,7 @@ struct PendingCall {
 }
 
 /// The transactions of one block that each client has sent to this validator.
-type ClientTransactions = [Vec<TransactionIndex>; REGION_NAMES.len()];
+type ClientTransactions = [Vec<TransactionIndex>; MAX_REGION_COUNT];
 
 /// An executed block whose unproven receipts are sent.
 struct Execution {
@@ -51,7 +50,7 @@ pub(super) struct RpcServer {
     pub decided_ids: VecDeque<BlockId>,
     executions: BTreeMap<BlockId, Execution>,
     /// The end of each client's `watchCertificates`.
-    watch_ends: [MonotonicTime; REGION_NAMES.len()],
+    watch_ends: [MonotonicTime; MAX_REGION_COUNT],
     pending_calls: VecDeque<PendingCall>,
     /// For each transaction of the load, one bit per client that has sent it here.
     subscriptions: Vec<u8>,
