@@ -26,7 +26,7 @@ use tempfile::TempDir;
 use crate::files::STATE_FILE_NAME;
 use crate::layout::NetworkLayout;
 use crate::process::{NodeCommand, format_log_tail};
-use crate::testnet::{DEFAULT_BLOCK_INTERVAL, assign_regions, write_network, write_node_home};
+use crate::testnet::{assign_regions, compute_default_block_interval, write_network, write_node_home};
 
 /// Below the ephemeral port ranges, also with 1,024 validators.
 const DEFAULT_BASE_PORT: u16 = 14000;
@@ -47,7 +47,7 @@ pub struct LocalnetOptions {
     /// Number of followers. With any, the load goes through them
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub followers: u16,
-    /// Target time between blocks [default: 80ms]
+    /// Target time between blocks [default: 40ms up to 100 validators, 80ms with 400]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
     /// Fee of each transaction, in asset 0. The accounts are funded for it [default: 0]
@@ -146,7 +146,7 @@ fn create_chain(
     count: usize,
 ) -> Result<(Genesis, u32)> {
     let seed = options.load.network_seed.unwrap_or(0);
-    let block_interval = options.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+    let block_interval = options.block_interval.unwrap_or(compute_default_block_interval(count));
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
     if let Some(locations) = &options.locations {
         assign_regions(&mut genesis, &locations.regions)?;

@@ -21,7 +21,13 @@ use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::layout::NetworkLayout;
 use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
-pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
+pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+
+/// Each validator verifies every vote, so a set of more than 100 gets fewer blocks.
+pub fn compute_default_block_interval(validator_count: usize) -> Duration {
+    let scale = (validator_count as f64 / 100.0).max(1.0).sqrt();
+    Duration::from_millis(DEFAULT_BLOCK_INTERVAL.mul_f64(scale).as_millis() as u64)
+}
 
 #[derive(Debug, Args)]
 pub struct TestnetArguments {
@@ -61,7 +67,7 @@ pub struct TestnetArguments {
     /// Deposit for each new state entry, in asset 0. The accounts are funded for it
     #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
     deposit: u64,
-    /// Target time between blocks [default: 80ms]
+    /// Target time between blocks [default: 40ms up to 100 validators, 80ms with 400]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_interval: Option<Duration>,
     /// Peer port of the first validator on each host. RPC uses the next port, and so on in pairs
@@ -154,7 +160,7 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
         indexes.iter().all(|&index| index < node_count),
         "--only must be below the number of hosts, {node_count}"
     );
-    let block_interval = arguments.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+    let block_interval = arguments.block_interval.unwrap_or(compute_default_block_interval(count));
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
     assign_regions(&mut genesis, &regions)?;
     let allocations = match &arguments.trace {
