@@ -42,12 +42,18 @@ fn clients_fail_over_from_frozen_and_lying_validators() {
 
 #[test]
 fn proposer_that_freezes_during_its_announcement_fails_no_round() {
-    let prediction = run_prediction(
-        "--threads 1 --validators 32 --rate 100 --frozen 2 --freeze-at 1s --freeze-in-proposal",
-    )
-    .unwrap();
-    assert_eq!(prediction.usage_per_second.last().unwrap().validator_seconds, 30.0);
-    assert!(prediction.to_string().contains("; 0 failed rounds"), "{prediction}");
+    // A shorter rotation can give a frozen validator its next turn before the election skips it.
+    for (validator_count, interval) in [(32, "80ms"), (80, "40ms")] {
+        let condition = "--rate 100 --frozen 2 --freeze-at 1s --freeze-in-proposal";
+        let options =
+            format!("--threads 1 --validators {validator_count} --block-interval {interval} {condition}");
+        let prediction = run_prediction(&options).unwrap();
+        assert_eq!(
+            prediction.usage_per_second.last().unwrap().validator_seconds,
+            f64::from(validator_count - 2)
+        );
+        assert!(prediction.to_string().contains("; 0 failed rounds"), "{prediction}");
+    }
 }
 
 #[test]

@@ -17,9 +17,9 @@ use jonquil_types::{
 use crate::FIRST_PLAIN_ROUND;
 use crate::region_route::{RouteSearch, arrange_turns, update_region_route};
 
-/// A run lasts the window divided by this, about 160 ms, in which the chain regains the time that the change of region
+/// A run lasts this percentage of the window, about 200 ms, in which the chain regains the time that the change of region
 /// has cost. Each block of a Byzantine region's run can be empty and almost a propose timeout late.
-const RUNS_PER_WINDOW: usize = 3;
+const RUN_WINDOW_PERCENT: usize = 42;
 /// Before rules version 5, every run has this length.
 const MIN_RUN_LENGTH: usize = 2;
 /// Substitutes come from a pool only while each of them gets at most this many turns per rotation on average.
@@ -115,7 +115,7 @@ impl Rotation {
     ) -> Self {
         let (regions, fault_tolerance) = (validators.group_by_region(), validators.get_fault_tolerance());
         let max_run_length = match rules_version >= RulesVersion::V5 {
-            true => MIN_RUN_LENGTH.max(height_window as usize / RUNS_PER_WINDOW),
+            true => MIN_RUN_LENGTH.max(height_window as usize * RUN_WINDOW_PERCENT / 100),
             false => MIN_RUN_LENGTH,
         };
         let run_length = fault_tolerance.clamp(1, max_run_length);

@@ -48,7 +48,7 @@ fn proposers_adopt_a_short_route_despite_a_byzantine_third() {
     let get_position =
         |offset| validators.as_slice()[get_proposer(offset).to_usize()].region.parse().unwrap();
     let delays = (0..100).map(|offset| compute_delay(get_position(offset), get_position(offset + 1)));
-    assert_eq!(delays.sum::<Duration>(), Duration::from_millis(8 * 240));
+    assert_eq!(delays.sum::<Duration>(), Duration::from_millis(6 * 240));
     let mut proposers = Vec::from_iter((0..100).map(get_proposer));
     proposers.sort();
     assert_eq!(proposers, Vec::from_iter(validators.iter_indexes()));
@@ -86,5 +86,5 @@ fn runs_follow_the_window_from_rules_version_5() {
         let get_region = |height| rotation.build_schedule(Height(height), &[]).get_proposer(Round(0)).0 / 24;
         Vec::from_iter((0..96).map(get_region)).chunk_by(u16::eq).map(<[_]>::len).max().unwrap()
     };
-    assert_eq!([(12, 4), (2, 5), (7, 5), (10, 5), (12, 5)].map(find_longest_run), [2, 2, 2, 3, 4]);
+    assert_eq!([(12, 4), (2, 5), (7, 5), (10, 5), (12, 5)].map(find_longest_run), [2, 2, 2, 4, 5]);
 }

@@ -118,6 +118,12 @@ impl Chain {
             .filter(|schedule| schedule.get_height() == height)
     }
 
+    /// Yields each height of the next window with the proposer of its first round.
+    pub(crate) fn iter_first_proposers(&self) -> impl Iterator<Item = (Height, ValidatorIndex)> {
+        let schedules = (0..).map_while(|offset| self.get_schedule(self.get_next_height() + offset));
+        schedules.map(|schedule| (schedule.get_height(), schedule.get_proposer(Round(0))))
+    }
+
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
         &self.schedules[0]
     }

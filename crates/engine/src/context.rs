@@ -46,6 +46,7 @@ pub(crate) struct Context {
     /// Until then the node lacks the gossip of the new blocks, which it missed while it was shedding.
     pub(crate) gossip_gap_ends_at: MonotonicTime,
     slot_grid: SlotGrid,
+    newest_proposal: Option<(Height, ValidatorIndex, MonotonicTime)>,
     retired_height: Height,
     seed: u64,
     genesis_interval: Duration,
@@ -90,6 +91,7 @@ impl Context {
             checkpoint_height: Height(0),
             is_shedding: false,
             gossip_gap_ends_at: MonotonicTime(0),
+            newest_proposal: None,
             slot_grid: SlotGrid::new(block_interval),
             retired_height: peer_table.get_history().find_retired_height(),
             seed,
@@ -242,7 +244,14 @@ impl Context {
         let latest_time =
             now.wall - (now.monotonic - arrived_at) - delays.get_round_trip(header.proposer) / 2;
         let stated_time = delays.convert_time(header.proposer, header.time, self.now);
-        self.slot_grid.record_block(header.height, stated_time.min(latest_time));
+        let time = stated_time.min(latest_time);
+        self.slot_grid.record_block(header.height, time);
+        self.newest_proposal = Some((header.height, header.proposer, now.monotonic - (now.wall - time)));
+    }
+
+    /// Returns the height, the proposer and the time of the last `record_proposal_time`.
+    pub(crate) fn get_newest_proposal(&self) -> Option<(Height, ValidatorIndex, MonotonicTime)> {
+        self.newest_proposal
     }
 
     /// Returns the index and the start of the slot in which the proposal of `height` is due.
@@ -279,6 +288,7 @@ impl Context {
         }
         self.topology = Arc::new(Topology::new(&table.get_committee().validators));
         self.link_delays = LinkDelays::new(self.topology.clone(), table.get_own_index());
+        self.newest_proposal = None;
         self.slot_grid = SlotGrid::new(self.block_interval);
         let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));
         self.actions.push(Action::SetPeers(self.peer_table.clone()));

@@ -135,22 +135,30 @@ impl LinkDelays {
         (first_hop + last_hop).saturating_sub(direct) / 2
     }
 
-    /// Returns the one-way delay between each two of `regions`, from the median of what the members of both report.
+    /// Returns the one-way delay between the groups of `first` and `second`, from the median of what the members of both report.
+    pub(crate) fn estimate_delay(&self, first: ValidatorIndex, second: ValidatorIndex) -> Duration {
+        let iter_reports = |from, to| {
+            let (members, index) = (self.topology.get_group(from).iter(), self.topology.get_group_index(to));
+            members.filter_map(move |member| self.reported_round_trips_ms[member.to_usize()].get(index))
+        };
+        let reports = iter_reports(first, second).chain(iter_reports(second, first));
+        // The first reports of an epoch precede the measurements.
+        let round_trips = reports
+            .map(|ms| Duration::from_millis((*ms).into()))
+            .filter(|it| *it != INITIAL_REMOTE_ROUND_TRIP);
+        let default = INITIAL_REMOTE_ROUND_TRIP * u32::from(!self.topology.is_same_group(first, second));
+        find_median(round_trips)
+            .unwrap_or(default)
+            .min(self.get_round_trip(first) + self.get_round_trip(second))
+            / 2
+    }
+
+    /// Returns `estimate_delay` for each two of `regions`.
     pub(crate) fn build_delay_matrix(&self, regions: &[Vec<ValidatorIndex>]) -> Vec<Vec<Duration>> {
-        let find_report = |reporter: &ValidatorIndex, target: ValidatorIndex| {
-            let report = self.reported_round_trips_ms[reporter.to_usize()]
-                .get(self.topology.get_group_index(target))?;
-            // The first reports of an epoch precede the measurements.
-            Some(Duration::from_millis((*report).into())).filter(|it| *it != INITIAL_REMOTE_ROUND_TRIP)
-        };
-        let estimate_delay = |from: &[ValidatorIndex], to: &[ValidatorIndex]| {
-            let reports = from
-                .iter()
-                .map(|it| find_report(it, to[0]))
-                .chain(to.iter().map(|it| find_report(it, from[0])));
-            find_median(reports.flatten()).unwrap_or(INITIAL_REMOTE_ROUND_TRIP).min(MAX_ROUND_TRIP) / 2
-        };
-        regions.iter().map(|from| regions.iter().map(|to| estimate_delay(from, to)).collect()).collect()
+        regions
+            .iter()
+            .map(|from| regions.iter().map(|to| self.estimate_delay(from[0], to[0])).collect())
+            .collect()
     }
 
     /// Returns `now` with the median of the reachable validators' clocks as its wall time.

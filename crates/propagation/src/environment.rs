@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
-use jonquil_types::{BlockId, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
+use jonquil_types::{BlockId, Height, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
 
 use crate::serving::SERVING_LIMIT;
 use crate::{BlockKey, Context, PropagationConfig};
@@ -28,6 +28,8 @@ pub(crate) struct Environment {
     pub statistics: Statistics,
     /// The flags are indexed by validator.
     pub is_avoided: Vec<bool>,
+    /// The first proposer of each height in flight.
+    pub proposers: BTreeMap<Height, ValidatorIndex>,
     seed: u64,
     /// Smoothed round trip to each group.
     round_trips: Vec<Duration>,
@@ -62,6 +64,7 @@ impl Environment {
         let (limiter, statistics) = (PeerRateLimiter::new(SERVING_LIMIT), Statistics::default());
         Self {
             is_avoided: vec![false; topology.get_validator_count()],
+            proposers: BTreeMap::new(),
             config,
             topology,
             own_index,

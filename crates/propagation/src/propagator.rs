@@ -57,6 +57,11 @@ impl Propagator {
         is_avoided.clone_into(&mut self.environment.is_avoided);
     }
 
+    /// Takes the first proposer of each height in flight, who gets the announcement of its parent without a relay.
+    pub fn set_proposers(&mut self, proposers: impl IntoIterator<Item = (Height, ValidatorIndex)>) {
+        self.environment.proposers = proposers.into_iter().collect();
+    }
+
     /// Prepares a proposal of `block`. The caller signs the commitment, and makes that durable,
     /// before it calls [`Self::send_proposal`].
     pub fn encode_announcement(&mut self, block: Arc<Block>, mempool: &Mempool) -> EncodedAnnouncement {

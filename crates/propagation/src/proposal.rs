@@ -43,7 +43,7 @@ impl EncodedAnnouncement {
         self.commitment
     }
 
-    /// Distant groups go first, since they finish last.
+    /// Distant groups go first, since they finish last. The next proposer gets a small announcement like a relay, but does not forward it.
     pub(crate) fn send_shards(
         &self,
         proposal: SignedProposal,
@@ -52,13 +52,21 @@ impl EncodedAnnouncement {
         context: &mut Context,
     ) {
         let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
+        let next_proposer = environment.proposers.get(&(proposal.proposal.height + 1)).copied();
+        let next_proposer = next_proposer.filter(|it| *it != proposal.signer && context.is_reachable(*it));
         groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
         for group in groups {
-            let recipients = select_relays(group, &proposal, environment, context).map_or_else(
-                || list_recipients(group, proposal.signer, environment, context),
-                |it| it.primary.into(),
-            );
-            for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
+            let relays = select_relays(group, &proposal, environment, context).map(|it| it.primary);
+            let recipients = relays
+                .map_or_else(|| list_recipients(group, proposal.signer, environment, context), Vec::from);
+            let mut bundles: Vec<_> = recipients.iter().zip(code.assign_shards(recipients.len())).collect();
+            if let Some(proposer) = &next_proposer
+                && group.contains(proposer)
+                && relays.is_some_and(|relays| !relays.contains(proposer))
+            {
+                bundles.insert(0, (proposer, bundles[0].1.clone()));
+            }
+            for (recipient, indexes) in bundles {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
                 let message = PropagationMessage::Shards { proposal, bundle };
                 environment.statistics.proposer_bytes += context.send_message(*recipient, message) as u64;
@@ -154,9 +162,19 @@ impl ProposalState {
                 && code.can_decode(bundle.shards.len())
                 && select_relays(own_group, &self.signed, environment, context).is_some_and(has_own_index)
         };
-        let should_forward = !self.is_forwarded && (from == self.signed.signer || is_backup_copy());
-        let is_useful =
-            should_forward || (needs_payload && self.shards.is_some() && environment.is_group_member(from));
+        let is_only_next_proposer = || {
+            let own_group = environment.topology.get_group(environment.own_index);
+            environment.proposers.get(&(self.signed.proposal.height + 1)) == Some(&environment.own_index)
+                && select_relays(own_group, &self.signed, environment, context)
+                    .is_some_and(|it| !it.primary.contains(&environment.own_index))
+        };
+        let is_from_proposer = from == self.signed.signer;
+        let should_forward =
+            !self.is_forwarded && if is_from_proposer { !is_only_next_proposer() } else { is_backup_copy() };
+        let is_useful = should_forward
+            || (needs_payload
+                && self.shards.is_some()
+                && (is_from_proposer || environment.is_group_member(from)));
         if !is_useful || !self.senders.insert(from) {
             return ShardProgress::Unchanged;
         }

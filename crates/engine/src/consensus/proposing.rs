@@ -15,10 +15,15 @@ use super::{Consensus, HeightState, Parts};
 use crate::Action;
 use crate::chain::MIN_BLOCK_TIME_STEP;
 use crate::context::Context;
+use crate::ingress::GossipProgress;
 use crate::pipeline::BlockPipeline;
 
 /// A validator verifies gossip eagerly from this many heights before its turn.
 const EAGER_HEIGHT_COUNT: u64 = 3;
+/// The batches for a proposal are still arriving until none has for this long.
+const MAX_BATCH_GAP: Duration = Duration::from_millis(2);
+/// The longest time for which a due proposal waits for that.
+const MAX_BATCH_WAIT: Duration = Duration::from_millis(12);
 /// An idle chain doubles a shorter block interval up to this, because each height costs six fsyncs.
 const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 /// The longest time for which a due proposal waits for the signature checks of the batches that were in time.
@@ -50,21 +55,19 @@ fn is_chain_idle(slot: &ProposalSlot, Parts { pipeline, mempool, .. }: &Parts) -
 
 /// Returns the start of the height's slot, but at most one interval after the parent's arrival, from which the propose
 /// timeout counts. If gossip from before that is still unverified, or the chain is idle, the result is later.
-fn compute_due_time(
-    slot: &ProposalSlot,
-    unverified_since: Option<MonotonicTime>,
-    parts: &Parts,
-) -> MonotonicTime {
+fn compute_due_time(slot: &ProposalSlot, gossip: GossipProgress, parts: &Parts) -> MonotonicTime {
     let context = &*parts.context;
     if context.block_interval < IDLE_BLOCK_INTERVAL && is_chain_idle(slot, parts) {
         return slot.parent_arrived_at + IDLE_BLOCK_INTERVAL.min(2 * context.block_interval);
     }
     let latest = slot.parent_arrived_at + context.block_interval;
     let due_at = context.find_slot(slot.height).map_or(latest, |(_, start)| start.min(latest));
-    if unverified_since.is_some_and(|time| time + context.config.mempool.min_age <= due_at) {
+    let min_age = context.config.mempool.min_age;
+    let cutoff = (gossip.direct_batch_at + MAX_BATCH_GAP.max(min_age)).clamp(due_at, due_at + MAX_BATCH_WAIT);
+    if gossip.unverified_since.is_some_and(|time| time + min_age <= cutoff) {
         return due_at + MAX_VERIFICATION_WAIT;
     }
-    due_at
+    cutoff
 }
 
 /// Includes the last window of committed blocks, which the execution worker may have executed but not yet applied.
@@ -73,9 +76,8 @@ fn list_fee_ancestors(branch: &[Arc<Block>], pipeline: &BlockPipeline) -> Vec<Ar
 }
 
 impl Consensus {
-    /// Signs the proposal that is due, if any, and returns whether it did. `unverified_since` is the arrival of the oldest
-    /// gossip that awaits its signature check.
-    pub(crate) fn try_propose(&mut self, unverified_since: Option<MonotonicTime>, parts: &mut Parts) -> bool {
+    /// Signs the proposal that is due, if any, and returns whether it did.
+    pub(crate) fn try_propose(&mut self, gossip: GossipProgress, parts: &mut Parts) -> bool {
         self.current.proposal_due_at = None;
         let Some(slot) = self.find_current_slot(parts).or_else(|| self.find_early_slot(parts)) else {
             return false;
@@ -83,7 +85,7 @@ impl Consensus {
         let valid_vote = self.find_valid_vote(&slot, parts.pipeline);
         let valid_block =
             valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
-        let mut due_at = compute_due_time(&slot, unverified_since, parts);
+        let mut due_at = compute_due_time(&slot, gossip, parts);
         if valid_vote.is_some() && valid_block.is_none() {
             // Its prevoters may all have crashed before they stored it, so the fetch may never end.
             let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round_offset);

@@ -18,7 +18,7 @@ use std::time::Duration;
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership, ProposalSlot};
 use jonquil_mempool::{FairQueue, Mempool, PostDatedShares};
 use jonquil_types::{
-    Address, Counters, Height, MonotonicTime, Round, SigningKey, Transaction, TransactionId, ValidatorIndex,
+    Address, Counters, Height, MonotonicTime, SigningKey, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 
@@ -45,8 +45,10 @@ const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
 const ORIGIN_RATE_SLACK: f64 = 4.0;
 /// A transaction that becomes valid later than this holds back no gossip, because it could do so for minutes.
 const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
+/// The least time from a proposal to its child, besides the delay between their proposers: a fee check and an fsync.
+const MIN_HANDOVER_TIME: Duration = Duration::from_millis(8);
 /// A batch leaves this much earlier than the median delay requires, for jitter and for its encoding and decoding.
-const BATCH_MARGIN: Duration = Duration::from_millis(7);
+const BATCH_MARGIN: Duration = Duration::from_millis(5);
 
 /// Returns whether a gossiped transaction is received. Fault tests use it to lose some.
 pub type GossipFilter = Box<dyn FnMut(&Transaction) -> bool + Send>;
@@ -68,12 +70,22 @@ pub(crate) struct Conditions {
     pub(crate) is_far_behind: bool,
 }
 
+/// What a due proposal may wait for.
+#[derive(Clone, Copy)]
+pub(crate) struct GossipProgress {
+    /// The arrival of the newest batch that was cut for a proposal of this validator.
+    pub(crate) direct_batch_at: MonotonicTime,
+    /// The arrival of the oldest gossip that is in a signature job or due for one.
+    pub(crate) unverified_since: Option<MonotonicTime>,
+}
+
 pub(crate) struct Ingress {
     mempool: Mempool,
     /// Signs only gossip batches, which have their own signature domain.
     key: SigningKey,
     gossip: Gossip,
     gossip_filter: Option<GossipFilter>,
+    direct_batch_at: MonotonicTime,
     unverified: UnverifiedGossip,
     credit: Credit,
     calls: OpenCalls,
@@ -129,6 +141,7 @@ impl Ingress {
         Self {
             gossip: start_gossip(&mut mempool, &key, context),
             gossip_filter: None,
+            direct_batch_at: MonotonicTime(0),
             refunded_height: mempool.get_committed_height(),
             mempool,
             key,
@@ -167,24 +180,28 @@ impl Ingress {
         self.gossip.avoid_relays(&Vec::from_iter(pairs.map(|(is_skipped, is_slow)| is_skipped | is_slow)));
     }
 
-    /// Tells gossip when a batch must leave for each of the next proposals.
+    /// Tells gossip when a batch must leave for each of the next proposals. A proposer that cannot have its parent
+    /// by its slot gets a later batch.
     pub(crate) fn align_batches(&mut self, chain: &Chain, context: &Context) {
-        let schedules = (0..).map_while(|offset| chain.get_schedule(chain.get_next_height() + offset));
-        let slots = schedules.filter_map(|schedule| {
-            let (index, start) = context.find_slot(schedule.get_height())?;
-            let proposer = schedule.get_proposer(Round(0));
-            let lead_time = context.link_delays.get_round_trip(proposer) / 2
-                + context.config.mempool.min_age
-                + BATCH_MARGIN;
-            let is_upcoming = context.now.monotonic < start + context.block_interval;
-            is_upcoming.then_some(ProposalSlot { index, proposer, send_deadline: start - lead_time })
+        let (delays, mut parent) = (&context.link_delays, context.get_newest_proposal());
+        let slots = chain.iter_first_proposers().filter_map(|(height, proposer)| {
+            let (index, mut time) = context.find_slot(height)?;
+            let (_, parent_proposer, parent_time) = parent.filter(|it| it.0 < height)?;
+            time =
+                time.max(parent_time + delays.estimate_delay(parent_proposer, proposer) + MIN_HANDOVER_TIME);
+            parent = Some((height, proposer, time));
+            let lead_time =
+                delays.get_round_trip(proposer) / 2 + context.config.mempool.min_age + BATCH_MARGIN;
+            Some(ProposalSlot { index, proposer, send_deadline: time - lead_time })
         });
         self.gossip.set_proposal_slots(slots.collect(), context.block_interval, context.now);
     }
 
-    /// Returns the arrival of the oldest gossip that is in a signature job or due for one.
-    pub(crate) fn get_oldest_unverified_time(&self) -> Option<MonotonicTime> {
-        self.unverified.get_oldest_arrival_time()
+    pub(crate) fn get_oldest_unverified_time(&self) -> GossipProgress {
+        GossipProgress {
+            direct_batch_at: self.direct_batch_at,
+            unverified_since: self.unverified.get_oldest_arrival_time(),
+        }
     }
 
     /// The receivers drop the gossip of the old epoch, so the new one starts with the own pending transactions.
@@ -208,6 +225,9 @@ impl Ingress {
         context: &mut Context,
     ) {
         let mut actions = Vec::new();
+        if matches!(message, GossipMessage::Direct(_)) {
+            self.direct_batch_at = context.now.monotonic;
+        }
         self.gossip.handle_message(from, message, context.now, context.peers.get_reachable(), &mut actions);
         self.perform_gossip_actions(actions, conditions, context);
     }

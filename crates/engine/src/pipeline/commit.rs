@@ -114,6 +114,7 @@ impl BlockPipeline {
         self.decisions.retain(|height, _| *height > certified.block.get_height());
         self.chain.append_block(certified);
         self.propagator.avoid_relays(self.chain.get_next_schedule().get_skipped());
+        self.propagator.set_proposers(self.chain.iter_first_proposers());
     }
 
     /// Stops the chain at its tip until `finish_restore` or `abort_restore`.

@@ -98,7 +98,7 @@ impl Default for MempoolConfig {
             max_bytes: 384 << 20,
             max_post_dated_count: 1_300_000,
             max_post_dated_bytes: 320 << 20,
-            min_age: Duration::from_millis(5),
+            min_age: Duration::from_millis(2),
             max_valid_from_lead: Duration::from_secs(120),
             prefix_bits: 32,
         }

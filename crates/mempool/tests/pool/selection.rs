@@ -17,7 +17,7 @@ fn local_transaction_waits_for_its_batch_besides_min_age() {
     fixture.insert_new(&sign_payload(1, 1, NORMAL));
     fixture.try_insert(&sign_payload(2, 2, NORMAL), OWN_INDEX).unwrap();
     fixture.mempool.set_unpublished_since(Some(Default::default()));
-    assert_eq!([4, 5, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1]);
+    assert_eq!([1, 2, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1]);
     fixture.mempool.set_unpublished_since(None);
     assert_eq!(fixture.select_at(25, 9).len(), 2);
 }
