@@ -81,7 +81,7 @@ impl Relay {
             return false;
         }
         if limiter.get_debt(now) > ORIGIN_BURST_DURATION
-            || !self.quota.try_charge(batch.origin, (size * peer_count) as u64)
+            || !self.quota.try_charge(batch.origin, (size * peer_count) as u64, now)
         {
             context.statistics.gossip_unrelayed_batches += 1;
             return false;

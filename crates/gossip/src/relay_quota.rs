@@ -3,6 +3,8 @@
 //! Each upload is a debt of its origin. Commits repay the debts in equal shares, so origins that publish useless
 //! batches, or each batch to every relay, use up only their own shares.
 
+use std::time::Duration;
+
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
 /// A relay uploads each accepted byte about once, and more often while other members are avoided.
@@ -12,15 +14,23 @@ const BASE_BYTES_PER_SECOND: u64 = 128 << 10;
 const BASE_BYTES_PER_SECOND_AND_ORIGIN: u64 = 8 << 10;
 /// An origin may owe what all origins have left of this and of the surplus. It covers a burst before its first commit.
 const SHARED_DEBT_BYTES: u64 = 32 << 20;
+/// Commits repay an honest debt within this time. For an older one that has outlasted a commit, the recent refunds
+/// must justify the shared limit.
+const REPAYMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The shared limit for an older debt, as a multiple of the recent refunds.
+const OVERDUE_LIMIT_FACTOR: u64 = 4;
 /// An origin may always owe this much.
 const RESERVED_DEBT_BYTES: u64 = 256 << 10;
-/// Each commit removes the surplus divided by this.
+/// Each commit removes the surplus and the recent refunds divided by this.
 const SURPLUS_DECAY_DIVISOR: u64 = 16;
 
 pub(crate) struct RelayQuota {
     /// The debts are in bytes, and indexed by origin.
     debts: Vec<u64>,
+    /// When each origin last owed nothing.
+    indebted_since: Vec<MonotonicTime>,
     total_debt: u64,
+    recent_refunds: u64,
     /// The part of the recent refunds for accepted bytes that no debt needed. With it, the limit follows a large load.
     surplus: u64,
     refunded_at: Option<MonotonicTime>,
@@ -28,14 +38,27 @@ pub(crate) struct RelayQuota {
 
 impl RelayQuota {
     pub(crate) fn new(validator_count: usize) -> Self {
-        Self { debts: vec![0; validator_count], total_debt: 0, surplus: 0, refunded_at: None }
+        Self {
+            debts: vec![0; validator_count],
+            indebted_since: vec![MonotonicTime(0); validator_count],
+            total_debt: 0,
+            recent_refunds: 0,
+            surplus: 0,
+            refunded_at: None,
+        }
     }
 
     /// Returns whether the relay may upload `byte_count` for `origin`.
-    pub(crate) fn try_charge(&mut self, origin: ValidatorIndex, byte_count: u64) -> bool {
-        let limit =
-            (SHARED_DEBT_BYTES + self.surplus).saturating_sub(self.total_debt).max(RESERVED_DEBT_BYTES);
-        let debt = &mut self.debts[origin.to_usize()];
+    pub(crate) fn try_charge(&mut self, origin: ValidatorIndex, byte_count: u64, now: MonotonicTime) -> bool {
+        let (debt, since) = (&mut self.debts[origin.to_usize()], &mut self.indebted_since[origin.to_usize()]);
+        if *debt == 0 {
+            *since = now;
+        }
+        let shared_bytes = match self.refunded_at > Some(*since) && now - *since > REPAYMENT_TIMEOUT {
+            true => SHARED_DEBT_BYTES.min(OVERDUE_LIMIT_FACTOR * self.recent_refunds),
+            false => SHARED_DEBT_BYTES,
+        };
+        let limit = (shared_bytes + self.surplus).saturating_sub(self.total_debt).max(RESERVED_DEBT_BYTES);
         let is_allowed = *debt < limit;
         if is_allowed {
             *debt += byte_count;
@@ -57,6 +80,8 @@ impl RelayQuota {
             self.total_debt -= share;
             remaining_bytes -= share;
         }
+        self.recent_refunds =
+            self.recent_refunds - self.recent_refunds / SURPLUS_DECAY_DIVISOR + earned_bytes;
         self.surplus =
             self.surplus - self.surplus / SURPLUS_DECAY_DIVISOR + remaining_bytes.min(earned_bytes);
     }

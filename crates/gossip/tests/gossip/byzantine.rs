@@ -163,6 +163,20 @@ fn relay_uploads_a_bounded_multiple_of_the_committed_bytes_and_keeps_serving_oth
 }
 
 #[test]
+fn relay_ends_a_burst_that_no_commit_repays_after_one_second() {
+    let mut network = Network::new(16, 40);
+    for digest in 0..80 {
+        let batch = sign_batch(&network, BYZANTINE_INDEX, Some(digest), &[u64::MAX; 320]);
+        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Publish(Arc::new(batch)));
+        network.run_for(Duration::from_millis(50));
+        network.nodes[0].refund_relay_bytes(8 * 250, network.time);
+    }
+    // The flood asks for 4.8 MB/s during 4 s, and the refunds allow 0.4 MB/s.
+    let upload_bytes: usize = network.link_bytes[0].iter().sum();
+    assert!(upload_bytes < 6_500_000, "{upload_bytes}");
+}
+
+#[test]
 fn relay_serves_one_origin_whose_large_load_commits() {
     let mut network = Network::new(16, 40);
     for _ in 0..50 {
