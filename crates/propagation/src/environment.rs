@@ -47,6 +47,7 @@ jonquil_types::define_counters! {
         short_id_collisions,
         announcement_pulls,
         repair_timeouts,
+        repair_escalations,
         rejected_copies,
         rate_limited_requests,
     }

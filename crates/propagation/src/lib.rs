@@ -29,3 +29,4 @@ pub use message::{
 };
 pub use propagator::Propagator;
 pub use proposal::EncodedAnnouncement;
+pub use schedule::ESCALATION_DELAY;

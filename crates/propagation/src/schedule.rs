@@ -7,6 +7,9 @@
 //! For each fragment the members of a group share one ranking. A member waits for a fetching member of
 //! a better rank and never for one of a worse rank. So waits form no cycle, and only the best-ranked
 //! member that responds asks another region.
+//!
+//! Each of those peers may be Byzantine, and promise what it never sends. A small deficit that the group shares is
+//! therefore also *escalated*: requested from the proposer and from other groups at once, whatever is outstanding.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +24,13 @@ use crate::{Context, FragmentRequest};
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// Lets the fragment broadcast and the first votes arrive before the proposer is asked.
 const PROPOSER_DELAY: Duration = Duration::from_millis(100);
+/// The time from the first request to the first escalation, in which late gossip usually arrives. Each further
+/// escalation doubles the age of the repair.
+pub const ESCALATION_DELAY: Duration = Duration::from_millis(30);
+/// This many typical transactions fit the proposer's budget for one requester.
+const MAX_ESCALATED_SLOTS: u32 = 64;
+/// The nearest other groups of which each escalation asks one member.
+const ESCALATION_GROUP_COUNT: usize = 3;
 /// Shortest duration of the first pass. It grows with each pass, as the hedge timeouts do.
 const PASS_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_FACTOR: u32 = 8;
@@ -94,7 +104,9 @@ pub(crate) struct RepairSchedule {
     pub proposer: Option<ValidatorIndex>,
     /// A quorum certified the block.
     pub is_required: bool,
-    proposer_allowed_at: Option<MonotonicTime>,
+    started_at: Option<MonotonicTime>,
+    /// The time from `started_at` to the next escalation.
+    escalation_age: Duration,
     /// The records are indexed by validator.
     peers: Vec<PeerRecord>,
     fragments: BTreeMap<usize, FragmentSchedule>,
@@ -126,6 +138,13 @@ impl FragmentSchedule {
             .then_some(first.peer)
     }
 
+    /// Whether other validators lack the content too, so that the cause is not this validator's gossip lag.
+    fn is_shared_miss(&self) -> bool {
+        self.attempts.len() >= 2 + usize::from(self.hedge_at.is_some())
+            || self.remote_deferred_until.is_some()
+            || self.pass_count > 0
+    }
+
     fn get_backoff_factor(&self) -> u32 {
         (self.pass_count + 1).min(MAX_BACKOFF_FACTOR)
     }
@@ -150,7 +169,8 @@ impl RepairSchedule {
             block_id,
             proposer: None,
             is_required: false,
-            proposer_allowed_at: None,
+            started_at: None,
+            escalation_age: ESCALATION_DELAY,
             peers,
             fragments: BTreeMap::new(),
         }
@@ -225,7 +245,7 @@ impl RepairSchedule {
         context: &Context,
     ) -> BTreeMap<ValidatorIndex, Vec<FragmentRequest>> {
         let now = context.now.monotonic;
-        self.proposer_allowed_at.get_or_insert(now + PROPOSER_DELAY);
+        let started_at = *self.started_at.get_or_insert(now);
         self.fragments.retain(|index, fragment| {
             assembly.get_deficit(*index).is_some_and(|(stage, _)| stage == fragment.stage)
         });
@@ -259,7 +279,60 @@ impl RepairSchedule {
             }
             self.fragments.insert(index, fragment);
         }
+        self.escalate_requests(now - started_at, &mut requests, assembly, environment, context);
         requests
+    }
+
+    fn escalate_requests(
+        &mut self,
+        age: Duration,
+        requests: &mut BTreeMap<ValidatorIndex, Vec<FragmentRequest>>,
+        assembly: &Assembly,
+        environment: &mut Environment,
+        context: &Context,
+    ) {
+        if age < self.escalation_age || environment.config.repair_from_proposer_only {
+            return;
+        }
+        if assembly.count_missing_slots() > MAX_ESCALATED_SLOTS {
+            // The holders get a whole round trip, or the part from the farthest one would always be escalated.
+            self.escalation_age = age + DEFERRAL_TIMEOUT;
+        } else if self.fragments.values().any(FragmentSchedule::is_shared_miss) {
+            self.escalation_age = 2 * age;
+            environment.statistics.repair_escalations += 1;
+            for peer in self.list_escalation_peers(environment, context) {
+                self.peers[peer.to_usize()].was_asked = true;
+                // A second request would cancel the promise of the peer.
+                let is_new = |fragment: &FragmentSchedule| fragment.attempts.iter().all(|it| it.peer != peer);
+                for (&index, _) in self.fragments.iter().filter(|(_, fragment)| is_new(fragment)) {
+                    let Some((stage, slot_mask)) = assembly.get_deficit(index) else { continue };
+                    let (index, needs_ids) = (index as u16, stage == Stage::AwaitingIds);
+                    let request = FragmentRequest { index, slot_mask, needs_ids, can_defer: false };
+                    requests.entry(peer).or_default().push(request);
+                }
+            }
+        }
+    }
+
+    fn list_escalation_peers(&self, environment: &Environment, context: &Context) -> Vec<ValidatorIndex> {
+        let offset = compute_rotation_offset(self.block_id, environment.own_index.to_usize());
+        let choose_member = |group: &Vec<ValidatorIndex>| {
+            let members = group.iter().copied().cycle().skip(offset % group.len()).take(group.len());
+            members.filter(|peer| Some(*peer) != self.proposer && context.is_reachable(*peer)).min_by_key(
+                |peer| {
+                    let record = self.peers[peer.to_usize()];
+                    (record.was_asked, !record.claims_block)
+                },
+            )
+        };
+        let groups = environment.topology.get_groups().iter();
+        let mut peers: Vec<_> =
+            groups.filter(|group| !environment.is_group_member(group[0])).filter_map(choose_member).collect();
+        peers.sort_by_key(|peer| environment.get_round_trip(*peer));
+        peers.truncate(ESCALATION_GROUP_COUNT);
+        let is_usable = |peer: &ValidatorIndex| environment.is_peer(*peer) && context.is_reachable(*peer);
+        peers.extend(self.proposer.filter(|peer| is_usable(peer) && !self.was_asked(*peer)));
+        peers
     }
 
     fn list_candidates(&self, environment: &Environment, context: &Context) -> Candidates {
@@ -349,8 +422,9 @@ impl RepairSchedule {
                 can_defer: fragment.remote_deferred_until.is_none(),
             });
         }
-        (is_in_future(fragment.remote_deferred_until) || is_in_future(self.proposer_allowed_at))
-            .then_some(Step::Wait)
+        (is_in_future(fragment.remote_deferred_until)
+            || is_in_future(self.started_at.map(|time| time + PROPOSER_DELAY)))
+        .then_some(Step::Wait)
     }
 
     /// Chooses among the most reliable and nearest `sources`, spread by fragment and by requester.

@@ -472,3 +472,21 @@ fn signer_of_short_ids_with_a_narrow_prefix_is_reported() {
         );
     }
 }
+
+#[test]
+fn false_promises_delay_a_private_transaction_by_one_round_trip_to_the_proposer() {
+    let (mut network, block) = (Network::new(100), build_block(get_transactions(1000)));
+    network.fill_mempools(get_transactions(1000), |_, position| position % 64 != 0);
+    network.filter = Box::new(|from, _, mut message| {
+        if let (1, PropagationMessage::RepairReply { fragments, .. }) = (from % 3, &mut message) {
+            for reply in fragments {
+                *reply = FragmentReply { index: reply.index, is_deferred: true, ..FragmentReply::default() };
+            }
+        }
+        deliver_message(message)
+    });
+    network.propose_block(0, &block);
+    // The farthest region is 74 ms from the proposer.
+    network.run_for_millis(3 * 74 + ESCALATION_DELAY.as_millis() as u64 + 25);
+    network.assert_ready(&block, 1..100);
+}
