@@ -119,3 +119,50 @@ fn late_and_incomplete_blocks_cost_their_proposers_their_turns() {
         assert!(report.latency_after_warm_up.p99 < 700, "{behavior}: {report:?}");
     }
 }
+
+fn assert_no_honest_skip(behavior: Behavior, block_interval: Duration) -> LatencyReport {
+    let arguments = MeasureArguments {
+        validators: 16,
+        placement: Placement::Regional,
+        seconds: (block_interval * 200).as_secs() as u32,
+        warm_up_seconds: 2,
+        rate: 100,
+        block_interval,
+        ..build_arguments(Some(behavior))
+    };
+    let report = measure_latency(&arguments).unwrap();
+    assert_eq!(report.skipped_honest_count, 0, "{behavior} got honest proposers skipped");
+    report
+}
+
+#[test]
+fn private_gossip_hidden_gossip_and_selective_repair_get_no_honest_proposer_skipped() {
+    for behavior in [Behavior::PrivateGossip, Behavior::HiddenGossip, Behavior::SelectiveRepair] {
+        assert_eq!(
+            assert_no_honest_skip(behavior, Duration::from_millis(40)).failed_round_count,
+            0,
+            "{behavior}"
+        );
+    }
+}
+
+/// Each target collects 160 private transactions between its turns.
+#[test]
+#[ignore = "known issue: a large repair waits for fragment holders, which can be Byzantine"]
+#[should_panic(expected = "got honest proposers skipped")]
+fn large_private_gossip_gets_no_honest_proposer_skipped() {
+    assert_no_honest_skip(Behavior::PrivateGossip, Duration::from_millis(200));
+}
+
+#[test]
+fn marginal_proposers_that_fill_a_region_are_skipped() {
+    let arguments = MeasureArguments {
+        placement: Placement::Regional,
+        seconds: 10,
+        warm_up_seconds: 8,
+        block_interval: Duration::from_millis(80),
+        ..build_arguments(Some(Behavior::MarginalProposal))
+    };
+    let report = measure_latency(&arguments).unwrap();
+    assert_eq!((report.skipped_honest_count, report.skipped_lying_count), (0, 2));
+}

@@ -126,7 +126,6 @@ impl LinkDelays {
 
     /// Returns how much later a message of `origin` arrives here through `intermediary` than directly. A false report
     /// changes only the results for its own sender as `origin`.
-    #[expect(dead_code, reason = "the complaints will use it")]
     pub(crate) fn estimate_detour(&self, origin: ValidatorIndex, intermediary: ValidatorIndex) -> Duration {
         let (direct, last_hop) = (self.get_round_trip(origin), self.get_round_trip(intermediary));
         let reported =

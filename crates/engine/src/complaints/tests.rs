@@ -1,11 +1,13 @@
-//! Omissions of the transactions of a client session.
+//! Which blocks draw a complaint, among four validators.
 
 use std::sync::Arc;
 
 use jonquil_mempool::MempoolConfig;
-use jonquil_types::testing::{build_genesis, derive_validator_key, sign_session_transaction};
+use jonquil_types::testing::{
+    build_genesis, derive_validator_key, sign_session_transaction, sign_transaction,
+};
 use jonquil_types::{
-    BlockPosition, ChainId, Hash, Priority, SessionPosition, Transaction, ValidatorHistory,
+    BlockPosition, ChainId, Hash, Now, Priority, SessionPosition, Timestamp, Transaction, ValidatorHistory,
     verify_transactions,
 };
 
@@ -13,8 +15,10 @@ use super::*;
 use crate::{EngineConfig, PeerTable};
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
-/// It proposes only empty blocks.
 const SUSPECT: ValidatorIndex = ValidatorIndex(1);
+const OTHER_PROPOSER: ValidatorIndex = ValidatorIndex(2);
+/// Each has one client session. They are more than `f`.
+const ORIGIN_COUNT: usize = 2;
 
 struct Fixture {
     complaints: Complaints,
@@ -23,14 +27,16 @@ struct Fixture {
     now: Now,
 }
 
-fn sign_at_position(valid_from: u64, payload: &[u8]) -> Transaction {
+fn sign_at_position(valid_from: u64, payload: &[u8]) -> [Transaction; ORIGIN_COUNT] {
     let position =
         SessionPosition { session_id: 0, after: (valid_from > 1).then_some(Timestamp(valid_from - 1)) };
-    sign_session_transaction(ChainId::default(), 0, position, Timestamp(valid_from), payload)
+    std::array::from_fn(|account| {
+        sign_session_transaction(ChainId::default(), account as u64, position, Timestamp(valid_from), payload)
+    })
 }
 
 fn sign_session() -> Vec<Transaction> {
-    (1..=200).map(|valid_from| sign_at_position(valid_from, b"payment")).collect()
+    (1..=200).flat_map(|valid_from| sign_at_position(valid_from, b"payment")).collect()
 }
 
 impl Fixture {
@@ -40,26 +46,47 @@ impl Fixture {
         let table =
             PeerTable::new(history, derive_validator_key(0, ValidatorIndex(0)).get_public_key(), Height(0));
         let complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
-        let mempool = Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0);
+        let classify = |payload: &[u8]| if payload == b"cancel" { Priority::High } else { Priority::Normal };
+        let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
         Self { complaints, mempool, height: Height(0), now }
     }
 
     fn insert_gossip(&mut self, transactions: &[Transaction]) {
-        for result in verify_transactions(ChainId::default(), transactions.to_vec()) {
-            self.mempool.insert_transaction(result.unwrap(), ValidatorIndex(3), self.now).unwrap();
+        self.insert_from_origins(transactions, &[2, 3]);
+    }
+
+    /// The `origins` take turns.
+    fn insert_from_origins(&mut self, transactions: &[Transaction], origins: &[u16]) {
+        let results = verify_transactions(ChainId::default(), transactions.to_vec());
+        for (result, origin) in results.into_iter().zip(origins.iter().cycle()) {
+            self.mempool.insert_transaction(result.unwrap(), ValidatorIndex(*origin), self.now).unwrap();
         }
     }
 
-    /// Returns whether the block is censoring.
+    /// Returns whether the block is censoring. `SUSPECT` proposes the empty ones.
     fn commit_block(&mut self, transactions: &[Transaction], delay: Duration) -> bool {
-        self.now =
-            Now { monotonic: self.now.monotonic + BLOCK_INTERVAL, wall: self.now.wall + BLOCK_INTERVAL };
+        self.advance_time(BLOCK_INTERVAL);
+        let proposer = if transactions.is_empty() { SUSPECT } else { OTHER_PROPOSER };
+        self.commit_proposal(proposer, transactions, [delay, Duration::ZERO])
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now = Now { monotonic: self.now.monotonic + duration, wall: self.now.wall + duration };
+    }
+
+    fn commit_proposal(
+        &mut self,
+        proposer: ValidatorIndex,
+        transactions: &[Transaction],
+        [announcement_delay, repair_delay]: [Duration; 2],
+    ) -> bool {
         self.height = self.height + 1;
-        let proposer = if transactions.is_empty() { SUSPECT } else { ValidatorIndex(2) };
         let position =
             BlockPosition { height: self.height, proposer, time: self.now.wall, ..Default::default() };
         let block = Block::new(position, Default::default(), transactions.to_vec());
-        let observation = Observation { completed_at: self.now, delay: Some(delay), work_limit: u64::MAX };
+        let selection_times = Some(vec![self.now.monotonic; 4]);
+        let observation =
+            Observation { announcement_delay, repair_delay, selection_times, work_limit: u64::MAX };
         let is_censoring = self.complaints.record_block(&block, Some(observation), &self.mempool);
         self.mempool.commit_block(&block);
         is_censoring
@@ -84,13 +111,16 @@ fn is_suspect_blamed(
 
 #[test]
 fn session_counts_as_omitted_only_while_its_predecessors_were_available() {
-    let (session, skip) = (sign_session(), [sign_at_position(1, b"")]);
-    let skipped_session = [&skip, &session[1..]].concat();
-    for split_index in [0, 1, 3] {
+    let (session, skip) = (sign_session(), sign_at_position(1, b""));
+    let skipped_session = [&skip, &session[ORIGIN_COUNT..]].concat();
+    for split_index in [0, 1, 3].map(|position| position * ORIGIN_COUNT) {
         let blocks = session.split_at(split_index).into();
         assert!(is_suspect_blamed(&session, &[], blocks), "split at {split_index}");
-        assert!(!is_suspect_blamed(&session[1..], &session[..1], blocks), "split at {split_index}");
-        assert!(!is_suspect_blamed(&session[1..], &[], blocks), "split at {split_index}");
+        assert!(
+            !is_suspect_blamed(&session[ORIGIN_COUNT..], &session[..ORIGIN_COUNT], blocks),
+            "split at {split_index}"
+        );
+        assert!(!is_suspect_blamed(&session[ORIGIN_COUNT..], &[], blocks), "split at {split_index}");
         let blocks = skipped_session.split_at(split_index).into();
         assert!(!is_suspect_blamed(&session, &skip, blocks), "split at {split_index}");
         assert!(!is_suspect_blamed(&session, &[], blocks), "split at {split_index}");
@@ -99,9 +129,101 @@ fn session_counts_as_omitted_only_while_its_predecessors_were_available() {
 
 #[test]
 fn late_block_that_leaves_only_blocked_transactions_is_not_censoring() {
-    for (first_index, expected) in [(0, true), (1, false)] {
+    for (first_index, expected) in [(0, true), (ORIGIN_COUNT, false)] {
         let mut fixture = Fixture::new();
         fixture.insert_gossip(&sign_session()[first_index..]);
         assert_eq!(fixture.commit_block(&[], Duration::from_secs(1)), expected);
     }
+}
+
+fn sign_transactions(accounts: std::ops::Range<u64>, payload: &[u8]) -> Vec<Transaction> {
+    let nonce = payload.len() as u64;
+    accounts
+        .map(|account| sign_transaction(ChainId::default(), account, nonce, Timestamp(0), payload))
+        .collect()
+}
+
+/// `origins` gossip `transactions`. `SUSPECT` proposes `included` 5 ms later, and the next block has the rest.
+fn is_proposal_blamed(transactions: &[Transaction], origins: &[u16], included: &[Transaction]) -> bool {
+    let mut fixture = Fixture::new();
+    fixture.advance_time(BLOCK_INTERVAL);
+    fixture.insert_from_origins(transactions, origins);
+    fixture.advance_time(Duration::from_millis(5));
+    fixture.commit_proposal(SUSPECT, included, Default::default());
+    let rest: Vec<_> = transactions.iter().filter(|it| !included.contains(it)).cloned().collect();
+    fixture.commit_proposal(OTHER_PROPOSER, &rest, Default::default());
+    fixture.complaints.has_complaint(SUSPECT, fixture.height)
+}
+
+#[test]
+fn timely_block_that_omits_cancels_is_blamed_only_with_more_than_f_origins() {
+    let transactions = [sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order")].concat();
+    assert!(is_proposal_blamed(&transactions, &[0, 2, 3], &transactions[40..]));
+    assert!(!is_proposal_blamed(&transactions, &[3], &transactions[40..]));
+    assert!(!is_proposal_blamed(&transactions, &[0, 2, 3], &transactions));
+    assert!(!is_proposal_blamed(&transactions, &[0, 2, 3], &[]), "whole batches may have been too late");
+}
+
+#[test]
+fn cancels_may_follow_only_the_orders_of_their_own_signers() {
+    for (accounts, expected) in [(0..40, false), (40..80, true)] {
+        let transactions =
+            [sign_transactions(0..40, b"order"), sign_transactions(accounts, b"cancel")].concat();
+        assert_eq!(is_proposal_blamed(&transactions, &[0, 2, 3], &transactions), expected);
+    }
+}
+
+#[test]
+fn predecessors_from_another_origin_frame_no_proposer() {
+    for split_index in [0, ORIGIN_COUNT] {
+        let (mut fixture, session) = (Fixture::new(), sign_session());
+        fixture.insert_from_origins(&session[..ORIGIN_COUNT], &[0]);
+        fixture.insert_gossip(&session[ORIGIN_COUNT..]);
+        fixture.commit_block(&[], Duration::ZERO);
+        for transactions in [&session[..split_index], &session[split_index..]] {
+            fixture.commit_proposal(OTHER_PROPOSER, transactions, Default::default());
+        }
+        assert!(!fixture.complaints.has_complaint(SUSPECT, fixture.height), "split at {split_index}");
+    }
+}
+
+#[test]
+fn early_copy_of_a_later_batch_frames_no_proposer() {
+    let (mut fixture, transactions) = (Fixture::new(), sign_transactions(0..102, b"cancel"));
+    let (earlier, copies) = transactions.split_at(100);
+    fixture.advance_time(BLOCK_INTERVAL);
+    let proposed_at = fixture.now;
+    fixture.insert_gossip(earlier);
+    fixture.advance_time(Duration::from_millis(40));
+    fixture.insert_gossip(copies);
+    fixture.now = proposed_at;
+    fixture.commit_proposal(SUSPECT, copies, Default::default());
+    fixture.commit_block(earlier, Duration::ZERO);
+    assert!(!fixture.complaints.has_complaint(SUSPECT, fixture.height));
+}
+
+#[test]
+fn moderate_delays_draw_a_complaint_only_twice_in_a_row() {
+    for (delays_ms, expected) in [
+        (&[[200, 0], [0, 0], [0, 100]][..], false),
+        (&[[200, 0], [0, 100]], true),
+        (&[[310, 0]], true),
+        (&[[0, 160]], true),
+    ] {
+        let mut fixture = Fixture::new();
+        for delays_ms in delays_ms {
+            fixture.commit_proposal(SUSPECT, &[], delays_ms.map(Duration::from_millis));
+        }
+        assert_eq!(fixture.complaints.has_complaint(SUSPECT, fixture.height), expected, "{delays_ms:?}");
+    }
+}
+
+#[test]
+fn simultaneous_complaints_end_at_separate_heights() {
+    let mut complaints = Fixture::new().complaints;
+    (0..4).for_each(|index| complaints.add_complaint(ValidatorIndex(index), Height(7)));
+    let mut heights: Vec<_> = complaints.complaints.values().map(|complaint| complaint.ends_at.0).collect();
+    heights.sort_unstable();
+    assert!(heights[0] >= 7 + complaints.base_duration);
+    assert!(heights.array_windows().all(|[first, second]| second - first == complaints.base_duration / 4));
 }

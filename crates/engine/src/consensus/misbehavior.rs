@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_consensus::Step;
+use jonquil_propagation::ESCALATION_DELAY;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Ballot, BlockId, Certificate, ChangeProof, Epoch, Evidence, Height, MonotonicTime, Round, SignedVote,
@@ -24,8 +25,6 @@ const AMBIGUOUS_WINDOW_COUNT: u64 = 6;
 const MAX_EVIDENCE_AGE_WINDOWS: u64 = 8;
 /// A height that lasts this long ends all quarantines: with more than `f` faults, it may need those peers.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time that a parent may need to reach a proposer in another region: the longest one-way delay.
-const INTER_REGION_DELAY: Duration = Duration::from_millis(120);
 
 #[derive(Default)]
 pub(super) struct Suspicions {
@@ -38,8 +37,8 @@ pub(super) struct Suspicions {
     /// From when a proposer could build on the tip. An earlier delay is the fault of an ancestor's proposer.
     tip_ready_at: MonotonicTime,
     censored_since: Option<MonotonicTime>,
-    /// The tip was announced with false short IDs, so the next proposer may have had it much later than this validator.
-    has_delayed_tip: bool,
+    /// The round trips between regions that the repair of the tip may have taken.
+    tip_repair_count: u32,
 }
 
 impl Suspicions {
@@ -137,9 +136,11 @@ impl Consensus {
                 parts.context.quarantine_peer(*signer, Misbehavior::WrongResult);
             }
         }
-        let has_delayed_parent =
-            std::mem::replace(&mut self.suspicions.has_delayed_tip, commit.false_announcer.is_some());
-        let observation = self.observe_commit(commit, parts).filter(|_| is_active && !has_delayed_parent);
+        let observation = self.observe_commit(commit, parts).filter(|_| is_active);
+        let is_repaired =
+            commit.reconstructed_at.is_some_and(|it| it.monotonic - commit.arrived_at > ESCALATION_DELAY);
+        self.suspicions.tip_repair_count =
+            u32::from(is_repaired) + u32::from(commit.false_announcer.is_some());
         let is_censoring = self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
         commit.false_announcer.inspect(|signer| self.complaints.add_complaint(*signer, certified.height));
         self.suspicions.censored_since =
@@ -177,13 +178,20 @@ impl Consensus {
         let is_observed = is_attributable
             && header.proposer != context.get_own_index()
             && machine.is_started()
-            && machine.get_round() == commit_round;
+            && machine.get_round() == commit_round
+            && context.is_in_epoch(header.height);
+        if !is_observed {
+            return None;
+        }
+        // The parent reached the proposer at most one hop later than this validator, and each repair took at most a
+        // round trip longer there.
+        let round_trip = context.link_delays.get_round_trip(header.proposer);
+        let parent_proposer =
+            pipeline.get_chain().get_tip().map_or(header.proposer, |it| it.get_header().proposer);
         let get_region =
             |proposer| context.get_committee().validators.get_validator(proposer).map(|it| &it.region);
-        let parent_region =
-            pipeline.get_chain().get_tip().and_then(|tip| get_region(tip.get_header().proposer));
-        let parent_delay =
-            if parent_region == get_region(header.proposer) { Duration::ZERO } else { INTER_REGION_DELAY };
+        let is_remote_parent = get_region(parent_proposer) != get_region(header.proposer);
+        let parent_delay = round_trip * (u32::from(is_remote_parent) + self.suspicions.tip_repair_count);
         let due_at = match header.round - machine.get_first_round().0 {
             Round(0) => self
                 .current
@@ -195,9 +203,15 @@ impl Consensus {
                     - context.config.consensus.get_timeout(Step::Propose, round_offset)
             }
         };
-        is_observed.then(|| Observation {
-            completed_at,
-            delay: (!is_rejected).then(|| completed_at.monotonic - due_at),
+        // An announcement that was repeated, or has waited here for the window, is older than its arrival.
+        let is_prompt = header.round == commit_round && commit.arrived_at > self.current.opened_at;
+        let selection_times = (context.get_committee().validators.iter_indexes())
+            .map(|origin| commit.arrived_at - context.link_delays.estimate_detour(origin, header.proposer));
+        Some(Observation {
+            announcement_delay: if is_rejected { Duration::MAX } else { commit.arrived_at - due_at },
+            repair_delay: completed_at.monotonic
+                - (commit.arrived_at.max(self.current.parent_arrived_at) + round_trip),
+            selection_times: is_prompt.then(|| selection_times.collect()),
             work_limit: pipeline.get_budget().get_work_limit(header.round - machine.get_first_round().0),
         })
     }

@@ -131,6 +131,14 @@ impl Consensus {
 
     /// Drops the other proposals, and each block that is no longer needed.
     pub(super) fn retain_proposals(&mut self, keep_proposal: impl Fn(&Proposal) -> bool, parts: &mut Parts) {
+        for signed in self.proposals.iter().filter(|it| it.proposal.height == self.current.height) {
+            // The record suspends this proposer too, but in a small set for only a few seconds.
+            let has_failed = (self.current.machine.get_first_round()..self.current.machine.get_round())
+                .contains(&signed.proposal.round);
+            if has_failed && parts.pipeline.get_block(BlockKey::from_proposal(signed)).is_none() {
+                self.complaints.add_complaint(signed.signer, self.current.height);
+            }
+        }
         self.proposals.retain(|signed| keep_proposal(&signed.proposal));
         for key in parts.pipeline.retain_blocks(keep_proposal, |key| self.needs_block(key), parts.context) {
             if key.height == self.current.height {

@@ -1,0 +1,159 @@
+//! Counts what each proposer has omitted although it had it, by origin.
+//!
+//! An honest block with room has a prefix of each origin's gossip, and lists priority transactions first. An omission
+//! counts once a later block includes the transaction, which proves that it was includable. An origin can hide its
+//! gossip from a proposer, or pad an accomplice's blocks, so the `f` worst and the `f` best origins are ignored.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use jonquil_mempool::Mempool;
+use jonquil_types::{Block, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, ValidatorSet};
+
+use super::sample::{Sample, SampledTransaction};
+
+/// What an honest proposer may need from the arrival of gossip to the sending of a block with it.
+const OVERDUE_AGE: Duration = Duration::from_millis(120);
+/// Gossip arrives here through a relay, and so this much later than a direct copy would.
+const RELAY_DELAY: Duration = Duration::from_millis(10);
+/// A proposer may omit one transaction for this many that it includes.
+const INCLUSION_RATIO: i64 = 8;
+const MIN_OMITTED_COUNT: i64 = 8;
+/// Above this many transactions, each block halves the counts of its proposer.
+const MAX_UNDECAYED_COUNT: u32 = 256;
+/// Later blocks reveal the omissions of this many blocks with room.
+const PARTIAL_BLOCK_COUNT: usize = 16;
+
+/// A block with room for more transactions.
+struct PartialBlock {
+    height: Height,
+    time: Timestamp,
+    proposer: ValidatorIndex,
+    /// By origin: the block should have each transaction that arrived here until then.
+    cutoffs: Vec<MonotonicTime>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    included: u32,
+    omitted: u32,
+}
+
+/// The counts of all transactions, and of those with priority.
+type OriginCounts = [Counts; 2];
+
+pub(super) struct Omissions {
+    validator_count: usize,
+    fault_tolerance: usize,
+    overdue_age: Duration,
+    partial_blocks: VecDeque<PartialBlock>,
+    /// The counts by proposer, and then by origin.
+    counts: BTreeMap<ValidatorIndex, Vec<OriginCounts>>,
+}
+
+impl PartialBlock {
+    fn has_omitted(&self, SampledTransaction { valid_from, availability, .. }: &SampledTransaction) -> bool {
+        availability.arrived_at <= self.cutoffs[availability.origin.to_usize()]
+            && *valid_from <= self.time
+            && availability.blocked_height < self.height
+    }
+}
+
+impl Omissions {
+    pub fn new(validators: &ValidatorSet, min_age: Duration) -> Self {
+        Self {
+            validator_count: validators.get_count(),
+            fault_tolerance: validators.get_fault_tolerance(),
+            overdue_age: OVERDUE_AGE + min_age,
+            partial_blocks: VecDeque::new(),
+            counts: BTreeMap::new(),
+        }
+    }
+
+    fn get_counts(&mut self, proposer: ValidatorIndex) -> &mut [OriginCounts] {
+        self.counts.entry(proposer).or_insert_with(|| vec![Default::default(); self.validator_count])
+    }
+
+    fn add_counts<'a>(
+        &mut self,
+        proposer: ValidatorIndex,
+        transactions: impl IntoIterator<Item = &'a SampledTransaction>,
+        added: Counts,
+    ) {
+        let counts = self.get_counts(proposer);
+        for SampledTransaction { priority, availability, .. } in transactions {
+            for counts in
+                &mut counts[availability.origin.to_usize()][..=usize::from(*priority == Priority::High)]
+            {
+                counts.included = counts.included.saturating_add(added.included);
+                counts.omitted = counts.omitted.saturating_add(added.omitted);
+            }
+        }
+    }
+
+    /// Counts what `block` reveals about earlier blocks and its own order, and returns the proposers whose omissions rose.
+    pub fn reveal_omissions(
+        &mut self,
+        block: &Block,
+        sample: &Sample,
+        mempool: &Mempool,
+    ) -> BTreeSet<ValidatorIndex> {
+        let partial_blocks = std::mem::take(&mut self.partial_blocks);
+        let earlier_blocks = partial_blocks.iter().filter(|partial| partial.height < block.get_height());
+        let is_suspect =
+            |it: &&SampledTransaction| earlier_blocks.clone().any(|partial| partial.has_omitted(it));
+        let suspects = Vec::from_iter(sample.transactions.iter().filter(is_suspect));
+        let suspects = Sample::apply_predecessors(&suspects, block, mempool);
+        let omissions = earlier_blocks
+            .clone()
+            .map(|partial| (partial.proposer, suspects.iter().filter(|it| partial.has_omitted(it)).collect()))
+            .chain([(block.get_header().proposer, sample.list_misordered(block, mempool))]);
+        let mut proposers = BTreeSet::new();
+        for (proposer, transactions) in omissions.filter(|(_, transactions)| !transactions.is_empty()) {
+            self.add_counts(proposer, transactions, Counts { included: 0, omitted: sample.stride as u32 });
+            proposers.insert(proposer);
+        }
+        self.partial_blocks = partial_blocks;
+        proposers
+    }
+
+    /// `block` has room. By origin, gossip that arrived here at its `selection_times` reached the proposer as it sent `block`.
+    pub fn add_partial_block(&mut self, block: &Block, sample: &Sample, selection_times: &[MonotonicTime]) {
+        let mut cutoffs: Vec<_> = selection_times.iter().map(|time| *time - self.overdue_age).collect();
+        for SampledTransaction { availability, .. } in &sample.transactions {
+            let origin = availability.origin.to_usize();
+            // The proposer may have had a later transaction from another origin, and so not its predecessors.
+            if availability.arrived_at <= selection_times[origin] + RELAY_DELAY {
+                cutoffs[origin] = cutoffs[origin].max(availability.arrived_at);
+            }
+        }
+        let (height, time, proposer) =
+            (block.get_height(), block.get_header().time, block.get_header().proposer);
+        self.partial_blocks.truncate(PARTIAL_BLOCK_COUNT - 1);
+        self.partial_blocks.push_front(PartialBlock { height, time, proposer, cutoffs });
+        let counts = self.get_counts(proposer);
+        if counts.iter().map(|[all, _]| all.included + all.omitted).sum::<u32>() > MAX_UNDECAYED_COUNT {
+            for counts in counts.as_flattened_mut() {
+                *counts = Counts { included: counts.included / 2, omitted: counts.omitted / 2 };
+            }
+        }
+        self.add_counts(
+            proposer,
+            &sample.transactions,
+            Counts { included: sample.stride as u32, omitted: 0 },
+        );
+    }
+
+    pub fn is_excessive(&self, proposer: ValidatorIndex) -> bool {
+        let Some(counts) = self.counts.get(&proposer) else { return false };
+        (0..2).any(|class| {
+            let compute_excess = |counts: &OriginCounts| {
+                INCLUSION_RATIO * i64::from(counts[class].omitted) - i64::from(counts[class].included)
+            };
+            let mut excesses: Vec<_> = counts.iter().map(compute_excess).collect();
+            excesses.sort_unstable();
+            let middle = &excesses[self.fault_tolerance..self.validator_count - self.fault_tolerance];
+            middle.iter().sum::<i64>() > INCLUSION_RATIO * MIN_OMITTED_COUNT
+        })
+    }
+}
