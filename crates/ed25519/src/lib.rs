@@ -9,6 +9,8 @@
 mod field;
 mod multiscalar;
 mod point;
+mod scalar_sum;
+mod sha512;
 #[cfg(test)]
 mod tests;
 
@@ -18,44 +20,51 @@ use foldhash::{HashMap, HashMapExt};
 use rand::RngExt;
 
 use crate::multiscalar::{SHORT_SCALAR_BITS, Term, compute_weighted_sum};
+use crate::scalar_sum::ScalarSum;
 
-/// One signature whose message is already hashed.
-pub struct BatchItem {
-    pub public_key: [u8; 32],
-    pub signature: [u8; 64],
-    /// The SHA-512 of `R ‖ public_key ‖ message`.
-    pub challenge_digest: [u8; 64],
+pub struct BatchItem<'a> {
+    pub public_key: &'a [u8; 32],
+    pub signature: &'a [u8; 64],
+    /// Their concatenation is signed.
+    pub message_parts: [&'a [u8]; 2],
 }
 
 /// Returns whether all of `items` are valid, or `None` if the processor lacks AVX2. It accepts an invalid batch with
 /// a probability of at most 2^-126.
-pub fn verify_batch(items: impl ExactSizeIterator<Item = BatchItem>) -> Option<bool> {
+pub fn verify_batch(items: &[BatchItem]) -> Option<bool> {
     #[expect(unsafe_code, reason = "only an unsafe call can enter a function with a target feature")]
     // SAFETY: The processor has AVX2.
-    is_x86_feature_detected!("avx2")
-        .then(|| build_terms(items).is_some_and(|terms| unsafe { has_small_order_sum(&terms) }))
+    is_x86_feature_detected!("avx2").then(|| unsafe { is_valid_batch(items) })
 }
 
 #[target_feature(enable = "avx2")]
-fn has_small_order_sum(terms: &[Term]) -> bool {
-    compute_weighted_sum(terms).is_some_and(|sum| sum.has_small_order())
+fn is_valid_batch(items: &[BatchItem]) -> bool {
+    let challenges = sha512::hash_messages(
+        items.iter().map(|it| [&it.signature[..32], it.public_key, it.message_parts[0], it.message_parts[1]]),
+    );
+    build_terms(items, &challenges)
+        .and_then(|terms| compute_weighted_sum(&terms))
+        .is_some_and(|sum| sum.has_small_order())
 }
 
 /// Returns one term per signature, one per distinct key, and one for the base point; or `None` if a response is not
 /// canonical.
-fn build_terms(items: impl ExactSizeIterator<Item = BatchItem>) -> Option<Vec<Term>> {
+fn build_terms(items: &[BatchItem], challenges: &[[u8; 64]]) -> Option<Vec<Term>> {
     let mut terms = Vec::with_capacity(2 * items.len() + 1);
-    let mut key_weights = HashMap::<[u8; 32], Scalar>::with_capacity(items.len());
-    let (mut response_sum, mut rng) = (Scalar::ZERO, rand::rng());
-    for BatchItem { public_key, signature, challenge_digest } in items {
-        let [commitment, response] = bytemuck::must_cast::<_, [[u8; 32]; 2]>(signature);
-        let weight = Scalar::from(rng.random::<u128>() >> (u128::BITS as usize - SHORT_SCALAR_BITS));
-        terms.push(Term { weight, encoded_point: commitment });
-        *key_weights.entry(public_key).or_default() +=
-            weight * Scalar::from_bytes_mod_order_wide(&challenge_digest);
-        response_sum += weight * Scalar::from_canonical_bytes(response).into_option()?;
+    let mut key_weights = HashMap::<&[u8; 32], ScalarSum>::with_capacity(items.len());
+    let (mut response_sum, max_response, mut rng) =
+        (ScalarSum::default(), (-Scalar::ONE).to_bytes(), rand::rng());
+    for (item, challenge) in items.iter().zip(challenges) {
+        let [commitment, response] = bytemuck::must_cast::<_, [[u8; 32]; 2]>(*item.signature);
+        if response.iter().rev().gt(max_response.iter().rev()) {
+            return None;
+        }
+        let weight = rng.random::<u128>() >> (u128::BITS as usize - SHORT_SCALAR_BITS);
+        terms.push(Term { weight: weight.into(), encoded_point: commitment });
+        key_weights.entry(item.public_key).or_default().add_product(weight, challenge);
+        response_sum.add_product(weight, &response);
     }
-    terms.extend(key_weights.into_iter().map(|(encoded_point, weight)| Term { weight, encoded_point }));
-    terms.push(Term { weight: -response_sum, encoded_point: ED25519_BASEPOINT_COMPRESSED.0 });
+    terms.extend(key_weights.iter().map(|(key, sum)| Term { weight: sum.to_scalar(), encoded_point: **key }));
+    terms.push(Term { weight: -response_sum.to_scalar(), encoded_point: ED25519_BASEPOINT_COMPRESSED.0 });
     Some(terms)
 }

@@ -6,11 +6,14 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use num_bigint::BigUint;
 use proptest::prelude::*;
+use sha2::{Digest, Sha512};
 
 use crate::field::{
     FieldVector, LANE_COUNT, LIMB_COUNT, LaneMask, PAIR_COUNT, get_limb_bits, get_limb_offset,
 };
 use crate::multiscalar::{Term, sum_windows};
+use crate::scalar_sum::ScalarSum;
+use crate::sha512::hash_messages;
 
 type LaneLimbs = [[u32; LIMB_COUNT]; LANE_COUNT];
 type PackedLimbs = [[[u32; 2]; LANE_COUNT]; PAIR_COUNT];
@@ -151,5 +154,42 @@ proptest! {
     ) {
         pairs.retain(|(_, bytes)| CompressedEdwardsY(*bytes).decompress().is_some());
         run_with_avx2(check_weighted_sum, (pairs, width));
+    }
+}
+
+#[target_feature(enable = "avx2")]
+fn check_digests(messages: Vec<Vec<u8>>) {
+    let actual =
+        hash_messages(messages.iter().map(|message| <[_; 2]>::from(message.split_at(message.len() / 3))));
+    assert_eq!(
+        actual,
+        Vec::from_iter(messages.iter().map(|message| <[u8; 64]>::from(Sha512::digest(message))))
+    );
+}
+
+#[test]
+fn digests_of_all_short_lengths_match_sha2() {
+    let build_message =
+        |index: usize| Vec::from_iter((0..index * 131 % 600).map(|offset| (offset * 7 + index) as u8));
+    run_with_avx2(check_digests, (0..600).map(build_message).collect());
+}
+
+proptest! {
+    #[test]
+    fn digests_match_sha2(messages in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..9000), 0..7)) {
+        run_with_avx2(check_digests, messages);
+    }
+
+    #[test]
+    fn scalar_sum_matches_dalek(
+        pairs in prop::collection::vec(
+            (prop_oneof![any::<u128>(), Just(u128::MAX)], prop_oneof![any::<[u8; 64]>(), Just([0xff; 64])]),
+            0..20,
+        ),
+    ) {
+        let mut sum = ScalarSum::default();
+        pairs.iter().for_each(|(weight, value)| sum.add_product(*weight, value));
+        let products = pairs.iter().map(|(weight, value)| Scalar::from(*weight) * Scalar::from_bytes_mod_order_wide(value));
+        prop_assert_eq!(sum.to_scalar(), products.sum::<Scalar>());
     }
 }
