@@ -30,8 +30,10 @@ const INITIAL_WORK_RATE_PER_CORE: f64 = 45_000.0 * TYPICAL_WORK as f64;
 const FIXED_CORE_COUNT: f64 = 0.9;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
 const CORE_COUNTS: RangeInclusive<f64> = 2.0..=10.0;
-/// Without a vectorized verifier, each further core counts half.
+/// Each further core counts as `FURTHER_CORE_WEIGHTS`, without and with a vectorized verifier. The latter starts at the rate
+/// that slow start would reach on such a host.
 const FULL_RATE_CORE_COUNT: usize = 4;
+const FURTHER_CORE_WEIGHTS: [f64; 2] = [0.5, 1.5];
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
 const GROWTH_FACTOR: f64 = 1.5;
 
@@ -54,12 +56,9 @@ pub(crate) struct BlockBudget {
 }
 
 fn compute_initial_rate(config: &EngineConfig) -> f64 {
-    let slow_core_count = if config.has_vectorized_verifier {
-        0
-    } else {
-        config.core_count.saturating_sub(FULL_RATE_CORE_COUNT)
-    };
-    let core_count = config.core_count as f64 - slow_core_count as f64 / 2.0;
+    let further_count = config.core_count.saturating_sub(FULL_RATE_CORE_COUNT);
+    let core_count = (config.core_count - further_count) as f64
+        + further_count as f64 * FURTHER_CORE_WEIGHTS[usize::from(config.has_vectorized_verifier)];
     INITIAL_WORK_RATE_PER_CORE
         * (core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) - FIXED_CORE_COUNT)
 }
@@ -166,7 +165,7 @@ mod tests {
             rate.round() as u64 / TYPICAL_WORK
         };
         let hosts = [(1, true), (4, false), (7, false), (7, true), (64, true)];
-        assert_eq!(hosts.map(compute_rate), [49_500, 139_500, 207_000, 274_500, 409_500]);
+        assert_eq!(hosts.map(compute_rate), [49_500, 139_500, 207_000, 342_000, 409_500]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::{Action, TransactionSource};
 
 /// A larger job is hardly cheaper per signature, and takes longer.
-const FULL_JOB_WORK: u64 = 1024 * TYPICAL_WORK;
+const FULL_JOB_WORK: u64 = 2048 * TYPICAL_WORK;
 const ISOLATED_JOB_WORK: u64 = 128 * TYPICAL_WORK;
 const ISOLATION_DURATION: Duration = Duration::from_secs(5);
 /// The mean time between jobs that are not full. Each job has the fixed cost of about 20 signatures.

@@ -24,7 +24,7 @@ const SATURATED_QUEUE_DIVISOR: u64 = 3;
 /// none to a flood. After refusals, a client resends up to 2 s of a signer's transactions at once.
 const MAX_REMOVING_SIGNER_WORK: u64 = 240 * TYPICAL_WORK;
 /// No job starts while so many transactions are in signature and fee jobs. A backlog thus stays in the fair queue.
-const MAX_CHECKED_COUNT: usize = 8192;
+const MAX_CHECKED_COUNT: usize = 16_384;
 
 impl Ingress {
     pub(crate) fn handle_submission(

@@ -27,13 +27,13 @@ impl Fixture {
 
 #[test]
 fn jobs_run_in_parallel_and_their_results_keep_the_order_of_submission() {
-    let (mut fixture, transactions) = (Fixture::with_threads(4), sign_payloads(0, 0..4000, b""));
+    let (mut fixture, transactions) = (Fixture::with_threads(4), sign_payloads(0, 0..8000, b""));
     let mut jobs = fixture.start_call(ClientId::default(), &transactions);
     assert_eq!(jobs.len(), 3);
     jobs.drain(1..).rev().for_each(|job| fixture.finish_job(job));
     assert_eq!(fixture.list_pending(&transactions), []);
     fixture.finish_job(jobs.remove(0));
-    assert_eq!(fixture.answers[&1], [Ok(Inserted::New); 4000]);
+    assert_eq!(fixture.answers[&1], [Ok(Inserted::New); 8000]);
 }
 
 #[test]
