@@ -25,3 +25,15 @@ Blocks of 20,000 transactions with three helpers.
 **The methods disagree: the idle machines show no gain.** Only the first alternates, whereas the others time later blocks than the figure beside them. If alternating runs on an idle machine show none either, delete the pipeline.
 On the idle machine the child was much slower than the same application in turn. Copying the parent's writes is about 2% of its profile, and the kernel 5%;
 the rest is unexplained, and may be cores that share a cache or a physical core. The pipeline also took 3-37% more CPU time, so it needs four cores and a child of 512 transactions. Neither threshold was tuned.
+
+## Deleted
+
+Four validators with seven cores each on an idle host, in single runs of one binary with the pipeline switched on and off:
+
+| Offered tx/s | Confirmed per s, on | Off |
+|---|---|---|
+| 250,000 | 224,000 | 237,000 |
+| 250,000, execution at a higher priority | 223,000 | 236,000 |
+| 300,000, the same | 220,000 | 220,000 |
+
+A host whose blocks queue has no idle core for the second stage. Commit b1ae993a deletes the pipeline.
