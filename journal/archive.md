@@ -13,7 +13,7 @@
 payment stayed provable. The archive's threads took 3.8 µs per transaction. The server was paused for 25 s: reads failed after 5 s, and the run's longest commit gap was 367 ms.
 
 A new follower imported 1.58 million transactions from a directory in about 3.7 s, 21 times the rate of 20,000 tx/s against a target of 30. It first waited 12 s, probably for the scan of the accumulator tiles.
-The run of one hour was not made.
+[history-benchmarks.md](history-benchmarks.md) has the later runs.
 
 **What failed.**
 
@@ -22,7 +22,7 @@ The run of one hour was not made.
 - A lost object of a partly deleted bundle stopped retention for good. The node now stores the remaining heights, and imports the others if the object returns.
 - A read beyond a truncated object counted as an unreachable archive, so an index rebuild retried it forever.
 
-**Open.** An index rebuild ascends, so an unreachable archive also delays that of the local blocks, except for the last 120 s. A validator without `retained_blocks` backfills
+**Open.** A validator without `retained_blocks` backfills
 every block although it has an archive, by design.
 
 After a restore, the first scan of the accumulator tiles could run before the restored accumulator was set. It now waits for the restore. Before, the tiles arrived only with the

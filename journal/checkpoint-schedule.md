@@ -29,3 +29,20 @@ The node was killed just before a checkpoint was complete, which is the worst mo
 
 That is 22 s against a target of 15. The kernel's zeroing of new pages was 8.6 of the load's 19 CPU seconds. Writing the checkpoint took 37 s on the shared disk, so a shorter
 interval cannot remove the replay. Incremental checkpoints could, and were not built.
+
+### A parallel key index
+
+A third of the start's CPU time was in page faults, many of them on one thread: the walk of the key list, and copies of all leaves. Each chunk now writes the nodes of its own proof into the tree.
+The index visits slots in parallel instead of following links. It accepts the same states: if every link ascends and all targets differ, the links form one cycle through the sentinel.
+
+| 27 million entries and 573 blocks, in memory; ten cores, alternating | Load, s | Replay, s |
+|---|---|---|
+| Before | 5.0, 3.5, 3.3 | 5.6, 5.3, 5.5 |
+| Parallel tree and index; six threads for the roots and writes of the replay | 1.8, 1.4, 1.8 | 4.9, 3.8, 4.1 |
+
+The peak RSS of that start rose from 3.3 to 3.7 GB. The copy of the state for undecided blocks is parallel too; its own gain was not measured. One of four validators on an idle machine
+was then active 7.5 s after a kill at the worst moment, and 23 s after the loss of its disk, so incremental checkpoints are not needed. Before the change, a follower with one upstream took 67 s from an
+empty disk, half of it for the feed's limit of 48 MB/s.
+
+The 6 to 8 s with 2 million accounts came from the machine's load. On three cores that it shared with a validator and the driver, a follower took 6.0 s with the fixed interval of the last release (257 blocks), 5.8 s with
+this schedule (469 blocks), and 6.5 s with three replay threads. The replay therefore uses at most half of the cores. It now dominates. Not tried: omitting the hashes of all blocks but the last.

@@ -29,4 +29,20 @@ A page of 100 entries read, decoded and hashed each of its blocks, and hit the 2
 | From a busy virtual disk | 75 to 220 |
 
 The target of 20 ms is missed when cold, which is the usual case, because the log evicts what it writes. Each entry names the next, so a page makes a few hundred dependent reads.
-Not tried: issuing the four reads of an entry together, and prefetching the blocks that the account index lists.
+
+### Concurrent reads
+
+A random read of 8 kB took 100 µs alone, and 13 µs in a batch of 200, so the latency bounds a page and not the bandwidth. Prefetching whole blocks of 500 kB would take 390 µs each, and
+grow with the load. The account index instead stores the account's last transaction in each block, from which 16 threads follow the links of different blocks. A result is used only if its
+position equals the link from the block above, so a wrong prediction costs only time.
+
+| Median of 20 traders, ms; three alternating runs | Serial | Concurrent |
+|---|---|---|
+| From the disk, 8 cores | 50.0, 38.9, 28.9 | 15.9, 10.4, 12.1 |
+| From the disk, 2 cores | 53.7, 35.8, 24.2 | 18.3, 14.7, 10.6 |
+| From the page cache, 8 cores | 7.8, 7.6, 6.4 | 8.5, 4.8, 6.2 |
+
+A merged run with accounts grew by 12% per block. `getOrderHistory`, and a node without the account index, still read serially.
+
+**What failed.** The first version took 37 to 40 ms on an idle machine, against 34 to 36 for serial reads. The guess was the kernel's read-ahead of 8 MB on the runs, but a page read 2.5 MB with and
+without `FADV_RANDOM`. The cause was the prediction: a rebuild descends, so the memory had lower heights than the runs, and the search stopped at enough of those.

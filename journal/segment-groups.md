@@ -11,7 +11,8 @@ linear. A flat directory cannot be listed in part.
 | A year | 0.10, 0.16, 0.26 | 0.62, 0.65, 0.68 |
 | A year, without the catalog file | 13.8, and a probe of 57 | |
 
-**Cost.** A lost file in an old group is found by a read or within about a day, and no longer before `/readyz`.
+**Readiness.** At first a start trusted the catalog, so a lost file of an old group was found only within a day, while `/readyz` told the operator that another disk could be replaced.
+Every segment is now probed before `/readyz`, in 26 s for a year of hard links in memory. Votes and reads do not wait. A listing alone would be faster, but misses a truncated file.
 
 **What failed.** The previous release did not see the groups, so it met no newer format, started, and reused their sequences. The next start moved its files over sealed
 segments. A top-level file now makes it refuse the directory, and a colliding segment gets a new sequence.
