@@ -71,9 +71,16 @@ export class SessionOrder {
     );
   }
 
-  /** An abandoned transaction counts while it awaits its outcome, because a node may hold it. */
+  /**
+   * An abandoned order counts while it awaits its outcome, because a node may hold it. That can last for its whole
+   * window, so it does not count if a later removal would have to wait too.
+   */
   hasUnresolvedPredecessor({ validFrom }: Slot): boolean {
-    return this.slots.some((slot) => slot.validFrom < validFrom && slot.submission?.isSettled === false);
+    const unresolved = this.slots.filter((slot) => slot.submission?.isSettled === false);
+    const blocksRemoval = unresolved.some((slot) => slot.validFrom > validFrom && slot.isRemoval);
+    return unresolved.some(
+      (slot) => slot.validFrom < validFrom && !(slot.isAbandoned && (slot.isRemoval || blocksRemoval)),
+    );
   }
 
   recordConfirmation(transaction: Transaction): void {

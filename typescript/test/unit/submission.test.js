@@ -333,6 +333,30 @@ describe("a session", () => {
     expect((await outcomes[1]).status).toBe("confirmed");
   });
 
+  test.each([place, cancel])(
+    "lets a cancel pass an accepted $op and cancel that become invalid",
+    async (operation) => {
+      const node = await startNode(chain, {
+        sendTransactions(params, context) {
+          if (this.countCalls("sendTransactions") === 1) return params.transactions.map(() => PENDING);
+          const invalid = transactions.slice(0, 2).map((transaction) => transaction.toBase64());
+          return params.transactions.some((item) => invalid.includes(item))
+            ? params.transactions.map((item) => (invalid.includes(item) ? INVALID : RATE_LIMITED))
+            : this.sendTransactions(params, context);
+        },
+      });
+      const client = createClient([node]);
+      const session = client.openSession(key);
+      const transactions = await Promise.all(
+        [operation, cancel, cancel].map((item) => session.signOperation(item)),
+      );
+      expect(
+        await listStatuses(transactions.map((transaction) => client.submitTransaction(transaction))),
+      ).toEqual(["expired", "expired", "confirmed"]);
+      expect(listExecutedOperations()).toEqual(["skip", "cancel"]);
+    },
+  );
+
   test.each([transfer, cancel])(
     "lets a $op pass a transaction that is never submitted",
     async (operation) => {
