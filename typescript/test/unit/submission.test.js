@@ -345,7 +345,7 @@ describe("a session", () => {
             : this.sendTransactions(params, context);
         },
       });
-      const client = createClient([node]);
+      const client = createClient([node], { resendTimeoutMs: 50 });
       const session = client.openSession(key);
       const transactions = await Promise.all(
         [operation, cancel, cancel].map((item) => session.signOperation(item)),
