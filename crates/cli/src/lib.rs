@@ -40,7 +40,7 @@ pub use launcher::{DEFAULT_VALIDATOR_COUNT, Localnet, LocalnetOptions, NodeLocat
 pub use localnet::run_cluster;
 pub use output::print_output;
 pub use process::{NodeCommand, prepare_process};
-pub use testnet::DEFAULT_BLOCK_INTERVAL;
+pub use testnet::compute_default_block_interval;
 
 /// A BFT consensus core with a payments and order-book exchange
 #[derive(Debug, Parser)]

@@ -73,3 +73,35 @@ impl BatchSchedule {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time and the proposers of each batch of an origin whose queue is never empty.
+    fn list_batches(interval_ms: u64, deadlines_ms: &[u64]) -> Vec<(u64, Vec<u16>)> {
+        let build_slot = |(index, deadline_ms): (u16, &u64)| ProposalSlot {
+            index: index.into(),
+            proposer: ValidatorIndex(index),
+            send_deadline: MonotonicTime(deadline_ms * 1000),
+        };
+        let mut schedule = BatchSchedule::new(Duration::from_millis(40));
+        schedule
+            .set_slots((0..).zip(deadlines_ms).map(build_slot).collect(), Duration::from_millis(interval_ms));
+        let find_next = |time| schedule.find_aligned_batch(time, time);
+        std::iter::successors(find_next(MonotonicTime(0)), |batch| find_next(batch.due_at))
+            .map(|batch| (batch.due_at.0 / 1000, batch.proposers.iter().map(|it| it.0).collect()))
+            .collect()
+    }
+
+    #[test]
+    fn close_deadlines_share_a_batch_and_a_long_gap_gets_another() {
+        let expected = [(40, vec![0]), (75, vec![1, 2]), (115, vec![3]), (160, vec![]), (200, vec![4])];
+        assert_eq!(list_batches(40, &[40, 80, 75, 115, 200]), expected);
+    }
+
+    #[test]
+    fn long_interval_has_one_batch_per_tick_and_the_last_meets_the_deadline() {
+        assert_eq!(list_batches(135, &[135]), [(55, vec![]), (95, vec![]), (135, vec![0])]);
+    }
+}

@@ -60,7 +60,9 @@ impl Cluster {
         let network_seed = arguments.load.network_seed.unwrap_or(0);
         let state =
             arguments.load.build_allocations()?.with_fee(arguments.fee).build_genesis_state(network_seed)?;
-        let block_interval = arguments.block_interval.unwrap_or(jonquil::DEFAULT_BLOCK_INTERVAL);
+        let block_interval = arguments
+            .block_interval
+            .unwrap_or(jonquil::compute_default_block_interval(arguments.validators.into()));
         let mut genesis =
             build_genesis(network_seed, arguments.validators.into(), block_interval, state.get_root());
         let sites = arguments.topology.assign_sites(arguments.validators.into());
