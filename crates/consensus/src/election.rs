@@ -35,6 +35,8 @@ const MAX_FAILURE_COUNT: u8 = 8;
 const COMPLAINT_MARGIN: u8 = 15;
 /// How far a count rises above that, which keeps a few Byzantine proposers from ending a justified skip.
 const COMPLAINT_HEADROOM: u8 = 8;
+/// Lets the smallest sets withdraw a mistaken complaint before it takes effect.
+const MIN_COMPLAINT_THRESHOLD: usize = 11;
 /// A `complaint_count` has eight bits. Only a set of 700 or more validators in small regions reaches this limit.
 const MAX_COMPLAINT_THRESHOLD: u8 = u8::MAX - COMPLAINT_HEADROOM;
 /// The support, beyond the threshold for complaints, with which a route is replaced. Byzantine proposers alone reach
@@ -122,10 +124,14 @@ impl Rotation {
         let turns = arrange_turns(&regions, route, run_length);
         let turn_count = count_byzantine_turns(&turns, &regions, fault_tolerance);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
+        // Byzantine proposers raise a count by at most `2 f`, at the end of one rotation and the start of the next.
+        let max_complaint_count = match rules_version >= RulesVersion::V5 {
+            true => (2 * fault_tolerance + 1).clamp(MIN_COMPLAINT_THRESHOLD, MAX_COMPLAINT_THRESHOLD.into()),
+            false => MAX_COMPLAINT_THRESHOLD.into(),
+        };
         let thresholds = Thresholds {
             absence_count: turn_count as u16 + ABSENCE_MARGIN,
-            complaint_count: (turn_count + usize::from(COMPLAINT_MARGIN)).min(MAX_COMPLAINT_THRESHOLD.into())
-                as u8,
+            complaint_count: (turn_count + usize::from(COMPLAINT_MARGIN)).min(max_complaint_count) as u8,
             suspension_heights: compute_penalty_rotations(height_window) * keys.len() as u64,
         };
         Self {

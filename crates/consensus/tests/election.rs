@@ -237,6 +237,24 @@ fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
 }
 
 #[test]
+fn small_set_skips_accused_proposers_within_three_rotations_and_no_others() {
+    let validators = build_validators(16);
+    let is_accusing =
+        |proposer: ValidatorIndex, _, accused: ValidatorIndex| (proposer.0 < 5) != (accused.0 < 5);
+    let heights = run_chain_with_complaints(
+        &validators,
+        MAX_HEIGHT_WINDOW,
+        3000,
+        |_, _| true,
+        |_, _| true,
+        is_accusing,
+    );
+    for rotation in heights[3 * 16 - 1..].chunks_exact(16) {
+        assert_eq!(collect_proposers(rotation), (5..16).map(ValidatorIndex).collect());
+    }
+}
+
+#[test]
 fn rare_precommits_do_not_end_a_long_absence() {
     let is_signing =
         |height: Height, validator: ValidatorIndex| validator.0 != 1 || height.0.is_multiple_of(21);

@@ -82,6 +82,9 @@ pub struct ScenarioArguments {
     /// In byzantine, keep provably faulty validators connected, so that they lie for the whole run
     #[arg(long)]
     pub no_quarantine: bool,
+    /// In byzantine, the faulty validators fill one region after another instead of being spread
+    #[arg(long)]
+    pub fill_regions: bool,
     /// In gossip-lag, the lagging validators of one region lack the same transactions
     #[arg(long)]
     pub shared_misses: bool,

@@ -18,3 +18,8 @@ fn threshold_above_the_run_length_skips_no_honest_validator() {
 fn threshold_of_a_shuffled_rotation_skips_an_honest_validator() {
     assert_found("threshold 16", find_counterexample(build_model(16), NO_SKIPPED_VALIDATOR));
 }
+
+#[test]
+fn threshold_above_twice_the_faulty_count_suffices_in_any_order() {
+    assert_holds(check_model(ComplaintsModel { turns: vec![0; 16], faulty_counts: vec![5], threshold: 11 }));
+}

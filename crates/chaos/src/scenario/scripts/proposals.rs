@@ -61,7 +61,9 @@ pub async fn run_failed_rounds(run: &mut Run<'_>) -> Result<()> {
 }
 
 pub async fn run_byzantine(run: &mut Run<'_>) -> Result<()> {
-    let liars = run.select_spread_validators(run.get_fault_tolerance());
+    let count = run.get_fault_tolerance();
+    let liars =
+        if run.arguments.fill_regions { (0..count).collect() } else { run.select_spread_validators(count) };
     let accomplices = Vec::from_iter(liars.iter().map(usize::to_string)).join(",");
     let seed = run.arguments.localnet.load.seed;
     for (&index, behavior) in liars.iter().zip(run.arguments.behavior.iter().cycle()) {
