@@ -1,9 +1,12 @@
 //! What the engine knows about each peer. The removed validators follow the current ones in index.
 
+mod message_gaps;
+
 use std::time::Duration;
 
 use jonquil_types::{Height, MonotonicTime, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
 
+use self::message_gaps::MessageGaps;
 use crate::Progress;
 
 /// A vote shows which blocks its signer has only for this long, because the signer may lose its disk.
@@ -39,6 +42,8 @@ pub(crate) struct Peer {
     /// Set by `Message::CatchingUp`.
     is_catching_up: bool,
     last_heard_at: MonotonicTime,
+    /// Since when the peer is known to send the frequent heartbeats of a proposer.
+    monitored_since: Option<MonotonicTime>,
     pub(crate) progress: Progress,
     pub(crate) relay_suspension_ends_at: MonotonicTime,
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
@@ -102,6 +107,7 @@ pub(crate) struct Peers {
     order: Vec<ValidatorIndex>,
     /// Where in `order` the next `select_peers` starts, so that repeated requests visit every peer.
     cursor: usize,
+    message_gaps: MessageGaps,
 }
 
 impl Peers {
@@ -127,6 +133,7 @@ impl Peers {
             reachable_count,
             order,
             cursor,
+            message_gaps: MessageGaps::default(),
         }
     }
 
@@ -220,6 +227,7 @@ impl Peers {
         // The peer may have restarted from an older disk.
         peer.progress = Progress::default();
         peer.voted_at = None;
+        peer.monitored_since = None;
         peer.has_last_proofs = false;
         self.set_catching_up(index, false, now);
     }
@@ -235,10 +243,25 @@ impl Peers {
     }
 
     pub(crate) fn record_message(&mut self, index: ValidatorIndex, now: MonotonicTime) {
-        let peer = self.get_peer_mut(index);
+        let peer = &mut self.peers[index.to_usize()];
+        // The gap of an unreachable peer was a failure.
+        if let Some(since) = peer.monitored_since.filter(|_| self.reachable[index.to_usize()]) {
+            self.message_gaps.record_gap(now - since.max(peer.last_heard_at), now);
+        }
         peer.last_heard_at = now;
         let is_reachable = peer.is_connected && !peer.is_catching_up;
         self.set_reachable(index.to_usize(), is_reachable);
+    }
+
+    /// From now on, the gaps between the messages of `proposers` determine `get_proposer_silence_timeout`.
+    pub(crate) fn monitor_proposers(&mut self, proposers: &[ValidatorIndex], now: MonotonicTime) {
+        for (index, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
+            peer.monitored_since = proposers.contains(&index).then(|| peer.monitored_since.unwrap_or(now));
+        }
+    }
+
+    pub(crate) fn get_proposer_silence_timeout(&self, now: MonotonicTime) -> Duration {
+        self.message_gaps.get_timeout(now)
     }
 
     pub(crate) fn expire_silent_peers(&mut self, heard_since: MonotonicTime) {

@@ -142,6 +142,8 @@ struct Submission {
     transaction: Transaction,
     submitted_at: MonotonicTime,
     endpoints: Vec<NodeIndex>,
+    /// Whether any node has committed it. A resend then returns its confirmation.
+    is_committed: bool,
 }
 
 pub(super) struct Measurement {
@@ -271,7 +273,9 @@ impl Measurement {
             self.commits.push((now, block.get_header().proposer.to_usize()));
         }
         for id in block.get_transactions().iter().map(Transaction::get_id) {
-            if let Some(submission) = self.pending.get(&id).filter(|it| it.endpoints.contains(&node)) {
+            let Some(submission) = self.pending.get_mut(&id) else { continue };
+            submission.is_committed = true;
+            if submission.endpoints.contains(&node) {
                 self.latencies.push((submission.submitted_at, now - submission.submitted_at));
                 self.pending.remove(&id);
             }
@@ -296,11 +300,17 @@ impl Simulation<'_> {
         if (LOAD_START..load_end).contains(&now) {
             let transaction = self.sign_load_transaction(measurement);
             measurement.resend_times.push_front((now, transaction.get_id()));
-            let submission = Submission { transaction, submitted_at: now, endpoints: vec![] };
+            let submission =
+                Submission { transaction, submitted_at: now, endpoints: vec![], is_committed: false };
             measurement.pending.insert(submission.transaction.get_id(), submission);
         }
         while let Some((_, id)) = measurement.resend_times.pop_front_if(|item| item.0 <= now) {
             let Some(submission) = measurement.pending.get_mut(&id) else { continue };
+            if submission.is_committed {
+                measurement.latencies.push((submission.submitted_at, now - submission.submitted_at));
+                measurement.pending.remove(&id);
+                continue;
+            }
             let is_hot = self.scheduler.rng.random_ratio(measurement.arguments.hot_ingress_percent, 100);
             let endpoint_count = if is_hot { HOT_ENDPOINT_COUNT } else { measurement.endpoints.len() };
             let node = choose_item(&mut self.scheduler.rng, &measurement.endpoints[..endpoint_count]);
@@ -444,6 +454,7 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         "announcement_pulls",
         "vote_relay_fallbacks",
         "quarantines",
+        "refused_submissions",
     ];
     println!(
         "after warm-up: {} failed rounds, commit gap {}, propose to commit {}; upload {} Mbit/s; {} frames/s; {}",
@@ -452,7 +463,7 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         format_percentiles(report.propose_to_commit),
         report.upload_mbit,
         report.frame_rate,
-        counter_names.map(|name| format!("{name} {}", report.counters[name])).join(", "),
+        counter_names.map(|name| format!("{name} {}", report.counters.get(name).unwrap_or(&0))).join(", "),
     );
     for (validator, RestartReport { first_vote_delay, frame_count }) in report.restarts {
         match first_vote_delay {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use jonquil_consensus::FIRST_PLAIN_ROUND;
 use jonquil_types::{Ballot, Certificate, MonotonicTime, Round, SignedVote, ValidatorIndex, Vote};
 
 use super::{Consensus, Parts};
@@ -18,6 +19,8 @@ use crate::{Message, Progress};
 
 /// Longest silence of a live validator; well below `ConsensusConfig::silence_timeout`.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+/// Longest silence of a live validator whose proposal the others may soon wait for.
+const PROPOSER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// A height that takes this much longer than the block interval is stuck.
 const STUCK_TIMEOUT: Duration = Duration::from_millis(400);
 /// A relayed vote that is followed by no progress for this long is sent again directly. It exceeds the
@@ -38,6 +41,14 @@ pub(super) struct Liveness {
     last_request_at: MonotonicTime,
     /// The own progress at the last tick. A node that advanced since then needs no help.
     last_progress: Progress,
+    /// Whether `PROPOSER_HEARTBEAT_INTERVAL` applies.
+    is_awaited: bool,
+}
+
+impl Liveness {
+    pub(super) fn get_heartbeat_deadline(&self) -> Option<MonotonicTime> {
+        self.is_awaited.then(|| self.last_broadcast_at + PROPOSER_HEARTBEAT_INTERVAL)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -240,6 +251,36 @@ impl Consensus {
         }
     }
 
+    /// Sends the heartbeat of a validator that has a turn in the window, if it is due, and measures those of the others.
+    pub(super) fn maintain_proposer_heartbeats(&mut self, Parts { context, pipeline, .. }: &mut Parts) {
+        let (now, chain) = (context.now.monotonic, pipeline.get_chain());
+        let is_proposal_near = self.current.machine.is_started()
+            && !context.is_shedding
+            && now + HEARTBEAT_INTERVAL >= self.current.parent_arrived_at + context.block_interval
+            && self.get_round_offset() < FIRST_PLAIN_ROUND;
+        let schedules =
+            self.iter_heights().filter(|_| is_proposal_near).map_while(|it| chain.get_schedule(it.height));
+        let proposers = Vec::from_iter(schedules.map(|schedule| schedule.get_proposer(Round(0))));
+        let is_fallback_proposer = || {
+            let offsets = [self.get_round_offset(), self.get_round_offset() + 1];
+            offsets
+                .map(|offset| chain.get_next_schedule().get_proposer(offset))
+                .contains(&context.get_own_index())
+        };
+        self.liveness.is_awaited =
+            proposers.contains(&context.get_own_index()) || is_proposal_near && is_fallback_proposer();
+        // The upper half may be beyond the windows of its proposers.
+        context.peers.monitor_proposers(&proposers[..proposers.len() / 2], now);
+        if self.liveness.get_heartbeat_deadline().is_some_and(|deadline| deadline <= now) {
+            self.send_heartbeat(context);
+        }
+    }
+
+    fn send_heartbeat(&mut self, context: &mut Context) {
+        self.liveness.last_broadcast_at = context.now.monotonic;
+        context.send_message(context.peers.list_all_connected(), Message::Status(self.get_progress(context)));
+    }
+
     /// Runs on each tick. A heartbeat would revoke the `Message::CatchingUp` of a node that `is_shedding`.
     pub(crate) fn maintain_liveness(&mut self, is_shedding: bool, context: &mut Context) {
         self.disk_probe.handle_tick(&mut self.signer, context);
@@ -253,8 +294,7 @@ impl Consensus {
         let is_heartbeat_due =
             is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL;
         if is_heartbeat_due && !is_shedding {
-            self.liveness.last_broadcast_at = now;
-            context.send_message(context.peers.list_all_connected(), Message::Status(progress));
+            self.send_heartbeat(context);
         }
         self.bypass_silent_relays(progress, context);
         let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;

@@ -28,6 +28,7 @@ pub(crate) use self::disk_probe::MAX_COMMIT_DISK_DELAY;
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
 use self::pending_change::PendingChange;
+use self::timeouts::OwnPauses;
 use crate::Message;
 use crate::complaints::Complaints;
 use crate::context::Context;
@@ -87,6 +88,7 @@ pub(crate) struct Consensus {
     /// The newest block with transactions in the last `FeeJob::Preparation`.
     prepared_parent_id: Option<BlockId>,
     liveness: Liveness,
+    own_pauses: OwnPauses,
     suspicions: Suspicions,
     vote_relay: VoteRelay,
 }
@@ -157,6 +159,7 @@ impl Consensus {
             complaints,
             speeds,
             liveness: Liveness::default(),
+            own_pauses: OwnPauses::default(),
             suspicions: Suspicions::default(),
             vote_relay,
         }
@@ -269,7 +272,11 @@ impl Consensus {
     }
 
     pub(crate) fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        let optional_deadlines = [self.current.proposal_due_at, self.vote_relay.get_deadline()];
+        let optional_deadlines = [
+            self.current.proposal_due_at,
+            self.vote_relay.get_deadline(),
+            self.liveness.get_heartbeat_deadline(),
+        ];
         optional_deadlines.iter().flatten().chain(self.current.deadlines.values()).copied().min()
     }
 

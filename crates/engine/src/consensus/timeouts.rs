@@ -3,14 +3,33 @@
 use std::time::Duration;
 
 use jonquil_consensus::{FIRST_PLAIN_ROUND, Input, Step};
-use jonquil_types::{Ballot, Round};
+use jonquil_types::{Ballot, MonotonicTime, Round};
 
 use super::{Consensus, Parts};
 use crate::context::Context;
+use crate::engine::TICK_INTERVAL;
 
 /// A reconstruction counts as progressing for this long after it last gained data: the longest
 /// round trip that a repair may need.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(250);
+/// A tick that is later than this shows that the process was not running.
+const MAX_TICK_DELAY: Duration = Duration::from_millis(30);
+
+/// Detects the pauses of this process. Its network threads have then not delivered what the peers sent meanwhile.
+#[derive(Default)]
+pub(super) struct OwnPauses {
+    checked_at: MonotonicTime,
+    last_ended_at: MonotonicTime,
+}
+
+impl OwnPauses {
+    /// Call it at least on each tick.
+    fn record_time(&mut self, now: MonotonicTime) {
+        if now - std::mem::replace(&mut self.checked_at, now) > TICK_INTERVAL + MAX_TICK_DELAY {
+            self.last_ended_at = now;
+        }
+    }
+}
 
 impl Consensus {
     /// Ends each wait that is unlikely to yield a quorum for a block.
@@ -63,13 +82,15 @@ impl Consensus {
     }
 
     pub(crate) fn check_round_timeouts(&mut self, parts: &mut Parts) {
+        self.own_pauses.record_time(parts.context.now.monotonic);
+        self.maintain_proposer_heartbeats(parts);
         self.adjust_propose_deadline(parts);
         let (now, round) = (parts.context.now.monotonic, self.get_round());
         let expired = self.current.deadlines.extract_if(.., |_, deadline| *deadline <= now);
         self.current.inputs.extend(expired.map(|(step, _)| Input::Timeout(step, round)));
     }
 
-    /// Ends the wait for a proposer that is down, and extends it while a reconstruction progresses or disks are slow.
+    /// Ends the wait for a proposer that is down or silent, and extends it while a reconstruction progresses or disks are slow.
     fn adjust_propose_deadline(&mut self, Parts { context, pipeline, .. }: &Parts) {
         if self.current.machine.get_step() != Step::Propose
             || !self.current.deadlines.contains_key(&Step::Propose)
@@ -78,19 +99,26 @@ impl Consensus {
         }
         let (round_offset, now) = (self.get_round_offset(), context.now.monotonic);
         let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round_offset);
-        let is_proposer_down =
-            round_offset < FIRST_PLAIN_ROUND && !context.peers.get_reachable()[proposer.to_usize()];
+        let is_monitored = round_offset < FIRST_PLAIN_ROUND && proposer != context.get_own_index();
+        let disk_delay = self.disk_probe.estimate_proposal_delay();
+        let last_heard_at = context.peers.get_last_heard_time(proposer);
+        let failed_at = if !is_monitored {
+            MonotonicTime(u64::MAX)
+        } else if context.peers.get_reachable()[proposer.to_usize()] {
+            let due_at = self.current.parent_arrived_at + context.block_interval;
+            last_heard_at.max(due_at).max(self.own_pauses.last_ended_at)
+                + context.peers.get_proposer_silence_timeout(now)
+                + disk_delay
+        } else {
+            // What it sent just before it failed may still arrive through other validators.
+            last_heard_at + PROGRESS_TIMEOUT
+        };
         let progress_at = self.iter_round_proposals().next().map(|key| pipeline.get_last_progress(key, now));
-        let earliest = self.current.propose_deadline + self.disk_probe.estimate_proposal_delay();
+        let earliest = self.current.propose_deadline + disk_delay;
         let latest = earliest + context.config.consensus.propose_extension;
         let deadline = match progress_at {
-            // What it sent just before it failed may still arrive through other validators.
-            None if is_proposer_down => {
-                (context.peers.get_last_heard_time(proposer) + PROGRESS_TIMEOUT).min(earliest)
-            }
-            None => earliest,
-            Some(time) if is_proposer_down => (time + PROGRESS_TIMEOUT).min(latest),
-            Some(time) => (time + PROGRESS_TIMEOUT).clamp(earliest, latest),
+            None => failed_at.min(earliest),
+            Some(time) => (time + PROGRESS_TIMEOUT).clamp(failed_at.min(earliest), latest),
         };
         self.current.deadlines.insert(Step::Propose, deadline);
     }

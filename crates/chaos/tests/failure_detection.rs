@@ -1,0 +1,47 @@
+//! What the failures of honest validators and links cost, on virtual time and with the default configuration.
+
+use clap::Parser;
+use jonquil_chaos::simulator::{LatencyReport, MeasureArguments, measure_latency};
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    arguments: MeasureArguments,
+}
+
+fn measure_run(options: &str) -> LatencyReport {
+    let line = format!("measure --validators 16 --seconds 30 --warm-up-seconds 16 --rate 100 {options}");
+    measure_latency(&Command::parse_from(line.split_whitespace()).arguments).unwrap()
+}
+
+/// The whole propose timeout would make the gap at least 480 ms.
+#[test]
+fn frozen_proposer_costs_one_round_and_less_than_the_propose_timeout() {
+    let report = measure_run("--disturbance proposer-freeze");
+    assert_eq!(report.failed_round_count_after_warm_up, 3, "{report:?}");
+    assert!(report.commit_gap_after_warm_up.max < 440, "{report:?}");
+}
+
+#[test]
+fn preempted_validators_wrong_clocks_and_longer_routes_fail_no_round() {
+    for name in ["busy-hosts", "clock-skew", "route-change"] {
+        assert_eq!(measure_run(&format!("--disturbance {name}")).failed_round_count, 0, "{name}");
+    }
+}
+
+#[test]
+fn rounds_fail_only_at_the_onset_of_a_one_way_partition() {
+    let report = measure_run("--disturbance one-way-partition");
+    assert!(report.skipped_honest_count > 0, "{report:?}");
+    assert_eq!(report.failed_round_count_after_warm_up, 0);
+}
+
+#[test]
+fn no_submission_is_refused_when_f_validators_fail() {
+    let report = measure_run("--outage us-east");
+    assert_eq!(report.skipped_honest_count, 5);
+    assert_eq!(
+        (report.counters.get("refused_submissions"), report.failed_round_count_after_warm_up),
+        (None, 0)
+    );
+}
