@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
-use jonquil_dial::{ReadHalf, WriteHalf, split_stream};
+use jonquil_dial::{CongestionControl, ReadHalf, WriteHalf, select_congestion_control, split_stream};
 use jonquil_engine::{SyncRequest, SyncResponse};
 use jonquil_mempool::ClientId;
 use jonquil_rpc::Admission;
@@ -103,6 +103,8 @@ pub async fn open_connection(
 }
 
 pub(crate) fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
+    // On a long path with loss, CUBIC can carry neither the chain nor the forwarded transactions.
+    select_congestion_control(stream.into(), CongestionControl::Bbr);
     // A writer otherwise sees no progress until a third of the socket's buffer is free. Sandboxed kernels lack the option.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(2 * MIN_PROGRESS_BYTES as u32);

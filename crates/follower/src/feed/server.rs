@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use jonquil_dial::{CongestionControl, bind_listener, select_congestion_control};
+use jonquil_dial::bind_listener;
 use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
 use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
@@ -165,8 +165,6 @@ impl FeedServer {
         backend: &dyn Backend,
         barrier: &ReadBarrier,
     ) -> Result<()> {
-        // CUBIC cannot carry the chain to a distant follower on a path with loss.
-        select_congestion_control((&stream).into(), CongestionControl::Bbr);
         let chain_id = self.verifier.get_history().get_latest().chain_id;
         let (reader, writer) = open_connection(stream, chain_id, MAX_REQUEST_BYTES).await?;
         let (sync_sender, sync_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
