@@ -30,6 +30,13 @@ fn preempted_validators_wrong_clocks_and_longer_routes_fail_no_round() {
 }
 
 #[test]
+fn validators_that_announce_their_shutdown_fail_no_round() {
+    let report = measure_run("--disturbance rolling-restart");
+    assert!(report.counters["synced_blocks"] > 0, "{report:?}");
+    assert_eq!(report.failed_round_count, 0);
+}
+
+#[test]
 fn rounds_fail_only_at_the_onset_of_a_one_way_partition() {
     let report = measure_run("--disturbance one-way-partition");
     assert!(report.skipped_honest_count > 0, "{report:?}");

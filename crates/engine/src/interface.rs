@@ -42,6 +42,8 @@ impl BootState {
 pub enum Event {
     /// The time of `Engine::get_next_deadline` has come.
     Timeout,
+    /// The driver will stop the node once `Engine::is_ready_for_shutdown`, or after a timeout.
+    PrepareShutdown,
     /// The consensus connection to a peer is established, or has replaced an older one.
     PeerConnected(ValidatorIndex),
     PeerDisconnected(ValidatorIndex),

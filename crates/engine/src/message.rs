@@ -65,6 +65,8 @@ pub enum Message {
         wall_time: Timestamp,
         round_trips_ms: Vec<u16>,
     },
+    /// The sender is about to exit, and gives up its turns. It holds until the connection ends.
+    Stopping,
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates, and reveals a stall.

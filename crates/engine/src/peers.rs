@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     is_connected: bool,
     /// Set by `Message::CatchingUp`.
     is_catching_up: bool,
+    /// Set by `Message::Stopping`.
+    pub(crate) is_stopping: bool,
     last_heard_at: MonotonicTime,
     /// Since when the peer is known to send the frequent heartbeats of a proposer.
     monitored_since: Option<MonotonicTime>,
@@ -184,6 +186,12 @@ impl Peers {
         &self.reachable[..self.validator_count]
     }
 
+    /// Returns whether each current validator is reachable and not stopping.
+    pub(crate) fn mark_available(&self) -> Vec<bool> {
+        let peers = self.get_reachable().iter().zip(&self.peers);
+        peers.map(|(is_reachable, peer)| *is_reachable && !peer.is_stopping).collect()
+    }
+
     pub(crate) fn get_all_reachable(&self) -> &[bool] {
         &self.reachable
     }
@@ -228,6 +236,7 @@ impl Peers {
         peer.progress = Progress::default();
         peer.voted_at = None;
         peer.monitored_since = None;
+        peer.is_stopping = false;
         peer.has_last_proofs = false;
         self.set_catching_up(index, false, now);
     }

@@ -342,6 +342,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         Message::Status(_)
         | Message::CatchUpRequest(_)
         | Message::CatchingUp
+        | Message::Stopping
         | Message::RelayFailure
         | Message::ProcessingTime { .. }
         | Message::DelayProbe { .. }

@@ -15,7 +15,7 @@ use jonquil_types::{
     EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_large_value,
 };
 use parking_lot::RwLock;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::Protocol;
 use crate::inbox::{Inbox, Input, Lane};
@@ -41,6 +41,7 @@ pub(crate) struct EnginePorts {
     pub(crate) read_barrier: Arc<ReadBarrier>,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) status: Arc<RwLock<PublishedStatus>>,
+    pub(crate) shutdown_readiness: Arc<Notify>,
 }
 
 pub(crate) struct EngineThread<P> {
@@ -239,6 +240,9 @@ impl<P: Protocol> EngineThread<P> {
         ServingMetrics { serving_dropped_jobs: self.dropped_job_count }.add_counters(&mut status.counters);
         self.ports.status.write().replace_status(status);
         self.ports.monitor.record_heartbeat(phase);
+        if self.protocol.get_engine().is_ready_for_shutdown() {
+            self.ports.shutdown_readiness.notify_one();
+        }
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use jonquil_engine::{BootState, Verifier};
+use jonquil_engine::{BootState, Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_follower::{Publisher, ReadBarrier, ReadProbe};
 use jonquil_network::Network;
@@ -15,6 +15,7 @@ use jonquil_types::{PublicKey, ValidatorIndex};
 use jonquil_workers::{BootParameters, Workers, boot_workers, read_genesis_state};
 use parking_lot::RwLock;
 use tokio::runtime::Runtime;
+use tokio::sync::Notify;
 
 use crate::Home;
 use crate::archiving::ArchiveService;
@@ -27,12 +28,16 @@ use crate::published_status::PublishedStatus;
 use crate::threads::{ThreadPriority, ThreadSet};
 
 const INDEX_DIRECTORY_NAME: &str = "index";
+/// Longest wait of a stopping validator until the election skips it.
+const TURN_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A running validator or follower. Dropping it stops it and unlocks its data directory. Its methods block, so
 /// call them outside a Tokio runtime.
 pub struct Node {
     close_queues: Box<dyn Fn() + Send + Sync>,
     pub(crate) threads: ThreadSet,
+    /// `None` for a follower.
+    pub(crate) shutdown_port: Option<ShutdownPort>,
     archive_service: Option<ArchiveService>,
     rpc_address: SocketAddr,
     rpc_server: Option<RpcServer>,
@@ -40,6 +45,21 @@ pub struct Node {
     _network: Option<Network>,
     /// Last, so that the data directory stays locked until all else has stopped.
     base: NodeBase,
+}
+
+pub(crate) struct ShutdownPort {
+    pub(crate) inbox: Arc<Inbox>,
+    /// The engine thread notifies it once `Engine::is_ready_for_shutdown`.
+    pub(crate) readiness: Arc<Notify>,
+}
+
+impl ShutdownPort {
+    async fn release_turns(&self) {
+        self.inbox.push_event(Event::PrepareShutdown);
+        if tokio::time::timeout(TURN_RELEASE_TIMEOUT, self.readiness.notified()).await.is_err() {
+            tracing::info!("the election does not skip this validator after {TURN_RELEASE_TIMEOUT:?}");
+        }
+    }
 }
 
 /// The parts that do not depend on the role of the node.
@@ -132,6 +152,7 @@ impl NodeBase {
         let mut node = Node {
             archive_service,
             close_queues,
+            shutdown_port: None,
             threads: ThreadSet::new(observers.monitor.watchdog.clone()),
             rpc_address: rpc_server.get_local_address(),
             rpc_server: Some(rpc_server),
@@ -173,7 +194,12 @@ impl Node {
         });
         // The calls in progress need the engine.
         if let (Ok(()), Some(rpc_server)) = (&result, &self.rpc_server) {
-            self.runtime.block_on(rpc_server.drain_connections());
+            let release_turns = async {
+                if let Some(port) = &self.shutdown_port {
+                    port.release_turns().await;
+                }
+            };
+            self.runtime.block_on(async { tokio::join!(rpc_server.drain_connections(), release_turns) });
         }
         result.and(self.stop_threads())
     }

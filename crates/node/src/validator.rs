@@ -8,13 +8,14 @@ use anyhow::{Context, Result};
 use jonquil_engine::{Engine, Event, PeerTable, Verifier};
 use jonquil_network::{Network, PeerEvent};
 use jonquil_types::CachingVerifier;
+use tokio::sync::Notify;
 
 use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
 use crate::mesh::{Mesh, build_network_config, log_membership};
-use crate::node::{NodeBase, Observers, Role, ValidatorRole};
+use crate::node::{NodeBase, Observers, Role, ShutdownPort, ValidatorRole};
 use crate::proof_exchange::MeshProofs;
 use crate::threads::ThreadPriority;
 use crate::workers::{ServingPort, WorkerContext, spawn_workers};
@@ -82,7 +83,20 @@ impl Node {
             Ok(())
         })?;
         let workers = spawn_workers(&mut node.threads, workers, context)?;
-        let ports = EnginePorts { mesh, inbox, frame_sender, workers, feed, read_barrier, monitor, status };
+        let shutdown_readiness = Arc::new(Notify::new());
+        node.shutdown_port =
+            Some(ShutdownPort { inbox: inbox.clone(), readiness: shutdown_readiness.clone() });
+        let ports = EnginePorts {
+            mesh,
+            inbox,
+            frame_sender,
+            workers,
+            feed,
+            read_barrier,
+            monitor,
+            status,
+            shutdown_readiness,
+        };
         let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
         tracing::info!(%chain_id, rpc_address = %node.get_rpc_address(), "started");

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
+use jonquil_engine::Event;
 use jonquil_types::{MonotonicTime, Round};
 use rand::RngExt;
 
 use super::Fault;
 use super::network::{LinkEffect, LinkRule};
-use super::scheduler::NodeIndex;
+use super::scheduler::{Input, NodeIndex, Task};
 use super::simulation::Simulation;
 
 const FREEZE_INTERVAL: Duration = Duration::from_secs(5);
@@ -18,6 +19,8 @@ const CLOCK_SKEW_MICROS: i64 = 2_000_000;
 const PREEMPTION_INTERVAL: Duration = Duration::from_millis(500);
 const MEAN_PREEMPTION: Duration = Duration::from_millis(35);
 const MAX_PREEMPTION: Duration = Duration::from_millis(250);
+const RESTART_DOWNTIME: Duration = Duration::from_secs(1);
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const END_OF_RUN: MonotonicTime = MonotonicTime(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -32,6 +35,8 @@ pub enum Disturbance {
     ClockSkew,
     /// Each validator is preempted twice a second, for 35 ms on average and up to 250 ms.
     BusyHosts,
+    /// Each validator in turn gives up its turns and restarts.
+    RollingRestart,
 }
 
 impl Simulation<'_> {
@@ -65,6 +70,7 @@ impl Simulation<'_> {
                     node.clock_offset_micros = sign * CLOCK_SKEW_MICROS;
                 }
             }
+            Disturbance::RollingRestart => return self.restart_next_node(),
             Disturbance::BusyHosts => {
                 let rng = &mut self.scheduler.rng;
                 let duration = MEAN_PREEMPTION.mul_f64(-(1.0 - rng.random::<f64>()).ln()).min(MAX_PREEMPTION);
@@ -74,6 +80,22 @@ impl Simulation<'_> {
             }
         }
         (END_OF_RUN, None)
+    }
+
+    fn restart_next_node(&mut self) -> (MonotonicTime, Option<NodeIndex>) {
+        let now = self.scheduler.now;
+        let node = (0..self.nodes.len()).rev().min_by_key(|node| self.nodes[*node].start_count).unwrap_or(0);
+        if self.nodes[node]
+            .process
+            .as_ref()
+            .is_some_and(|it| it.protocol.get_engine().is_ready_for_shutdown())
+        {
+            self.stop_process(node, false);
+            self.scheduler.schedule_at(now + RESTART_DOWNTIME, Task::Restart(node));
+            return (now + 2 * RESTART_DOWNTIME, Some(node));
+        }
+        self.schedule_input(node, now, Input::Event(Box::new(Event::PrepareShutdown)));
+        (now + SHUTDOWN_POLL_INTERVAL, Some(node))
     }
 
     /// Returns the proposer of the lowest height without a proposal, if the proposer of its parent knows it.

@@ -240,7 +240,7 @@ impl Consensus {
         let mut metadata = pipeline.get_chain().build_metadata(
             parent,
             slot.round,
-            context.peers.get_reachable(),
+            &context.peers.mark_available(),
             |validator| is_accused[validator.to_usize()],
             |rotation, parent_route| {
                 let regions = context.get_committee().validators.group_by_region();

@@ -4,6 +4,7 @@
 //! on the pipeline. What concerns several parts at once, a commit or a new epoch, is coordinated here.
 
 mod epochs;
+mod shutdown;
 mod status;
 
 use std::collections::VecDeque;
@@ -41,6 +42,7 @@ pub struct Engine {
     clock_filter: ClockFilter,
     next_tick_at: MonotonicTime,
     is_upcoming_proposer: bool,
+    is_stopping: bool,
     /// The messages that arrived before the height that has now begun.
     due_messages: VecDeque<(ValidatorIndex, Message)>,
     /// The counters of the components of earlier epochs.
@@ -98,6 +100,7 @@ impl Engine {
             clock_filter: ClockFilter::new(now),
             next_tick_at: now.monotonic,
             is_upcoming_proposer: false,
+            is_stopping: false,
             due_messages: VecDeque::new(),
             past_counters: Counters::new(),
         };
@@ -145,6 +148,10 @@ impl Engine {
         let now = context.now;
         match event {
             Event::Timeout => self.handle_timeout(),
+            Event::PrepareShutdown => {
+                self.is_stopping = true;
+                self.announce_shutdown();
+            }
             Event::PeerConnected(peer) => self.handle_connection(peer),
             Event::PeerDisconnected(peer) => {
                 context.peers.set_connected(peer, false, now.monotonic);
@@ -243,6 +250,7 @@ impl Engine {
                 self.sync.send_requests(&self.pipeline, &mut self.context);
             }
             Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
+            Message::Stopping => context.peers.get_peer_mut(from).is_stopping = true,
             Message::RelayFailure => consensus.handle_relay_failure(from),
             Message::Status(progress) => {
                 context.peers.set_catching_up(from, false, context.now.monotonic);
@@ -420,6 +428,7 @@ impl Engine {
         sync.expire_requests(context);
         self.advance_sync();
         self.advance_backfill();
+        self.announce_shutdown();
     }
 
     fn advance_backfill(&mut self) {
