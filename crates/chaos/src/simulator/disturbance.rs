@@ -41,7 +41,12 @@ pub enum Disturbance {
 
 impl Simulation<'_> {
     /// Injects `disturbance`. Returns the time of the next call, and the node that serves no clients until then.
-    pub fn inject_disturbance(&mut self, disturbance: Disturbance) -> (MonotonicTime, Option<NodeIndex>) {
+    /// `observer` is never frozen.
+    pub fn inject_disturbance(
+        &mut self,
+        disturbance: Disturbance,
+        observer: NodeIndex,
+    ) -> (MonotonicTime, Option<NodeIndex>) {
         let (now, node_count) = (self.scheduler.now, self.nodes.len());
         let regions = self.genesis.validators.group_by_region();
         let mark_regions = |is_selected: &dyn Fn(usize) -> bool| {
@@ -51,7 +56,9 @@ impl Simulation<'_> {
         let last_region = mark_regions(&|region| region + 1 == regions.len());
         match disturbance {
             Disturbance::ProposerFreeze => {
-                let Some(proposer) = self.find_next_proposer() else { return (now, None) };
+                let Some(proposer) = self.find_next_proposer().filter(|node| *node != observer) else {
+                    return (now, None);
+                };
                 self.pause_process(proposer, now + FREEZE_DURATION);
                 return (now + FREEZE_INTERVAL, Some(proposer));
             }

@@ -333,7 +333,7 @@ impl Simulation<'_> {
             && now >= measurement.next_disturbance_at
         {
             (measurement.next_disturbance_at, measurement.unavailable_node) =
-                self.inject_disturbance(disturbance);
+                self.inject_disturbance(disturbance, measurement.observer);
             for (id, submission) in &measurement.pending {
                 if submission.endpoints.last() == measurement.unavailable_node.as_ref() {
                     measurement.resend_times.push_front((now, *id));
