@@ -67,6 +67,8 @@ pub enum Message {
     },
     /// The sender is about to exit, and gives up its turns. It holds until the connection ends.
     Stopping,
+    /// Shows that an upcoming proposer is alive. A `Status` could wait for a retransmission, and cause catch-up requests.
+    ProposerHeartbeat,
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates, and reveals a stall.
@@ -248,6 +250,7 @@ impl Message {
             | Self::GroupVotes(_)
             | Self::Certificate(_)
             | Self::CatchUpRequest(_)
+            | Self::ProposerHeartbeat
             | Self::Gossip(_)
             | Self::Propagation(_)
             | Self::ReadProbe { .. }

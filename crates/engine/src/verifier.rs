@@ -343,6 +343,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         | Message::CatchUpRequest(_)
         | Message::CatchingUp
         | Message::Stopping
+        | Message::ProposerHeartbeat
         | Message::RelayFailure
         | Message::ProcessingTime { .. }
         | Message::DelayProbe { .. }

@@ -38,6 +38,7 @@ pub(super) const CERTIFICATE_LIMIT: RateLimit = RateLimit { interval: Duration::
 pub(super) struct Liveness {
     last_broadcast_at: MonotonicTime,
     last_rebroadcast_at: MonotonicTime,
+    last_proposer_heartbeat_at: MonotonicTime,
     last_request_at: MonotonicTime,
     /// The own progress at the last tick. A node that advanced since then needs no help.
     last_progress: Progress,
@@ -47,7 +48,9 @@ pub(super) struct Liveness {
 
 impl Liveness {
     pub(super) fn get_heartbeat_deadline(&self) -> Option<MonotonicTime> {
-        self.is_awaited.then(|| self.last_broadcast_at + PROPOSER_HEARTBEAT_INTERVAL)
+        self.is_awaited.then(|| {
+            self.last_broadcast_at.max(self.last_proposer_heartbeat_at) + PROPOSER_HEARTBEAT_INTERVAL
+        })
     }
 }
 
@@ -272,13 +275,9 @@ impl Consensus {
         // The upper half may be beyond the windows of its proposers.
         context.peers.monitor_proposers(&proposers[..proposers.len() / 2], now);
         if self.liveness.get_heartbeat_deadline().is_some_and(|deadline| deadline <= now) {
-            self.send_heartbeat(context);
+            self.liveness.last_proposer_heartbeat_at = now;
+            context.send_message(context.peers.list_connected(), Message::ProposerHeartbeat);
         }
-    }
-
-    fn send_heartbeat(&mut self, context: &mut Context) {
-        self.liveness.last_broadcast_at = context.now.monotonic;
-        context.send_message(context.peers.list_all_connected(), Message::Status(self.get_progress(context)));
     }
 
     /// Runs on each tick. A heartbeat would revoke the `Message::CatchingUp` of a node that `is_shedding`.
@@ -294,7 +293,8 @@ impl Consensus {
         let is_heartbeat_due =
             is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL;
         if is_heartbeat_due && !is_shedding {
-            self.send_heartbeat(context);
+            self.liveness.last_broadcast_at = now;
+            context.send_message(context.peers.list_all_connected(), Message::Status(progress));
         }
         self.bypass_silent_relays(progress, context);
         let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;

@@ -250,6 +250,7 @@ impl Engine {
                 self.sync.send_requests(&self.pipeline, &mut self.context);
             }
             Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
+            Message::ProposerHeartbeat => {}
             Message::Stopping => context.peers.get_peer_mut(from).is_stopping = true,
             Message::RelayFailure => consensus.handle_relay_failure(from),
             Message::Status(progress) => {
