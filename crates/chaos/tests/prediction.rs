@@ -78,17 +78,29 @@ fn predict_surge(options: &str) -> Prediction {
 static FIVEFOLD_OVERLOAD: LazyLock<Prediction> =
     LazyLock::new(|| predict_surge("--surge-rate 55000 --surge-duration 10s --duration 19s"));
 
+/// One more message in a run changes its goodput by up to 15%, so the limits apply to the mean of four seeds.
 #[test]
 fn fivefold_overload_keeps_the_goodput() {
-    let get_goodput = |prediction: &Prediction| prediction.report.surge.as_ref().unwrap().goodput_per_s;
-    let capacity = get_goodput(&predict_surge("--surge-rate 14000 --surge-duration 8s --duration 13s"));
-    let prediction = &*FIVEFOLD_OVERLOAD;
+    let predict_seeds = |options: &str| {
+        std::thread::scope(|scope| {
+            let threads = [0, 1, 2, 3]
+                .map(|seed| scope.spawn(move || predict_surge(&format!("{options} --seed {seed}"))));
+            threads.map(|thread| thread.join().unwrap())
+        })
+    };
+    let compute_mean_goodput = |predictions: &[Prediction]| {
+        let goodputs = predictions.iter().map(|it| it.report.surge.as_ref().unwrap().goodput_per_s);
+        goodputs.sum::<f64>() / predictions.len() as f64
+    };
+    let capacity =
+        compute_mean_goodput(&predict_seeds("--surge-rate 14000 --surge-duration 8s --duration 13s"));
+    let overloads = predict_seeds("--surge-rate 55000 --surge-duration 10s --duration 19s");
+    let goodput = compute_mean_goodput(&overloads);
     assert!(5.0 * capacity <= 55_000.0, "capacity {capacity}");
-    assert!(
-        (0.85..=1.05).contains(&(get_goodput(prediction) / capacity)),
-        "capacity {capacity}: {prediction}"
-    );
-    assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
+    assert!((0.85..=1.05).contains(&(goodput / capacity)), "capacity {capacity}, goodput {goodput}");
+    for prediction in overloads {
+        assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
+    }
 }
 
 #[test]
