@@ -16,9 +16,10 @@ fn measure_run(options: &str) -> LatencyReport {
 
 /// The whole propose timeout would make the gap at least 480 ms.
 #[test]
-fn frozen_proposer_costs_one_round_and_less_than_the_propose_timeout() {
+fn frozen_proposer_costs_less_than_the_propose_timeout() {
     let report = measure_run("--disturbance proposer-freeze");
-    assert_eq!(report.failed_round_count_after_warm_up, 3, "{report:?}");
+    // Each of the three frozen validators can have a second turn before its suspension takes effect.
+    assert!((3..=6).contains(&report.failed_round_count_after_warm_up), "{report:?}");
     assert!(report.commit_gap_after_warm_up.max < 440, "{report:?}");
 }
 
