@@ -26,3 +26,8 @@ So 40 ms also suits two cores, although the kernel's network work had the other 
 
 `sched_setattr` lets a thread with a short slice preempt others when it wakes. For the engine, network, log, fee and RPC threads, that cut the time in the run queue by 6 to 70%,
 and the median from proposal to commit by 2 to 4 ms. It was not built: the p99 showed no gain, and the call needs `unsafe`.
+
+## Second question
+
+With a voted route through the regions and earlier hand-overs, is the median of three runs of two minutes within 315 / 420 ms? And what do 33 censors, or a silent region, cost with 100 proposers?
+The time until all of them are skipped grows with their number, so sixteen validators understate it.
