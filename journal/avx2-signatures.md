@@ -52,3 +52,7 @@ Four validators with seven cores each on an idle EPYC without IFMA (Zen 3), 160,
 | p50 / p99, ms | 504 / 967, 631 / 1,122, 494 / 786 | 428 / 610, 436 / 651, 408 / 610 |
 
 At 20,000 tx/s a gossiped signature cost 12.2 µs (one run, 80 ms blocks).
+
+A second step hashes the challenges in four lanes, and reduces each sum of scalars once. It was not measured by itself, and 40 ms slots came with it. A gossiped signature then cost about 8 µs at 220,000 tx/s on that host,
+after 9 at 200,000; and 10.7 µs at 20,000 tx/s on the shared Zen 4 (one run). A cache of decompressed keys would save an estimated 5%.
+An IFMA variant with four lanes was not built: by instruction counts it would beat `commonware` by little on Zen 4, and lose on Zen 5.
