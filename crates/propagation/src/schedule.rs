@@ -18,6 +18,7 @@ use jonquil_types::{BlockId, MonotonicTime, ValidatorIndex};
 
 use crate::assembly::{Assembly, Stage};
 use crate::environment::{Environment, compute_rotation_offset};
+use crate::serving::compute_budget_share;
 use crate::{Context, FragmentRequest};
 
 /// How long a peer's promise to forward the content suspends the next tier: one distant round trip.
@@ -27,8 +28,8 @@ const PROPOSER_DELAY: Duration = Duration::from_millis(100);
 /// The time from the first request to the first escalation, in which late gossip usually arrives. Each further
 /// escalation doubles the age of the repair.
 pub const ESCALATION_DELAY: Duration = Duration::from_millis(30);
-/// This many typical transactions fit the proposer's budget for one requester.
-const MAX_ESCALATED_SLOTS: u32 = 64;
+/// A deficit is small if it fits the proposer's budget with transactions of this size.
+const TYPICAL_TRANSACTION_BYTES: usize = 256;
 /// The nearest other groups of which each escalation asks one member.
 const ESCALATION_GROUP_COUNT: usize = 3;
 /// Shortest duration of the first pass. It grows with each pass, as the hedge timeouts do.
@@ -294,7 +295,9 @@ impl RepairSchedule {
         if age < self.escalation_age || environment.config.repair_from_proposer_only {
             return;
         }
-        if assembly.count_missing_slots() > MAX_ESCALATED_SLOTS {
+        if assembly.count_missing_slots() as usize * TYPICAL_TRANSACTION_BYTES
+            > compute_budget_share(0, environment)
+        {
             // The holders get a whole round trip, or the part from the farthest one would always be escalated.
             self.escalation_age = age + DEFERRAL_TIMEOUT;
         } else if self.fragments.values().any(FragmentSchedule::is_shared_miss) {

@@ -1,6 +1,7 @@
 //! Answers repair requests, within a rate limit per requester and the proposer's budget.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +20,21 @@ pub(crate) const SERVING_LIMIT: PeerRateLimit = PeerRateLimit {
 /// Charges for the work that a request causes even if its reply is empty.
 const REQUEST_COST_BYTES: usize = 2048;
 const FRAGMENT_COST_BYTES: usize = 64;
-const MIN_PROPOSER_BUDGET_BYTES: usize = 16 << 10;
+/// The requesters of a small block share this budget, and each share is within `MIN_SHARE_BYTES`.
+const MIN_TOTAL_BUDGET_BYTES: usize = 1600 << 10;
+const MIN_SHARE_BYTES: RangeInclusive<usize> = 16 << 10..=32 << 10;
 /// The proposer's budget doubles with each such interval and with each round.
 const BUDGET_DOUBLING_INTERVAL: Duration = Duration::from_millis(200);
 /// With this many doublings the budget exceeds what the rate limit allows.
 const MAX_BUDGET_DOUBLINGS: u32 = 24;
+
+/// Returns the bytes that the proposer of a block with `body_bytes` at first serves to one requester.
+pub(crate) fn compute_budget_share(body_bytes: usize, environment: &Environment) -> usize {
+    let count = environment.topology.get_validator_count();
+    (MIN_TOTAL_BUDGET_BYTES / count)
+        .clamp(*MIN_SHARE_BYTES.start(), *MIN_SHARE_BYTES.end())
+        .max(body_bytes / count)
+}
 
 /// Charges for a request of `fragment_count` fragments. Returns false if it must be dropped.
 pub(crate) fn admit_request(
@@ -102,7 +113,7 @@ impl ProposerBudget {
     ) -> usize {
         let interval_count = (now - self.proposed_at).as_micros() / BUDGET_DOUBLING_INTERVAL.as_micros();
         let doubling_count = (interval_count + u128::from(self.round.0)).min(MAX_BUDGET_DOUBLINGS.into());
-        let budget_bytes = share_bytes.max(MIN_PROPOSER_BUDGET_BYTES).saturating_mul(1 << doubling_count);
+        let budget_bytes = share_bytes.saturating_mul(1 << doubling_count);
         budget_bytes.saturating_sub(self.served_bytes.get(&requester).copied().unwrap_or(0))
     }
 }
@@ -123,8 +134,7 @@ impl HeldBlock {
         environment: &mut Environment,
         context: &mut Context,
     ) {
-        let share_bytes =
-            self.block.get_header().body_bytes as usize / environment.topology.get_validator_count();
+        let share_bytes = compute_budget_share(self.block.get_header().body_bytes as usize, environment);
         let budget = self.budget.as_ref().filter(|_| !environment.config.repair_from_proposer_only);
         let allowed_bytes = budget.map_or(usize::MAX, |budget| {
             budget.get_remaining_bytes(requester, share_bytes, context.now.monotonic)
