@@ -85,7 +85,10 @@ impl Sample {
             latest.arrived_at = latest.arrived_at.max(own.arrived_at);
             latest.blocked_height = latest.blocked_height.max(own.blocked_height);
             let member = members.next_if(|member| member.index == index);
-            results.extend(member.map(|member| SampledTransaction { availability: *latest, ..**member }));
+            results.extend(member.map(|member| SampledTransaction {
+                availability: Availability { origin: member.availability.origin, ..*latest },
+                ..**member
+            }));
         }
         results
     }

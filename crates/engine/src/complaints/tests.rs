@@ -173,11 +173,12 @@ fn cancels_may_follow_only_the_orders_of_their_own_signers() {
     }
 }
 
+/// Origin 4 has left the set.
 #[test]
 fn predecessors_from_another_origin_frame_no_proposer() {
-    for split_index in [0, ORIGIN_COUNT] {
+    for (split_index, origin) in [(0, 0), (ORIGIN_COUNT, 0), (0, 4)] {
         let (mut fixture, session) = (Fixture::new(), sign_session());
-        fixture.insert_from_origins(&session[..ORIGIN_COUNT], &[0]);
+        fixture.insert_from_origins(&session[..ORIGIN_COUNT], &[origin]);
         fixture.insert_gossip(&session[ORIGIN_COUNT..]);
         fixture.commit_block(&[], Duration::ZERO);
         for transactions in [&session[..split_index], &session[split_index..]] {
