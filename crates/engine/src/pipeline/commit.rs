@@ -74,8 +74,11 @@ impl BlockPipeline {
         let candidate = self.candidates.remove(key)?;
         let certified = CertifiedBlock { block: candidate.block?, certificate: certificate.clone() };
         let reconstructed_at = candidate.timeline.first_shard_at.and(candidate.completed_at);
-        let processing_time =
-            candidate.timeline.executed_at.zip(reconstructed_at).map(|(end, start)| end - start.wall);
+        // The wait for an ancestor's repair says nothing about this validator's speed, and peers can prolong it.
+        let processing_time = candidate.timeline.executed_at.zip(reconstructed_at).map(|(end, start)| {
+            self.chain_completed_at = self.chain_completed_at.max(start.monotonic);
+            end - (start.wall + (self.chain_completed_at - start.monotonic))
+        });
         context.push_action(Action::Execute(ExecutionJob::Commit(certified.clone())));
         context.push_action(Action::RecordTimeline(candidate.timeline.with_commit(
             &certified,

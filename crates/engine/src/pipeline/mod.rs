@@ -84,6 +84,8 @@ pub(crate) struct BlockPipeline {
     candidates: BTreeMap<BlockKey, Candidate>,
     decisions: BTreeMap<Height, DecidedBlock>,
     retired_mismatch: Option<HaltReason>,
+    /// When the last of the committed blocks was complete.
+    chain_completed_at: MonotonicTime,
     /// The candidates whose status has changed since the last `pop_status`.
     changed_keys: VecDeque<BlockKey>,
     /// The signatures that reconstruction has asked for, until they are sent to the verifier.
@@ -132,6 +134,7 @@ impl BlockPipeline {
             candidates: BTreeMap::new(),
             decisions: BTreeMap::new(),
             retired_mismatch: None,
+            chain_completed_at: MonotonicTime(0),
             changed_keys: VecDeque::new(),
             verification_queues: BTreeMap::new(),
             running_signature_count: 0,
