@@ -43,6 +43,8 @@ const MAX_RELAY_BYTES: usize = 192 << 10;
 /// Each further batch of an origin and tick goes to the next relay.
 const MAX_OWN_BATCH_BYTES: usize = 64 << 10;
 const MAX_RELAYS_PER_GROUP: usize = 6;
+/// A tick has no backup copies if they would exceed this, which is 6 ms at 1 Gbit/s. They would delay the primary ones.
+const MAX_BACKUP_BYTES_PER_TICK: usize = 768 << 10;
 
 /// A relay that has withheld a batch is avoided for this long, and longer each time.
 const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_SUSPENSION);
@@ -146,6 +148,9 @@ impl Publisher {
         let Some(scheduled) = self.next_batch.take_if(|batch| batch.due_at <= context.now) else { return };
         self.queued_at = None;
         self.empty_batch_count = if self.queue.is_empty() { self.empty_batch_count + 1 } else { 0 };
+        let queued_bytes: usize = self.queue.iter().map(Transaction::get_size).sum();
+        let has_backups =
+            queued_bytes * context.membership.topology.get_groups().len() <= MAX_BACKUP_BYTES_PER_TICK;
         let mut rank = context.membership.own_index.to_usize() % self.count_relays(context.now);
         loop {
             let groups = context.membership.topology.get_groups().iter();
@@ -154,7 +159,7 @@ impl Publisher {
                     self.choose_relay(group, rank % MAX_RELAYS_PER_GROUP, &scheduled, context)
                 })
                 .collect();
-            self.send_batch(&relays, &scheduled.proposers, own_relay, context);
+            self.send_batch(&relays, &scheduled.proposers, has_backups, own_relay, context);
             rank += 1;
             if self.queue.is_empty() {
                 break;
@@ -239,6 +244,7 @@ impl Publisher {
         &mut self,
         relays: &[ValidatorIndex],
         proposers: &[ValidatorIndex],
+        has_backups: bool,
         own_relay: &mut Relay,
         context: &mut Context,
     ) {
@@ -265,7 +271,7 @@ impl Publisher {
             Some((self.find_usable_relay(members, context)?, primary))
         };
         let backups: BTreeMap<_, _> =
-            relays.iter().filter(|it| *it != own_index).filter_map(find_backup).collect();
+            relays.iter().filter(|it| has_backups && *it != own_index).filter_map(find_backup).collect();
         let proposers = proposers.iter().filter(|it| !relays.contains(it) && !backups.contains_key(it));
         context.send_message(proposers.copied(), GossipMessage::Direct(batch.clone()));
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));

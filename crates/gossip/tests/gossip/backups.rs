@@ -115,3 +115,14 @@ fn flood_of_second_copies_is_charged_to_its_origin_and_a_forged_one_is_not_forwa
         assert_eq!(Vec::from_iter(network.forgers), expected_forgers);
     }
 }
+
+#[test]
+fn tick_that_would_fill_the_uplink_has_no_backup_copies() {
+    for (transaction_count, has_backups) in [(600, true), (1000, false)] {
+        let mut network = Network::new(16, 40);
+        (0..transaction_count).for_each(|_| network.publish_transaction(0));
+        network.run_until_idle();
+        assert_eq!(network.count_missing(), 0);
+        assert_eq!(network.link_bytes != network.primary_link_bytes, has_backups, "{transaction_count}");
+    }
+}
