@@ -332,9 +332,8 @@ impl Engine {
             pipeline.finish_restore(history.into_recent_blocks(), context);
             self.start_height(self.context.now.monotonic);
         } else {
-            let unverified_since = self.ingress.get_oldest_unverified_time();
-            return !context.is_halted()
-                && self.call_consensus(|it, parts| it.try_propose(unverified_since, parts));
+            let gossip = self.ingress.get_gossip_progress();
+            return !context.is_halted() && self.call_consensus(|it, parts| it.try_propose(gossip, parts));
         }
         true
     }

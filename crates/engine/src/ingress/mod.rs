@@ -197,7 +197,7 @@ impl Ingress {
         self.gossip.set_proposal_slots(slots.collect(), context.block_interval, context.now);
     }
 
-    pub(crate) fn get_oldest_unverified_time(&self) -> GossipProgress {
+    pub(crate) fn get_gossip_progress(&self) -> GossipProgress {
         GossipProgress {
             direct_batch_at: self.direct_batch_at,
             unverified_since: self.unverified.get_oldest_arrival_time(),
