@@ -21,6 +21,7 @@ Json = Any
 BECH32M_CONSTANT = 0x2BC830A3
 MICROSECONDS_BY_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
 FRAGMENT_LENGTH = 64
+REGION_ROUTE_TAG = 3
 RULES_VERSION_TAG = 2
 RULES_VERSION_INDEX = 0xFFFF
 HEADER_LAYOUT = "<QIH32sQII32s32s"
@@ -188,13 +189,17 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
 
 def read_rules_version(reader: Reader) -> int:
     """Reads all fields of a block's metadata that precede its optional change."""
-    version, has_certificate = 1, reader.read_integer("B")
-    if has_certificate == RULES_VERSION_TAG:
-        version, has_certificate = reader.read_fields("<HB")
+    tag = reader.read_integer("B")
+    has_version = tag in (RULES_VERSION_TAG, REGION_ROUTE_TAG)
+    version, has_certificate = reader.read_fields("<HB") if has_version else (1, tag)
     if has_certificate:
         read_vote(reader)
         reader.read(struct.calcsize("<H64s") * reader.read_integer())
     entries = [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+    if tag == REGION_ROUTE_TAG:
+        for _ in ("regions", "candidate"):
+            reader.read(2 * reader.read_integer())
+        reader.read_integer("<H")
     return int(entries[-1][1]) if entries and entries[-1][0] == RULES_VERSION_INDEX else version
 
 
