@@ -86,8 +86,26 @@ records per transaction, and stored bytes would lose their order after a restart
 Three tests allow 1% of a session load to be unconfirmed if a cancel was overdue. A client cannot tell a silent node from one that holds a call for an unpaid order, so the limit of 400 ms requires passing
 unanswered orders and payments. That allowance stays, but the tests now require every cancel to be confirmed.
 
+## A reissue removed later orders
+
+"Both cancels can execute, which changes nothing else" was wrong. A session submitted a cancel-all, a bid and an unrelated cancel. One node called them invalid while another executed all three, and the reissue
+then removed the confirmed bid.
+
+| Cause | Fix |
+|---|---|
+| Only retained orders counted as later ones, but an abandoned one can execute, also if it is submitted late | The session keeps the ID of every abandoned order above the floor, and reissues nothing that is older than this record |
+| Another session, a version 1 transaction or a trade key can reuse the ID | Each signing tells the sessions that have named the ID. A router cannot look it up instead, because only callers' threads may lock the registry |
+| A second cancel-all removes what any process has placed since the first, and voids more | It is never reissued. An invalid one becomes cancels of the session's earlier abandoned orders |
+| An `all_or_nothing` batch was reissued as `per_item`, and counted as a repetition although it can abort | It is neither reissued nor counted |
+| Merged items got the sponsor and the delegation of the first cancel | Only cancels that agree in both are merged |
+
+Reissuing an `all_or_nothing` batch unchanged was rejected: whether it aborts depends on the cancels and fills before it. Checking a cancel-all against all orders of the process was rejected too,
+because it leaves out other processes, which need no common ID to be affected.
+
 ## Open
 
-- A revocation, or a cancel that matches a later order, is still passed when one node calls it invalid and a later removal is overdue.
+- A reissue can remove an order that reuses its ID in another process, or in another session once the reissue is signed. Only a cancel that names the `valid_from` of its original would exclude that, which is a change to the chain.
+- After an expiry, a cancel that is neither reissued nor repeated keeps its whole window. A session with several such cancels per commit time may not recover until it pauses.
+- A revocation, a cancel-all, an `all_or_nothing` batch, or a cancel that matches a later order, is still passed when one node calls it invalid and a later removal is overdue.
 - A reissue ends with its process.
 - An outage of over 2 s without a reported stall makes cancels pass accepted orders and payments, which then expire.

@@ -1,5 +1,8 @@
 //! A session passes a cancel only if it keeps its effect. It *reissues* the cancel: it signs the items again at its end,
 //! where the chain orders them after every order that they can match, and before any that is signed later.
+//!
+//! The original may execute too. So only a cancel by ID is reissued: a second cancel-all would remove the orders that
+//! other processes have placed since the first.
 
 use foldhash::HashMap;
 use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
@@ -10,12 +13,13 @@ use super::{POSITION_STEP, Reservation, Session, Slot, State};
 
 pub(super) type OrderKey = (MarketId, OrderId);
 
-/// The highest `valid_from` of each order and each removal item among the retained transactions.
+/// The highest `valid_from` of each order above the floor, and of each unconditional item of a retained removal.
 #[derive(Default)]
 struct LastUses {
     orders: HashMap<OrderKey, Timestamp>,
-    /// The key is the encoded item.
+    /// The key is the encoded item with its delegation.
     removals: HashMap<Vec<u8>, Timestamp>,
+    retention_start: Timestamp,
 }
 
 /// The reissued cancels, with their positions.
@@ -49,8 +53,13 @@ pub(super) fn build_batch(template: &Payload, items: Vec<Operation>) -> Payload 
     Payload { sponsor: template.sponsor, delegation: template.delegation, ..operation.into() }
 }
 
-fn encode_item(item: &Operation) -> Vec<u8> {
-    Payload::from(item.clone()).to_bytes()
+fn encode_item(payload: &Payload, item: &Operation) -> Vec<u8> {
+    Payload { delegation: payload.delegation, ..item.clone().into() }.to_bytes()
+}
+
+/// Whether each item of `payload` takes effect only if all succeed, which depends on its position.
+fn is_atomic(payload: &Payload) -> bool {
+    matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
 }
 
 impl Slot {
@@ -61,31 +70,31 @@ impl Slot {
 
 impl LastUses {
     fn new(state: &State) -> Self {
-        let mut uses = Self::default();
+        let mut uses = Self { retention_start: state.get_retention_start(), ..Self::default() };
         for (&time, slot) in state.retained.range(..) {
             uses.orders.extend(slot.order_keys.iter().map(|key| (*key, time)));
-            if let Some(payload) = slot.decode_removal() {
-                uses.removals.extend(payload.operation.get_items().iter().map(|it| (encode_item(it), time)));
+            if let Some(payload) = slot.decode_removal().filter(|payload| !is_atomic(payload)) {
+                let items = payload.operation.get_items();
+                uses.removals.extend(items.iter().map(|item| (encode_item(&payload, item), time)));
             }
+        }
+        for &(time, key) in &state.unretained_orders {
+            let last_time = uses.orders.entry(key).or_default();
+            *last_time = time.max(*last_time);
         }
         uses
     }
 
-    fn is_repeated(&self, item: &Operation, valid_from: Timestamp) -> bool {
-        self.removals.get(&encode_item(item)) > Some(&valid_from)
+    /// Returns the items of `payload` that no removal after `valid_from` repeats.
+    fn list_unrepeated(&self, payload: &Payload, valid_from: Timestamp) -> Vec<Operation> {
+        let is_last = |item: &&Operation| self.removals.get(&encode_item(payload, item)) <= Some(&valid_from);
+        payload.operation.get_items().iter().filter(is_last).cloned().collect()
     }
 
-    /// Whether `item` is a cancel that matches no order after `valid_from`.
+    /// Whether `item` is a cancel by ID that matches no order after `valid_from`.
     fn can_reissue(&self, item: &Operation, valid_from: Timestamp) -> bool {
-        match *item {
-            Operation::Cancel { market, order_id } => {
-                self.orders.get(&(market, order_id)) < Some(&valid_from)
-            }
-            Operation::CancelAll { .. } => {
-                !self.orders.iter().any(|(key, time)| *time > valid_from && cancels_order(item, *key))
-            }
-            _ => false,
-        }
+        let Operation::Cancel { market, order_id } = *item else { return false };
+        self.retention_start < valid_from && self.orders.get(&(market, order_id)) < Some(&valid_from)
     }
 }
 
@@ -108,11 +117,11 @@ impl Session {
         for &time in times {
             if let Some(payload) = state.retained.get(&time).and_then(Slot::decode_removal) {
                 let uses = last_uses.get_or_insert_with(|| LastUses::new(&state));
-                let items = payload.operation.get_items().iter().filter(|item| !uses.is_repeated(item, time));
-                if !items.clone().all(|item| uses.can_reissue(item, time)) {
+                let items = uses.list_unrepeated(&payload, time);
+                if !items.iter().all(|item| !is_atomic(&payload) && uses.can_reissue(item, time)) {
                     break;
                 }
-                cancels.push(build_batch(&payload, items.cloned().collect()));
+                cancels.push(build_batch(&payload, items));
             }
             passed_count += 1;
         }
@@ -122,16 +131,16 @@ impl Session {
     }
 
     /// Takes the abandoned `removals` that a node has called invalid, with their `valid_from`. That node may be faulty, and
-    /// an abandoned order can still execute. An item that also matches a later order is reissued only for those orders.
+    /// an abandoned order can still execute. A cancel-all is reissued only for those orders, by ID.
     pub(super) fn reissue_invalid(&self, state: &mut State, removals: &[(Timestamp, Payload)]) -> Reissues {
         if removals.is_empty() {
             return Reissues::default();
         }
         let uses = LastUses::new(state);
         let build_cancel = |&(time, ref payload): &(Timestamp, Payload)| {
-            let (mut items, narrowed_items): (Vec<_>, Vec<_>) = (payload.operation.get_items().iter())
-                .filter(|item| !uses.is_repeated(item, time))
-                .cloned()
+            let (mut items, narrowed_items): (Vec<_>, Vec<_>) = uses
+                .list_unrepeated(payload, time)
+                .into_iter()
                 .partition(|item| uses.can_reissue(item, time));
             items.extend(
                 (state.abandoned_orders.range(..time).flat_map(|(_, keys)| keys))
@@ -141,22 +150,27 @@ impl Session {
             );
             build_batch(payload, items)
         };
-        let cancels = Vec::from_iter(removals.iter().map(build_cancel));
+        let cancels = Vec::from_iter(removals.iter().filter(|it| !is_atomic(&it.1)).map(build_cancel));
         self.reserve_reissues(state, &cancels)
     }
 
-    /// Merges the items of `cancels` into full batches at the end of the session.
+    /// Merges the items of adjacent `cancels` with one sponsor and delegation into full batches at the end of the session.
     fn reserve_reissues(&self, state: &mut State, cancels: &[Payload]) -> Reissues {
-        let mut items = Vec::from_iter(cancels.iter().flat_map(|it| it.operation.get_items()).cloned());
-        items.sort_by_cached_key(encode_item);
-        items.dedup();
-        let reserve_batch = |items: &[Operation]| {
-            let (payload, valid_from) =
-                (build_batch(&cancels[0], items.to_vec()), state.last_valid_from + POSITION_STEP);
-            let expires_at = state.last_expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
-            (self.append_position(state, &payload, ValidityWindow { valid_from, expires_at }), payload)
-        };
-        Reissues(items.chunks(MAX_BATCH_ITEMS).map(reserve_batch).collect())
+        let mut reissues = Vec::new();
+        for group in cancels.chunk_by(|a, b| (a.sponsor, a.delegation) == (b.sponsor, b.delegation)) {
+            let mut items = Vec::from_iter(group.iter().flat_map(|it| it.operation.get_items()).cloned());
+            items.sort_by_cached_key(|item| encode_item(&group[0], item));
+            items.dedup();
+            for items in items.chunks(MAX_BATCH_ITEMS) {
+                let (payload, valid_from) =
+                    (build_batch(&group[0], items.to_vec()), state.last_valid_from + POSITION_STEP);
+                let expires_at = state.last_expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
+                state.last_reissued = valid_from;
+                let window = ValidityWindow { valid_from, expires_at };
+                reissues.push((self.append_position(state, &payload, window), payload));
+            }
+        }
+        Reissues(reissues)
     }
 
     /// Whether a reissued cancel has taken `valid_from`, which would otherwise continue the session.

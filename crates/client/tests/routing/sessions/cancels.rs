@@ -1,5 +1,7 @@
 //! A session passes no cancel without reissuing it.
 
+use jonquil_exchange::{BatchMode, Delegation};
+
 use super::*;
 
 impl Fixture {
@@ -28,6 +30,32 @@ impl Fixture {
         }
     }
 
+    /// Submits a cancel of ID 99, and calls all earlier transactions invalid until it passes them. Returns the reissues.
+    fn pass_invalid_transactions(&mut self) -> Vec<Payload> {
+        let last_index = self.transactions.len();
+        self.submit_operation(build_cancel(99));
+        let (end_time, expected_skip) = (self.time + 400, format!("skip({})", last_index - 1));
+        let build_reply =
+            |index| build_refusal(if index < last_index { InvalidTransaction } else { PredecessorMissing });
+        while !self.answer_until_skip(end_time, build_reply).contains(&expected_skip) {
+            assert!(self.time < end_time, "no send has {expected_skip}");
+        }
+        self.accept_call();
+        self.advance_time(200);
+        let reissues = &self.transactions[last_index + 1..];
+        reissues.iter().map(|it| Payload::from_bytes(it.get_payload()).unwrap()).collect()
+    }
+
+    /// Transaction 0 is an abandoned order with ID 1 that can still execute.
+    fn with_abandoned_order() -> Self {
+        let mut fixture = Self::new(&[0]);
+        fixture.submit_operation(build_order(0, 1));
+        fixture.accept_call();
+        fixture.handle_event(DISCONNECTION);
+        fixture.refuse_call(&[InvalidTransaction]);
+        fixture
+    }
+
     /// Returns the items of the transactions from `first_index` on.
     fn list_items_from(&self, first_index: usize) -> Vec<Operation> {
         self.transactions[first_index..].iter().flat_map(list_items).collect()
@@ -47,11 +75,7 @@ fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it
         (build_cancel(9), PAYMENT, vec![]),
         (build_cancel(1), build_order(0, 1), vec![]),
     ] {
-        let mut fixture = Fixture::new(&[0]);
-        fixture.submit_operation(build_order(0, 1));
-        fixture.accept_call();
-        fixture.handle_event(DISCONNECTION);
-        fixture.refuse_call(&[InvalidTransaction]);
+        let mut fixture = Fixture::with_abandoned_order();
         fixture.submit_operation(cancel);
         fixture.submit_operation(build_cancel(9));
         fixture.sign_operation(last_operation, fixture.build_window(0));
@@ -66,6 +90,48 @@ fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it
         assert_eq!(fixture.list_items_from(4), expected_items);
         assert!((4..fixture.transactions.len()).all(|index| fixture.get_predecessor(index) == Some(3)));
     }
+}
+
+fn build_atomic_batch(order_ids: [u64; 2]) -> Operation {
+    Operation::Batch { mode: BatchMode::AllOrNothing, items: order_ids.map(build_cancel).into() }
+}
+
+#[test]
+fn reissue_matches_no_later_order_that_is_abandoned() {
+    for (cancel, expected_items) in [(CANCEL, vec![build_cancel(1)]), (build_cancel(2), vec![])] {
+        for is_submitted in [true, false] {
+            let mut fixture = Fixture::with_abandoned_order();
+            fixture.submit_operation(cancel.clone());
+            let index = fixture.sign_operation(build_order(0, 2), fixture.build_window(0));
+            if is_submitted {
+                fixture.submit_transaction(index);
+            }
+            fixture.pass_invalid_transactions();
+            assert_eq!(fixture.list_items_from(4), expected_items);
+        }
+    }
+}
+
+#[test]
+fn unpaid_all_or_nothing_batch_is_not_reissued() {
+    let mut fixture = Fixture::with_abandoned_order();
+    fixture.submit_operation(build_atomic_batch([7, 1]));
+    assert_eq!(fixture.pass_invalid_transactions(), []);
+}
+
+#[test]
+fn reissue_keeps_the_sponsor_and_the_delegation_of_each_cancel() {
+    let batch = Payload::from(Operation::Batch { mode: BatchMode::PerItem, items: vec![build_cancel(1)] });
+    let payloads = [
+        Payload { sponsor: Some(PublicKey([8; 32])), ..batch.clone() },
+        Payload { delegation: Some(Delegation { account: PublicKey([9; 32]), grant_id: 0 }), ..batch },
+    ];
+    let mut fixture = Fixture::with_abandoned_order();
+    for payload in &payloads {
+        fixture.transactions.push(fixture.session.sign_payload(payload, fixture.build_window(0)).unwrap());
+        fixture.submit_transaction(fixture.transactions.len() - 1);
+    }
+    assert_eq!(fixture.pass_invalid_transactions(), payloads);
 }
 
 #[test]
@@ -83,7 +149,9 @@ fn expiring_cancel_is_passed_only_if_it_is_reissued_or_repeated() {
     let revocation = Operation::RevokeKey { key: PublicKey([8; 32]) };
     for (removal, last_operation, expected_sends, expected_items) in [
         (build_cancel(1), PAYMENT, "skip(3) 4 5", vec![build_cancel(1)]),
-        (CANCEL, PAYMENT, "skip(3) 4 5", vec![CANCEL]),
+        (CANCEL, PAYMENT, "skip(1) 2", vec![]),
+        (build_atomic_batch([7, 1]), PAYMENT, "skip(1) 2", vec![]),
+        (build_cancel(1), build_atomic_batch([7, 1]), "skip(3) 4 5", vec![build_cancel(1)]),
         (CANCEL, CANCEL, "skip(3) 4", vec![]),
         (CANCEL, build_order(0, 2), "skip(1) 2", vec![]),
         (build_cancel(1), build_order(0, 1), "skip(1) 2", vec![]),
