@@ -32,6 +32,7 @@ class Delivery extends Submission {
   /** The last attempt that has sent the transaction, first at `sentAt`. */
   attempt?: Attempt;
   sentAt = 0;
+  sentSkip?: Transaction;
   needsResend = false;
   unansweredCount = 0;
   failureCount = 0;
@@ -80,8 +81,8 @@ export class SendQueue {
   collectSends(): Send[] {
     const [now, time] = [performance.now(), readClock()];
     for (const slot of this.order.listBlockers(now)) this.#abandonSlot(slot);
+    for (const slot of this.order.takeExpiringSlots(now, time)) this.#abandonSlot(slot);
     for (const slot of this.order.slots) {
-      if (time >= slot.expiresAt) this.#abandonSlot(slot);
       if (slot.submission) slot.submission.successorId ??= this.order.findSuccessorId(slot);
     }
     this.order.removeEndedSlots(time);
@@ -92,9 +93,11 @@ export class SendQueue {
       const delivery = this.#deliveries.get(slot);
       if (delivery && slot === unresolved[0]) this.#checkTimeout(delivery, now, time);
       if (!delivery || now < this.#pausedUntil) break;
-      if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;
       const skips = this.order.getSkips(slot, this.scheduleSends);
       if (!skips) break;
+      // A node may have accepted the transaction before its predecessor was abandoned.
+      delivery.needsResend ||= skips.some((skip) => skip !== delivery.sentSkip);
+      if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;
       sends.push(this.#beginSend(slot, delivery, skips, now));
     }
     return sends;
@@ -112,6 +115,7 @@ export class SendQueue {
     const attempt = this.#attempt;
     if (delivery.attempt !== attempt) Object.assign(delivery, { attempt, sentAt: now });
     delivery.needsResend = false;
+    delivery.sentSkip = skips[0];
     delivery.unansweredCount++;
     const recordAnswer = (isAccepted: boolean, isRefusal: boolean) => {
       delivery.unansweredCount--;

@@ -1,6 +1,6 @@
 /** Outcomes and sessions, with nodes that lie, refuse or drop. */
 
-import { beforeEach, describe, expect, test, vi } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { ClientClosedError, SigningKey, signUnordered, Transaction } from "../../dist/index.js";
 import { advanceClock, freezeClock } from "../support/clock.js";
 import { buildTransfer, waitUntil } from "../support/helpers.js";
@@ -373,6 +373,68 @@ describe("a session", () => {
     const [declined, paid] = [session.submitOperation(place), session.submitOperation(transfer)];
     await expect(declined).rejects.toThrow("declined");
     expect((await paid).status).toBe("confirmed");
+  });
+
+  test("signs a skip again after a failure of its signer", async () => {
+    const signBytes = vi.fn((bytes) => key.signBytes(bytes));
+    const client = createClient([await startNode(chain)]);
+    const session = client.openSession({ address: key.address, signBytes });
+    await session.signOperation(place);
+    const transaction = await session.signOperation(cancel);
+    signBytes.mockRejectedValueOnce(new Error("signer timeout"));
+    expect((await client.submitTransaction(transaction)).status).toBe("confirmed");
+    expect(listExecutedOperations()).toEqual(["skip", "cancel"]);
+  });
+
+  test.each([
+    ["passes payments that have under 1 s left", [transfer, transfer, transfer, transfer], 4],
+    ["retains a cancel that has under 1 s left", [transfer, cancel, transfer, cancel], 3],
+    ["passes such a cancel once two have expired", [cancel, cancel, transfer, cancel], 4],
+  ])("after an expiry, %s", async (_, operations, retainedIndex) => {
+    const pending = new Set();
+    const node = await startNode(chain, {
+      sendTransactions(params, context) {
+        if (Transaction.fromBase64(params.transactions[0]).isSkip) {
+          const transactions = [...pending].slice([...pending].indexOf(params.transactions[1]));
+          this.sendTransactions({ transactions: [params.transactions[0], ...transactions] }, context);
+        } else for (const item of params.transactions) pending.add(item);
+        return params.transactions.map(() => PENDING);
+      },
+    });
+    const client = createClient([node]);
+    const session = client.openSession(key);
+    const transactions = await Promise.all(
+      [4900, 4950, 5100, 5200, 6500, 25_000].map((lifetimeMs, index) =>
+        session.signOperation(operations[index] ?? transfer, { lifetimeMs }),
+      ),
+    );
+    const startedAt = performance.now();
+    const monotonicClock = vi.spyOn(performance, "now").mockReturnValue(startedAt);
+    onTestFinished(() => monotonicClock.mockRestore());
+    const outcomes = transactions.map((transaction) => client.submitTransaction(transaction));
+    await waitUntil(() => pending.size === transactions.length);
+    // Its response follows the acceptances on the same connection.
+    await client.getBlock();
+    monotonicClock.mockReturnValue(startedAt + 5000);
+    advanceClock(5000);
+    expect((await outcomes.at(-1)).status).toBe("confirmed");
+    expect(chain.listTransactions().slice(1)).toEqual(transactions.slice(retainedIndex));
+  });
+
+  // See docs/known-issues.md.
+  test.fails("passes accepted transactions that cannot pay before the resend timeout", async () => {
+    const node = await startInterceptingNode(({ id }) => (id === transactions[0].id ? INVALID : undefined), {
+      sendTransactions(params, context) {
+        if (this.countCalls("sendTransactions") > 1) return this.sendTransactions(params, context);
+        return params.transactions.map(() => PENDING);
+      },
+    });
+    const client = createClient([node], { resendTimeoutMs: 1000 });
+    const session = client.openSession(key);
+    const transactions = [await session.signOperation(cancel), await session.signOperation(cancel)];
+    const startedAt = performance.now();
+    await transactions.map((transaction) => client.submitTransaction(transaction))[1];
+    expect(performance.now() - startedAt).toBeLessThan(1000);
   });
 
   test("follows a backward step of the clock, and refuses a window before a post-dated one", async () => {
