@@ -57,3 +57,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}
           - {labels: '{alertname="ValidatorDown", severity="warning"}', value: 1}
+  - name: a reachable quorum commits nothing
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 2+0x30}
+      - {series: 'jonquil_height{job="jonquil", instance="a"}', values: 1+1x10 11+0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}

@@ -3,11 +3,11 @@ groups:
     rules:
       # The maximum over the nodes keeps one that is cut off from reporting all others as down.
       - alert: ChainStalled
-        expr: max by (job) (jonquil_failures_to_stall) == 0
+        expr: max by (job) (jonquil_failures_to_stall) == 0 or max by (job) (changes(jonquil_height[30s])) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: No monitored validator sees a quorum. jonquil validators list shows who is down.
+          summary: No monitored node sees a quorum, or none commits. jonquil validators list shows who is down.
           runbook: docs/operations.md#stall
       - alert: OneFailureFromStall
         expr: max by (job) (jonquil_failures_to_stall) == 1 and on (job) max by (job, public_key) (jonquil_validator_up) == 0

@@ -1,5 +1,8 @@
 //! The CSV form of an account's history, with one row per transaction.
 
+use std::io::Write;
+
+use anyhow::{Context, Result};
 use jonquil_client::AccountEntry;
 use jonquil_client::units::Units;
 use jonquil_exchange::{AssetId, MarketId, Operation, OrderId, QUOTE_ASSET, Side};
@@ -36,7 +39,7 @@ pub const COLUMN_NAMES: [&str; 22] = [
 
 /// Amounts are exact decimals in display units. A field that the operation lacks is empty.
 #[derive(Default, Serialize)]
-pub struct HistoryRow<'a> {
+struct HistoryRow<'a> {
     time: String,
     height: u64,
     index: u32,
@@ -98,7 +101,7 @@ fn get_operation_name(operation: &Operation) -> &'static str {
 }
 
 impl<'a> HistoryRow<'a> {
-    pub fn new(
+    fn new(
         units: &'a Units,
         AccountEntry { confirmation, transaction, payload, receipt, charges, .. }: &AccountEntry,
     ) -> Self {
@@ -155,6 +158,12 @@ impl<'a> HistoryRow<'a> {
             self.quantity = units.get_quantity_unit(market).format_number(quantity);
         }
     }
+}
+
+pub fn print_rows(units: &Units, entries: &[AccountEntry]) -> Result<()> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    entries.iter().try_for_each(|entry| writer.serialize(HistoryRow::new(units, entry)))?;
+    std::io::stdout().write_all(&writer.into_inner()?).context("cannot write to standard output")
 }
 
 #[cfg(test)]

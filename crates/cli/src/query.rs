@@ -1,5 +1,6 @@
 //! The `query` commands.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,8 +15,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::account_entries::{format_entries, format_order_end};
-use crate::history_csv::{COLUMN_NAMES, HistoryRow};
-use crate::output::{build_row, format_table};
+use crate::history_csv::{COLUMN_NAMES, print_rows};
+use crate::output::{build_row, format_table, ignore_closed_output};
 use crate::parameters::format_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::decoding::{build_details_json, format_details};
@@ -205,7 +206,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
         OrderHistory(page) => show_order_history(session, &page).await,
-        History { csv: true, page } => export_history(session, &page).await,
+        History { csv: true, page } => ignore_closed_output(export_history(session, &page).await),
         History { csv: false, page } => show_history(session, &page).await,
         Book { market, depth, .. } => show_book(session, &market, depth).await,
         Orders { account, after, limit, .. } => {
@@ -289,24 +290,28 @@ async fn show_history(
     print_page(session, &header, cursor, page.next_cursor, value, text)
 }
 
-/// Holds one page at a time. A failure leaves the rows of the earlier pages, and names the cursor that continues them.
+/// Writes each page on another thread while it reads the next. A failure leaves the rows of the earlier pages, and names
+/// the cursor that continues them.
 async fn export_history(session: &Session, arguments: &PageArguments) -> Result<()> {
     let (address, range) = (session.resolve_address(arguments.account)?, arguments.get_range());
-    let (units, mut cursor) = (session.get_output_units().await?, arguments.cursor);
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(std::io::stdout());
-    writer.write_record(COLUMN_NAMES)?;
+    let read_page =
+        |cursor| session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT);
+    let Verified { header, value: mut page } = read_page(arguments.cursor).await?;
+    if arguments.cursor.is_none() && session.client.is_outdated(&header) {
+        warn_outdated_block(&header);
+    }
+    // Read after the newest entries, so that they cover every asset of those.
+    let units = Arc::new(session.get_output_units().await?);
+    session.print_result(&Value::Null, COLUMN_NAMES.join(","))?;
     loop {
-        let page = session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT).await;
-        if let (Err(_), Some(cursor)) = (&page, cursor) {
-            eprintln!("The export is incomplete; continue it with --cursor {cursor}");
-        }
-        let page = page?.value;
-        session.store_progress()?;
-        page.entries.iter().try_for_each(|entry| writer.serialize(HistoryRow::new(&units, entry)))?;
-        cursor = page.next_cursor;
-        if cursor.is_none() {
-            return Ok(writer.flush()?);
-        }
+        let units = units.clone();
+        let write_task = tokio::task::spawn_blocking(move || print_rows(&units, &page.entries));
+        let Some(cursor) = page.next_cursor else { return write_task.await? };
+        let next_page = read_page(Some(cursor)).await;
+        write_task.await??;
+        page = next_page
+            .inspect_err(|_| eprintln!("The export is incomplete; continue it with --cursor {cursor}"))?
+            .value;
     }
 }
 

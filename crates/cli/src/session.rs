@@ -145,7 +145,7 @@ impl Session {
         Ok(window)
     }
 
-    pub fn store_progress(&self) -> Result<()> {
+    fn store_progress(&self) -> Result<()> {
         let ((height, epoch), (stored_height, stored_epoch)) =
             (get_progress(&self.client), self.stored_progress.get());
         if height > stored_height {

@@ -113,7 +113,12 @@ test("a sponsored trade shows in receipts, reads, streams and histories", async 
   expect((await client.getOrderBook(market)).value.bids).toEqual([
     { price: fill.price, quantity: 80_000_000n, orderCount: 1 },
   ]);
-  expect(await client.getConfirmation(sold.transactionId)).toEqual(sold);
+  expect(await client.getTransaction(sold.transactionId)).toMatchObject({
+    confirmation: sold,
+    transaction: { signer: user.address },
+    payer: bank.address,
+    charges: { fee: 1n },
+  });
   expect((await client.getHeightAtTime(sold.header.time - 1)).value).toBe(sold.header.height - 1);
 
   await executeOperations(maker, [{ op: "cancel", market, orderId: 1n }]);
