@@ -121,8 +121,8 @@ def verify_approvals(committee: Committee, encoded_change: bytes, reader: Reader
 def list_required_approvers(old: Committee, new: Committee, change: Change) -> set[int]:
     new_keys, approvers = dict(zip(new.public_keys, new.governance_keys, strict=True)), set()
     for index, old_key in enumerate(old.governance_keys):
-        successors = [key for key, name in change.added if old_key and name == old.names[index]]
-        if any(new_keys.get(key, old_key) != old_key for key in (old.public_keys[index], *successors)):
+        is_dropped = old_key and change.added and old_key not in new.governance_keys
+        if is_dropped or new_keys.get(old.public_keys[index], old_key) != old_key:
             approvers.add(index)
     return approvers
 

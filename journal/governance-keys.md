@@ -21,15 +21,15 @@ and released clients must keep following a chain that uses no new key.
 
 ## Details that a first design missed
 
-- The consent rule first matched validators by voting key. A thief can make a record with a fresh voting key under the old name, which looks like an ordinary rotation, so the rule matches names too.
-  It does so only for a validator that has a governance key: otherwise one that lost its voting key could not return with a governance key.
+- The consent rule first matched validators by voting key. A thief can make a record with a fresh voting key under the old name, which looks like an ordinary rotation, so the second rule matched names too.
+  A test then dropped a key with the name `Validator-0` for `validator-0`. Ignoring case would leave look-alike letters, so the rule now ignores names: a change that adds any validator needs every governance key that it drops.
 - An approval signs the change and not the signer's index. With one key in two validators, one signature would count twice, so all keys of a set are distinct.
 - A set with a governance key must refuse version 1, or the proof without approvals remains available.
 - Only the new key can undo its assignment. `submit` therefore requires its signature. That is no rule of the chain, since it protects only the operator itself.
-  The key of an added or genesis validator has no such check beyond the address checksum.
+  At first it skipped added validators, and so every rotation of a voting key. A genesis has no such check beyond the address checksum.
 - `sign` wrote the approval before it rendered the change, so settings that it could not decode left an approval of something never shown. It now renders first.
 
 ## Limits
 
 A quorum can still remove any validator, which is also the remedy for a lost key. A quorum of voting keys can still stall or fork the chain, and show a client a false state root.
-`vectors/changes.json` has 27 cases, on which the Rust implementation and the separate Python verifier agree.
+`vectors/changes.json` has 29 cases, on which the Rust implementation and the separate Python verifier agree.

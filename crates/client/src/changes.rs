@@ -154,15 +154,12 @@ fn assemble_change(
     let signed = SignedChange { change, approvals: approvals.into_iter().collect() };
     signed.verify_approvals(committee)?;
     // No rule of the chain. Only the new key can undo its assignment, so its operator must be able to sign with it.
-    for assignment in signed.change.get_assignments() {
-        let key = assignment.governance_key;
-        if let Some(Validator { name, governance_key, .. }) = find_validator(committee, assignment.public_key)
-        {
-            ensure!(
-                *governance_key == Some(key) || signing_keys.contains(&key),
-                "the new governance key {key} of {name:?} must also sign the change, as a proof of possession"
-            );
-        }
+    signing_keys.extend(committee.validators.as_slice().iter().filter_map(|it| it.governance_key));
+    for key in signed.change.get_assignments().iter().map(|it| it.governance_key) {
+        ensure!(
+            signing_keys.contains(&key),
+            "the new governance key {key} must also sign the change, as a proof of possession"
+        );
     }
     Ok(signed)
 }

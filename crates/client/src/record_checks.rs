@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use jonquil_types::{Validator, ValidatorRecord, ValidatorSet, check_label};
 
-fn is_equal_ignoring_case(left: &str, right: &str) -> bool {
+pub(crate) fn is_equal_ignoring_case(left: &str, right: &str) -> bool {
     left.to_lowercase() == right.to_lowercase()
 }
 

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use jonquil_types::{Committee, PublicKey, ValidatorChange, ValidatorRecord, ValidatorSet};
 
 use crate::Client;
-use crate::record_checks::{check_new_records, list_common_regions};
+use crate::record_checks::{check_new_records, is_equal_ignoring_case, list_common_regions};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SetProposal {
@@ -38,9 +38,13 @@ impl SetProposal {
         let mut change = ValidatorChange::new(committee, removed.collect::<Result<_>>()?, added);
         for record in &self.added {
             let with_key = current.as_slice().iter().find(|it| it.public_key == record.public_key);
-            let predecessor =
-                with_key.or_else(|| current.as_slice().iter().find(|it| it.name == record.name));
-            if let Some(key) = record.governance_key.or_else(|| predecessor?.governance_key) {
+            let predecessor = with_key.or_else(|| {
+                current.as_slice().iter().find(|it| is_equal_ignoring_case(&it.name, &record.name))
+            });
+            if let Some(key) = record
+                .governance_key
+                .or_else(|| predecessor.filter(|it| change.removed.contains(&it.public_key))?.governance_key)
+            {
                 change.assign_governance_key(record.public_key, key);
             }
         }

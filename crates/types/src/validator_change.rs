@@ -287,14 +287,16 @@ impl ValidatorChange {
 
     /// Returns the validators whose approval key this change replaces. It is valid only with the approval of each.
     ///
-    /// A governance key belongs to a voting key and also to a name, so a rotation of the voting key cannot drop it.
+    /// A change that adds a validator may pose as a rotation under any name, so it needs each governance key that it drops.
     pub fn list_required_approvers(&self, committee: &Committee) -> Result<Vec<ValidatorIndex>, ChangeError> {
         let (current, next) = (&committee.validators, self.build_next_set(committee)?);
-        let added = &next.as_slice()[next.get_count() - self.added.len()..];
-        let is_replaced = |old: &Validator| {
-            let with_key = next.as_slice().iter().filter(|new| new.public_key == old.public_key);
-            let with_name = added.iter().filter(|new| old.governance_key.is_some() && new.name == old.name);
-            with_key.chain(with_name).any(|new| new.governance_key != old.governance_key)
+        let is_replaced = |old: &Validator| match next.find_index(old.public_key) {
+            Some(index) => next.as_slice()[index.to_usize()].governance_key != old.governance_key,
+            None => {
+                old.governance_key.is_some()
+                    && !self.added.is_empty()
+                    && next.as_slice().iter().all(|new| new.governance_key != old.governance_key)
+            }
         };
         Ok(current
             .iter_indexes()

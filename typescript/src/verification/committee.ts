@@ -156,7 +156,7 @@ export class Committee {
     }));
     assertVerified(isWellFormed(change, validators), `the change of epoch ${this.epoch} is malformed`);
     assertVerified(
-      await this.#verifyApprovals(proof, validators, remaining.length),
+      await this.#verifyApprovals(proof, validators),
       `the change of epoch ${this.epoch} lacks the approvals of the governance keys`,
     );
     const epochId = hashValue("epoch", change.bytes, safeU64Coder.encode(header.height));
@@ -164,18 +164,12 @@ export class Committee {
     return new Committee(this.epoch + 1, epochId, header.height + 1, validators, intervalUs);
   }
 
-  /** `next` is the next set, whose validators from `remainingCount` on are added. */
-  async #verifyApprovals(
-    { change, approvals }: ChangeProof,
-    next: Validator[],
-    remainingCount: number,
-  ): Promise<boolean> {
+  async #verifyApprovals({ change, approvals }: ChangeProof, next: Validator[]): Promise<boolean> {
     if (!approvals) return this.validators.every(({ governanceKey }) => !governanceKey);
-    const changesGovernanceKey = (current: Validator) =>
-      next.some(({ name, publicKey, governanceKey }, index) => {
-        const takesName = current.governanceKey && index >= remainingCount && name === current.name;
-        return governanceKey !== current.governanceKey && (publicKey === current.publicKey || takesName);
-      });
+    const nextKeys = new Set(next.map(({ governanceKey }) => governanceKey));
+    const changesGovernanceKey = ({ publicKey, governanceKey }: Validator) =>
+      (governanceKey && change.added.length > 0 && !nextKeys.has(governanceKey)) ||
+      next.some((it) => it.publicKey === publicKey && it.governanceKey !== governanceKey);
     const signers = new Set(approvals.map(({ validatorIndex }) => validatorIndex));
     if (this.validators.some((validator, index) => !signers.has(index) && changesGovernanceKey(validator)))
       return false;

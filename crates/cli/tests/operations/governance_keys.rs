@@ -37,6 +37,18 @@ fn only_the_governance_key_approves_and_replaces_itself() {
     );
     assert_eq!(workspace.run_json(&change_fee(1, "first v2/validator v3/validator"))["fee"], "1");
 
+    let record = workspace.run_command(&format!(
+        "keys record alice.key --name V0 --region local --peer-address localhost:1 --governance-key {second}"
+    ));
+    std::fs::write(workspace.get_path("rotated.json"), record.stdout).unwrap();
+    let rotation = sign_change(
+        workspace,
+        "validators",
+        "--remove v0 --add rotated.json",
+        "first v2/validator v3/validator",
+    );
+    workspace.assert_failure(&rotation, "proof of possession");
+
     let arguments = format!("--governance-key v0={second} v1={adopted}");
     let assign_keys =
         |keys| sign_change(workspace, "validators", &arguments, &format!("v1/validator v2/validator {keys}"));

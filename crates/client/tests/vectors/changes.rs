@@ -169,6 +169,13 @@ fn list_cases_with_governance_key() -> Vec<Value> {
         ),
         ("rotation approved by the voting key", rotation.clone(), VOTING_KEYS, "an approval is"),
         ("rotation approved by the new key", rotation.clone(), &[(0, 11), (1, 1), (2, 2)], "an approval is"),
+        (
+            "replacement under another name",
+            build_change(committee, &[0], &[4], &[]),
+            WITHOUT_VALIDATOR_0,
+            "must approve",
+        ),
+        ("approved replacement", build_change(committee, &[0], &[4], &[]), WITH_GOVERNANCE_KEY, ""),
         ("rotation approved by the others", rotation, WITHOUT_VALIDATOR_0, "must approve"),
         (
             "same voting key without the governance key",
