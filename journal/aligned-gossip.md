@@ -57,7 +57,7 @@ Single runs of 30 s with 0.1% loss, on hosts that withheld 0.4 cores on average.
 | Margin 14 ms | 319 / 457 | 226,000 |
 | No TCP slow start after idle | 317 / 440 | 273,000 |
 
-40 ms became the default, because two cores hold it. Eight were not measured. No other row shows a gain above the noise. In the first run, beyond the links' own delays:
+40 ms became the default, because two cores hold it. Eight were only predicted. No other row shows a gain above the noise. In the first run, beyond the links' own delays:
 
 | Step, ms | p50 | p90 | p99 |
 |---|---|---|---|
@@ -86,9 +86,45 @@ The costs were refitted to those runs: `signature=25`, `signature_batch_exponent
 
 The final code divides the same 7 ms into a margin of 5 and a `min_age` of 2, against the repairs. A run of five gives a Byzantine or silent region one more turn in a row.
 
+## Results
+
+Sixteen validators on emulated links at 20,000 tx/s, on a quiet machine with 32 AMD EPYC cores without IFMA, and data in memory. The commits alternated, with three runs of 12 s.
+The later one also has the AVX2 verifier and other work. Everything was confirmed, and no round failed. No control with a large initial window was run.
+
+| Case | bbd55ea, 80 ms | 8e8cddd, 40 ms |
+|---|---|---|
+| `reference:0.1` | 332 / 483, 322 / 436, 322 / 455 | 276 / 367, 274 / 362, 272 / 367 |
+| `reference:site-loss` | 326 / 479, 326 / 449, 322 / 442 | 276 / 373, 274 / 367, 279 / 369 |
+| `uneven:1` | 297 / 436, 299 / 430, 297 / 424 | 279 / 416, 279 / 406, 285 / 414 |
+
+**On 100 machines the target of 315 / 420 is not met.** One run of 2 minutes at e0e1b0c gave 362 / 557, on other hosts than before: they withheld 0.68 cores instead of 0.38,
+and execution took 1.4 times the CPU time. The step to the durable prevote had a p90 of 53 ms instead of 13. The two steps were never run on the same hosts, so the second one's
+gain there is unconfirmed, and a loss is not excluded.
+
+With aligned gossip, `predict` gives 358 / 545 at 40 ms and 365 / 582 at 80 ms on two cores, and 303 / 404 and 311 / 426 on eight.
+
+## Hot ingress
+
+With 85% of 20,000 tx/s at three validators whose region changes every 2 s, `predict` gives 305 / 395 on eight cores. At 50,000 tx/s on the uneven sites it refused load: with seven groups, an origin
+sends each transaction 15 times. Single runs of 4 s with 1 Gbit/s, before a route was adopted:
+
+| Change | p50 / p99 |
+|---|---|
+| None | 610 / refused |
+| No backup copies above 768 KiB per tick | 420 / 766 |
+| Also 64 KiB per relay instead of 192. Not kept | 406 / 684 |
+
+Such ticks have lost their protection against a dead relay. The smaller relay limit won in most predictions, but not on the machines. An unlimited uplink did not help, so the
+limit is probably the origin's CPU time per packet. Letting members of its group share the upload would remove both limits, and is not built.
+
+## What failed
+
+Reporting a root mean square of the time to the prevote, instead of the mean time to the result, should get stalling hosts skipped. A recovered validator then regained its turns too slowly
+for the simulator's test, and the overload test failed too. It was dropped without a measurement.
+
 ## Costs
 
-Each height takes six fsyncs, so an idle chain doubles the interval up to 80 ms. [Block and book streams](interval-cost.md) cost twice as much at 40 ms; that was not measured again.
+Each height takes six fsyncs, so an idle chain doubles the interval up to 80 ms; its disk writes were not measured. [Block and book streams](interval-cost.md) cost twice as much at 40 ms; that was not measured again.
 
 ## Not built
 
