@@ -11,6 +11,9 @@ An earlier attempt only excused the next block, with which liars sheltered each 
 
 **Test:** `false_short_ids_get_their_proposers_skipped_and_no_other` in `crates/chaos/tests/latency.rs`.
 
-**Not covered:** A liar with true short IDs could still serve the repairs of private transactions to some regions only. No behaviour of `jonquil-chaos` does exactly that; `trickling-repair` got no honest validator skipped in three seeds.
+**Related:** [censorship.md](censorship.md) reproduces and fixes three more ways, with true short IDs.
+
+**Open:** More private transactions than the proposer's repair budget, 64 to 128 per block, still wait for fragment holders, which can be Byzantine. The honest proposer is then blamed for the slow repair:
+`large_private_gossip_gets_no_honest_proposer_skipped` shows that. By a reading of the code, so is one that cannot include an eighth of the priority transactions of many origins, because their signers make them unpayable for its turn.
 
 **Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` or [`prefix_bits`](bug-narrow-prefix-avoids-complaint.md) alone draws complaints.
