@@ -43,7 +43,7 @@ The costliest of 59 behaviours in the simulator, with 16 validators, 40 ms and o
 
 | Behaviour | p99 | Why |
 |---|---|---|
-| `corrupting-relay` | 1,135 | Gossip waits for pulls |
+| `corrupting-relay` | 1,135 | Not traced. One to three honest validators were skipped in three seeds; before, two at 1,350 |
 | `censoring-proposal`, `late-empty-proposal` | 1,072, 1,068 | Probably adjacent turns before the skip |
 | `late-rival`, `forged-signature` | 815, 803 | Nine failed rounds, and a quorum without the quarantined |
 | `repeated-repair`, `inconsistent-fragments` | 766, 741 | Repairs within the allowance |
@@ -53,6 +53,10 @@ With 100 validators the same window has 1,132 and 1,815 for `censoring-proposal`
 `marginal-proposal` has 677 and 649, with 31 and 33 skipped (779 and 742, with 19 and 4).
 
 With 400 ms blocks of 2 MB and 16 processes, the propose-to-commit p99 was 261, 246 with `gossip-lag`, and 393 with `short-id-collisions`. The last was not profiled.
+
+**On 100 machines the target is missed.** With 33 running `censoring-proposal` at 20,000 tx/s, the p99 was 1,827 over 50 s, 0.28% were refused or expired, and the cancel won 89% of the races. Most censors were skipped after one turn,
+but 9 blocks in 100 stayed without client transactions, while three to eight honest validators per rotation proposed none. The election skips at most `f`, so those, on hosts that were short of CPU time, probably
+displaced censors. Ranking complaints by their severity was not tried.
 
 ## Cost
 
