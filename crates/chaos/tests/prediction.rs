@@ -99,6 +99,7 @@ fn fivefold_overload_keeps_the_goodput() {
     assert!(5.0 * capacity <= 55_000.0, "capacity {capacity}");
     assert!((0.85..=1.05).contains(&(goodput / capacity)), "capacity {capacity}, goodput {goodput}");
     for prediction in overloads {
+        assert!(prediction.report.surge.as_ref().unwrap().goodput_per_s >= 0.7 * capacity, "{prediction}");
         assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
     }
 }

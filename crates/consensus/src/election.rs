@@ -42,6 +42,8 @@ const MAX_COMPLAINT_THRESHOLD: u8 = u8::MAX - COMPLAINT_HEADROOM;
 /// The support, beyond the threshold for complaints, with which a route is replaced. Byzantine proposers alone reach
 /// it at about one height in 2^40.
 const ROUTE_SUPPORT_MARGIN: u16 = 25;
+// Validators check a route with the rotation of their own tip. Tips differ by up to a window, in which no second route may win.
+const _: () = assert!(ROUTE_SUPPORT_MARGIN as u64 > jonquil_types::limits::MAX_HEIGHT_WINDOW);
 
 /// Returns the rotations for which a first failure or complaint counts. More heights pass in the same time when
 /// more are in flight.
