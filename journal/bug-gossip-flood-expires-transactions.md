@@ -7,7 +7,9 @@ The first run after the [session fix](client-sessions-library.md#a-session-that-
 **Probable cause.** Relays still allow [one burst of 32 MiB](bug-gossip-relay-amplification.md), which occupies such an uplink for almost 7 s. In the last four runs, all expiries
 were in seconds 7 to 16 of the report, and the load then recovered although the flood continued. The run with 13,370 has no such record, so a session that does not recover is not excluded.
 
-**Fix.** Commits repay an honest debt in well under a second. A debt that has lasted for 1 s and through a commit is therefore limited by the recent refunds, and no longer by the 32 MiB.
+**Attempt.** Commits repay an honest debt in well under a second. A debt that has lasted for 1 s and through a commit is therefore limited by the recent refunds, and no longer by the 32 MiB.
 A flood that draws the whole burst within that second still gets it.
 
 **Test.** `relay_ends_a_burst_that_no_commit_repays_after_one_second`.
+
+**Status.** Open. In five simultaneous runs on a busy machine after that change, 0, 21, 5, 3,538 and 766 expired, so two still failed. That shows no certain gain, and the burst may not be the only cause.
