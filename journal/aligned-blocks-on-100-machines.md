@@ -31,3 +31,26 @@ and the median from proposal to commit by 2 to 4 ms. It was not built: the p99 s
 
 With a voted route through the regions and earlier hand-overs, is the median of three runs of two minutes within 315 / 420 ms? And what do 33 censors, or a silent region, cost with 100 proposers?
 The time until all of them are skipped grows with their number, so sixteen validators understate it.
+
+## Second answer
+
+**The target is missed, and the tail may have become worse.** These were other machines: the same build needed 25 to 60% more CPU time per thread, and the hosts withheld 0.7 to 0.8 cores from each.
+The floor gave 324 / 588. The reports of us-east, with 40% of the load, were lost for all rows but the first, so those cover the other three regions. All have 0.1% loss and no LTO.
+
+| Commit | Seconds | p50 / p99, ms | Worst window | Refused; expired |
+|---|---|---|---|---|
+| e0e1b0c | 120 | 362 / 557 | 1,155 | 1; 13 |
+| e0e1b0c | 120 | 389 / 709 | 2,114 | 177; 136 |
+| e0e1b0c | 120 | 385 / 877 | Over 1% failed | 534; 279 |
+| 2ae995c, alternating with the next row | 30, twice | 397 / 627, 385 / 545 | 750, 598 | None |
+| e0e1b0c | 30, twice | 393 / 733, 391 / 614 | 1,303, 782 | 124; 8, and none |
+
+The hosts explain the median: the build that gave 311 before gives 390 here. The later changes, for which `predict` gave 12 ms at the median, showed no gain, and the p99 was higher in both pairs.
+Two pairs on such hosts prove little. Suspects, none of them tested: the minimum age of 2 instead of 5 ms, the larger signature jobs, and the wait for a slot's batches.
+In the first row, the slowest 1% waited 119 ms for their acceptance, against 8 ms on the first machines. So a starved endpoint is a large part of the tail, and the client does not leave it.
+The check of the 100 chains did not finish within its minute; the drivers verified each confirmation and read.
+
+| Fault, one run with all four regions | Result |
+|---|---|
+| Every third validator has `censoring-proposal` from second 6 | The p99 of each second stays between 970 and 2,300 until the end, 44 s later. `predict` had them all skipped after 25 s. 0.3% refused or expired. A cancel that is 20 ms ahead wins 89% of the races |
+| us-east freezes at second 10 | The p99 of the accepted is 6,357 in that second, about 2,000 for four more, and then 710 to 1,600. Six rounds fail. 0.3% refused or expired |
