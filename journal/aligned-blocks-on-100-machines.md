@@ -54,3 +54,8 @@ The check of the 100 chains did not finish within its minute; the drivers verifi
 |---|---|
 | Every third validator has `censoring-proposal` from second 6 | The p99 of each second stays between 970 and 2,300 until the end, 44 s later. `predict` had them all skipped after 25 s. 0.3% refused or expired. A cancel that is 20 ms ahead wins 89% of the races |
 | us-east freezes at second 10 | The p99 of the accepted is 6,357 in that second, about 2,000 for four more, and then 710 to 1,600. Six rounds fail. 0.3% refused or expired |
+
+## Beside the first version
+
+Sixteen validators on one idle machine, at 20,000 tx/s without a fee or loss, in three alternating runs of 30 s: commit 1f9fa78 gave 400 / 566, 399 / 559 and 397 / 559 ms, and 45b9fc0 gave
+270 / 360, 268 / 356 and 268 / 356. Both used 0.9 cores per validator.
