@@ -17,7 +17,7 @@ last for seconds after a partition. A refusal for a contested nonce needed no se
 | Claims of the certified height | A certificate may be known to one node only, whereas a quorum knows its own precommits |
 
 **Tests:** `an_active_node_denies_no_transaction_that_was_confirmed_before_the_call` in `crates/rpc/tests/end_to_end/negative_answers.rs`,
-`crates/engine/tests/signing_guard/read_probes.rs`, `crates/follower/src/read_barrier/tests.rs`, `a_lying_upstream_neither_passes_nor_blocks_the_barrier`,
+`crates/engine/tests/signing_guard/read_probes.rs`, `crates/follower/src/read_barrier/tests.rs`, `a_byzantine_upstream_neither_passes_nor_blocks_the_barrier`,
 and `crates/cli/tests/followers/read_barrier.rs`.
 
 **Cost:** New validator and feed messages. `unknown`, and a refusal for a used or contested nonce, take a round trip to a quorum and the commit of the

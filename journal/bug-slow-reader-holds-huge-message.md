@@ -8,7 +8,7 @@
 
 **Fix:** When another client needs the room, the holder is closed as soon as it falls behind the rate that finishes within 60 s, from 3 s on.
 
-**Test:** `the_holder_of_a_huge_value_is_closed_once_it_is_too_slow_to_finish` in `crates/rpc/src/memory.rs`.
+**Test:** `the_holder_of_an_exempt_value_is_closed_once_it_is_too_slow_to_finish` in `crates/rpc/src/memory.rs`.
 
 **Cost:** A client that just keeps that rate still holds that room for 60 s. Blocks, history pages and notifications
 [no longer wait for it](bug-slow-readers-block-large-results.md). A higher rate would

@@ -9,6 +9,6 @@
 **Fix:** A value that equals the one outside the memory limits shares its buffer. A windowed value returns to a buffer as soon as that one is free or equal. A stream
 behind a windowed value is closed only if its socket accepts no output for 20 s.
 
-**Test:** `only_an_equal_value_shares_the_huge_value_and_keeps_it` in `crates/rpc/src/memory.rs`, and the script of this name.
+**Test:** `only_an_equal_value_shares_the_exempt_value_and_keeps_it` in `crates/rpc/src/memory.rs`, and the script of this name.
 
 **Cost:** While slow readers hold other large values, the windows remain slow, and delay the other messages of their WebSocket.

@@ -1,6 +1,6 @@
 # The RPC and follower tests under CPU load
 
-`lying_upstreams_cost_only_time` and three unnamed RPC tests had each failed once under load. A model repeated them on three cores of a shared machine, beside
+`byzantine_upstreams_cost_only_time` and three unnamed RPC tests had each failed once under load. A model repeated them on three cores of a shared machine, beside
 busy loops. With 8 per core, all seven followers of that test stayed `recovering`. No wrong answer showed, and no limit of a test was changed.
 
 ## Causes

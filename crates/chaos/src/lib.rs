@@ -1,4 +1,4 @@
-//! Fault testing: lying validators, a deterministic simulator, and scenarios on real processes.
+//! Fault testing: Byzantine validators, a deterministic simulator, and scenarios on real processes.
 
 pub mod behavior;
 pub mod links;

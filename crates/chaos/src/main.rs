@@ -33,7 +33,7 @@ enum Command {
     Fill(scenario::FillArguments),
     /// Run seeded fault simulations on virtual time.
     Simulate(simulator::SimulateArguments),
-    /// Measure latency on virtual time, with or without lying validators.
+    /// Measure latency on virtual time, with or without Byzantine validators.
     Measure(simulator::MeasureArguments),
     /// Predict the report of `jonquil load` on a cluster, with modelled cores, threads and costs.
     #[command(

@@ -1,4 +1,4 @@
-//! Every lying behaviour in the simulator: it must deviate, provoke the expected defence, and break nothing.
+//! Every Byzantine behaviour in the simulator: it must deviate, provoke the expected defence, and break nothing.
 
 use clap::ValueEnum;
 use jonquil_chaos::behavior::Behavior::{self, *};
@@ -57,12 +57,12 @@ fn check_behaviors(validator_count: usize) {
 }
 
 #[test]
-fn one_liar_of_four_breaks_nothing() {
+fn one_byzantine_validator_of_four_breaks_nothing() {
     check_behaviors(4);
 }
 
 #[test]
-fn two_liars_of_seven_break_nothing() {
+fn two_byzantine_validators_of_seven_break_nothing() {
     check_behaviors(7);
 }
 
@@ -105,11 +105,11 @@ fn shards_with_another_index_are_rejected() {
 }
 
 #[test]
-fn split_brain_forks_with_more_than_f_liars() {
+fn split_brain_forks_with_more_than_f_byzantine_validators() {
     for validator_count in [4, 7] {
         let has_fork = |seed| {
             let options = build_options(SplitBrain, validator_count, seed);
-            let run = simulate_seed(&RunOptions { defect: Some(Defect::TooManyLiars), ..options });
+            let run = simulate_seed(&RunOptions { defect: Some(Defect::TooManyByzantine), ..options });
             run.violation.is_some_and(|violation| violation.kind == ViolationKind::Fork)
         };
         assert!(SEEDS.clone().any(has_fork), "no fork with {validator_count} validators in seeds {SEEDS:?}");

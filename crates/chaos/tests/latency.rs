@@ -60,7 +60,10 @@ fn catch_up_is_bound_by_execution() {
 fn timely_proposers_keep_their_turns_despite_false_complaints() {
     for behavior in [None, Some(Behavior::FalseComplaints)] {
         let report = measure_behavior(behavior);
-        assert_eq!(report.honest_proposer_count + report.lying_proposer_count, usize::from(VALIDATOR_COUNT));
+        assert_eq!(
+            report.honest_proposer_count + report.byzantine_proposer_count,
+            usize::from(VALIDATOR_COUNT)
+        );
         assert_eq!(report.failed_round_count, 0);
     }
 }
@@ -78,7 +81,7 @@ fn false_short_ids_get_their_proposers_skipped_and_no_other() {
             ..build_arguments(Some(Behavior::FalseShortIds))
         };
         let report = measure_latency(&arguments).unwrap();
-        assert_eq!((report.skipped_honest_count, report.skipped_lying_count), (0, 5), "seed {seed}");
+        assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 5), "seed {seed}");
     }
 }
 
@@ -115,7 +118,7 @@ fn late_proposers_give_no_proof_with_several_heights_in_flight() {
 fn late_and_incomplete_blocks_cost_their_proposers_their_turns() {
     for behavior in [Behavior::EmptyProposal, Behavior::LateEmptyProposal, Behavior::CensoringProposal] {
         let report = measure_behavior(Some(behavior));
-        assert_eq!((report.honest_proposer_count, report.lying_proposer_count), (5, 0), "{behavior}");
+        assert_eq!((report.honest_proposer_count, report.byzantine_proposer_count), (5, 0), "{behavior}");
         assert!(report.latency_after_warm_up.p99 < 700, "{behavior}: {report:?}");
     }
 }
@@ -164,5 +167,5 @@ fn marginal_proposers_that_fill_a_region_are_skipped() {
         ..build_arguments(Some(Behavior::MarginalProposal))
     };
     let report = measure_latency(&arguments).unwrap();
-    assert_eq!((report.skipped_honest_count, report.skipped_lying_count), (0, 2));
+    assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 2));
 }

@@ -32,7 +32,7 @@ fn execution_cost_bounds_the_goodput() {
 }
 
 #[test]
-fn clients_fail_over_from_frozen_and_lying_validators() {
+fn clients_fail_over_from_frozen_and_byzantine_validators() {
     for condition in ["--frozen 2 --freeze-at 1s", "--behavior dropped-submissions"] {
         let prediction = run_prediction(&format!("--threads 1 --faulty-region us-east {condition}")).unwrap();
         assert_eq!(prediction.report.total.counts.confirmed, 5000, "{prediction}");

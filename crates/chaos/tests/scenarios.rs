@@ -64,8 +64,8 @@ define_scenario_tests! {
     resumed_validators_give_no_stale_answer: "pause" "--rate 300";
     restart_of_all_validators_loses_no_transaction: "restart-all" "--rate 300";
     validators_with_damaged_disks_catch_up_first: "disk-rollback" "--rate 300";
-    lying_validators_break_no_promise: "byzantine" "--rate 300 --behavior equivocation --no-quarantine";
-    quarantine_of_lying_validators_breaks_no_promise: "byzantine" "--rate 300 --behavior equivocation";
+    byzantine_validators_break_no_promise: "byzantine" "--rate 300 --behavior equivocation --no-quarantine";
+    quarantine_of_byzantine_validators_breaks_no_promise: "byzantine" "--rate 300 --behavior equivocation";
     overload_is_refused: "overload" "--rate 3000";
     commits_continue_while_a_site_is_paused: "site-outage" "--rate 300";
     commits_continue_while_validators_across_sites_are_paused: "spread-outage" "--rate 300";

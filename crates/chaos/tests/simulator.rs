@@ -121,8 +121,8 @@ fn invalid_ranges_are_refused() {
 }
 
 #[test]
-fn checker_finds_the_fork_of_too_many_liars() {
-    assert_detected(Defect::TooManyLiars, &[], ViolationKind::Fork);
+fn checker_finds_the_fork_of_too_many_byzantine_validators() {
+    assert_detected(Defect::TooManyByzantine, &[], ViolationKind::Fork);
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn checker_catches_a_missing_recovery_handshake() {
 }
 
 #[test]
-fn validator_set_changes_survive_crashes_lost_disks_liars_and_lag() {
+fn validator_set_changes_survive_crashes_lost_disks_byzantine_faults_and_lag() {
     for faults in [
         "crash,crash-at-send,crash-when-locked,power-loss-at-write,partition,vote-loss",
         "empty-disk,old-disk,bit-flip,retention,time-jump,pause",
@@ -169,7 +169,7 @@ fn validator_set_changes_survive_crashes_lost_disks_liars_and_lag() {
 }
 
 #[test]
-fn interval_and_fee_changes_survive_crashes_lost_disks_and_liars() {
+fn interval_and_fee_changes_survive_crashes_lost_disks_and_byzantine_faults() {
     for faults in [
         "crash,crash-all,crash-when-locked,power-loss-at-write,vote-loss",
         "empty-disk,old-disk,retention,time-jump,pause",

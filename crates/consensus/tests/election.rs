@@ -156,8 +156,9 @@ fn one_certificate_that_omits_a_validator_does_not_skip_it() {
 #[test]
 fn validators_with_consecutive_turns_are_scattered_in_the_next_rotations() {
     let heights = run_chain(&build_validators(100), 5000, |_, _| true, |_, _| true);
-    let liars = collect_proposers(&heights[..33]);
-    let is_honest = |(schedule, round): &(Schedule, Round)| !liars.contains(&schedule.get_proposer(*round));
+    let byzantine_nodes = collect_proposers(&heights[..33]);
+    let is_honest =
+        |(schedule, round): &(Schedule, Round)| !byzantine_nodes.contains(&schedule.get_proposer(*round));
     let longest_run = heights[99..].split(is_honest).map(<[_]>::len).max().unwrap();
     assert!(longest_run <= 9, "{longest_run} turns in a row");
 }
@@ -213,13 +214,13 @@ fn successes_between_failures_do_not_prevent_the_doubling() {
 }
 
 #[test]
-fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
+fn honest_complaints_skip_byzantine_proposers_and_false_complaints_skip_nobody() {
     for count in [4, 7, 31, 100] {
         let validators = build_validators(count);
-        let is_liar = |validator: ValidatorIndex| validator.0 % 3 == 2;
-        let is_accusing = |proposer, height, accused| match is_liar(proposer) {
-            true => !is_liar(accused),
-            false => is_liar(accused) && height < Height(400),
+        let is_byzantine = |validator: ValidatorIndex| validator.0 % 3 == 2;
+        let is_accusing = |proposer, height, accused| match is_byzantine(proposer) {
+            true => !is_byzantine(accused),
+            false => is_byzantine(accused) && height < Height(400),
         };
         let heights = run_chain_with_complaints(
             &validators,
@@ -229,7 +230,7 @@ fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
             |_, _| true,
             is_accusing,
         );
-        let honest: BTreeSet<_> = validators.iter_indexes().filter(|it| !is_liar(*it)).collect();
+        let honest: BTreeSet<_> = validators.iter_indexes().filter(|it| !is_byzantine(*it)).collect();
         assert_eq!(collect_proposers(&heights[100..400]), honest);
         let mut rotations = heights[5 * count.max(100) / count * count - 1..].chunks_exact(count);
         assert!(rotations.all(|rotation| collect_proposers(rotation).len() == count), "{count} validators");

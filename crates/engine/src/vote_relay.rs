@@ -20,7 +20,7 @@ const MIN_MEMBERS_PER_RELAY: usize = 3;
 /// Votes of one signer, height and kind that are relayed. Another branch repeats a height in a later round.
 const MAX_VOTES_PER_STEP: u8 = 3;
 /// A failure adds one more set of relays for this many windows, up to `MAX_RELAY_SET_COUNT` sets. With a
-/// third lying, two relays both lie in one of 9 groups, and six in one of 729.
+/// third Byzantine, two relays both lie in one of 9 groups, and six in one of 729.
 const EXTRA_RELAY_WINDOWS: u64 = 64;
 const MAX_RELAY_SET_COUNT: usize = 3;
 /// Up to this many groups and validators, the hop that combining adds costs more time than the frames that it saves.

@@ -290,7 +290,7 @@ fn peers_in_another_epoch_are_not_quarantined_but_a_forger_is() {
     fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.new, LAST_HEIGHT + 1));
     fixture.deliver_message(&mut engine, 2, Message::Certificate(build_commit(&fixture.old, LAST_HEIGHT)));
     assert_eq!(list_quarantined(&mut engine, 1), [0; 0]);
-    // Peer 1 now lacks it, and relays a vote that a liar signed under the old one.
+    // Peer 1 now lacks it, and relays a vote that a Byzantine node signed under the old one.
     fixture.deliver_message(&mut engine, 2, fixture.build_proof_message());
     fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.old, LAST_HEIGHT + 4));
     fixture.deliver_message(&mut engine, 2, build_vote_message(&fixture.old, height));

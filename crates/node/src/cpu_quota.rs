@@ -116,13 +116,13 @@ mod tests {
 
     #[test]
     fn flood_is_limited_to_the_share_of_its_sender() {
-        for (liar, is_valid, expected_rates) in
+        for (byzantine, is_valid, expected_rates) in
             [(99, true, 240..260), (1, true, 1030..1070), (99, false, 24..28)]
         {
             let start = Instant::now();
             let (mut quota, mut now, mut signature_count) = (build_quota(100, 200, start), start, 0);
             while now - start < Duration::from_secs(100) {
-                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), 0, is_valid, now);
+                now += quota.charge_message(ValidatorIndex(byzantine), build_work(150, 0), 0, is_valid, now);
                 signature_count += 150;
                 assert_eq!(
                     quota.charge_message(ValidatorIndex(98), build_work(1, 0), 0, true, now),

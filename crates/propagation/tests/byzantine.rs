@@ -1,4 +1,4 @@
-//! Lying proposers and peers. A bad copy may cost time, and must never discredit a block.
+//! Byzantine proposers and peers. A bad copy may cost time, and must never discredit a block.
 
 mod support;
 

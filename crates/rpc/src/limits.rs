@@ -19,13 +19,13 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const INPUT_WINDOW_BYTES: usize = 16 << 20;
 /// The server holds one result or notification above this size outside the memory limits, and more within a share of
 /// them. A further one is sent in windows if it comes from stored blocks, or else gets `RateLimited` with the retry delay.
-pub const HUGE_VALUE_BYTES: usize = 32 << 20;
-pub const HUGE_VALUE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A connection that reads too slowly to receive its huge value within this time is closed when another one needs
+pub const LARGE_VALUE_BYTES: usize = 32 << 20;
+pub const LARGE_VALUE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A connection that reads too slowly to receive its exempt value within this time is closed when another one needs
 /// the room.
-pub const HUGE_VALUE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The rate of a connection is measured from this age of its huge value on, which covers the encoding.
-pub const HUGE_VALUE_GRACE_PERIOD: Duration = Duration::from_secs(3);
+pub const EXEMPT_VALUE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The rate of a connection is measured from this age of its exempt value on, which covers the encoding.
+pub const EXEMPT_VALUE_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// Subscriptions on one WebSocket. Further ones get the JSON-RPC error -32006.
 pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 1024;
 /// A subscriber of confirmations with more queued bytes than this is disconnected.

@@ -20,7 +20,9 @@ use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_GRACE_PERIOD, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT};
+use crate::limits::{
+    EXEMPT_VALUE_GRACE_PERIOD, EXEMPT_VALUE_TIMEOUT, LARGE_VALUE_BYTES, LARGE_VALUE_RETRY_DELAY,
+};
 use crate::windowed_json::WindowedJson;
 
 /// An eviction frees this fraction of the limit, because it visits every connection.
@@ -30,14 +32,14 @@ const INITIAL_JSON_CAPACITY: usize = 2048;
 pub struct MemoryPool {
     total: ByteLimit,
     accounts: Mutex<Vec<Weak<MemoryAccount>>>,
-    /// The values above `HUGE_VALUE_BYTES` that are charged like smaller ones, because the exempt one exists. Together
+    /// The values above `LARGE_VALUE_BYTES` that are charged like smaller ones, because the exempt one exists. Together
     /// they fit into the limits of one client. A further one is refused, since an eviction would end a read under way.
     large_values: ByteLimit,
-    /// A block of rules version 1 can exceed any sensible limit, so one huge value at a time is exempt from the limits.
+    /// A block of rules version 1 can exceed any sensible limit, so one large value at a time is exempt from the limits.
     /// This is the time at which the present one was encoded.
-    huge_value_time: Mutex<Option<Instant>>,
+    exempt_value_time: Mutex<Option<Instant>>,
     /// That value, once it is complete.
-    huge_value: Mutex<Weak<JsonBuffer>>,
+    exempt_value: Mutex<Weak<JsonBuffer>>,
     eviction_count: AtomicU64,
 }
 
@@ -51,10 +53,10 @@ pub struct MemoryAccount {
     pool: Arc<MemoryPool>,
     client: Arc<ByteLimit>,
     used_bytes: AtomicUsize,
-    huge_value_count: AtomicUsize,
+    exempt_value_count: AtomicUsize,
     windowed_value_count: AtomicUsize,
-    /// The size of the newest huge value, and the bytes that the socket has accepted since it was added.
-    huge_value_bytes: AtomicUsize,
+    /// The size of the newest exempt value, and the bytes that the socket has accepted since it was added.
+    exempt_value_bytes: AtomicUsize,
     sent_bytes: AtomicUsize,
     /// Cancelling it ends the connection, which drops all of its charges.
     pub close_signal: CancellationToken,
@@ -66,7 +68,7 @@ pub struct Charge {
     owned_bytes: usize,
     /// The size of the [`Json`] values that it refers to. The total counts each once, whoever shares it.
     shared_bytes: usize,
-    huge_value_count: usize,
+    exempt_value_count: usize,
     windowed_value_count: usize,
 }
 
@@ -75,7 +77,7 @@ pub enum Json {
     /// An encoded value that counts toward the total until its last clone is dropped.
     Buffered {
         bytes: Bytes,
-        is_huge: bool,
+        is_exempt: bool,
     },
     Windowed(Arc<WindowedJson>),
 }
@@ -84,14 +86,14 @@ struct JsonBuffer {
     pool: Arc<MemoryPool>,
     bytes: Vec<u8>,
     charged_bytes: usize,
-    /// It exceeds `HUGE_VALUE_BYTES`, and is not the exempt value.
+    /// It exceeds `LARGE_VALUE_BYTES`, and is not the exempt value.
     is_large: bool,
     /// Its share of `MemoryPool::large_values`.
     large_bytes: usize,
-    is_huge: bool,
+    is_exempt: bool,
 }
 
-struct HugeBuffer(Arc<JsonBuffer>);
+struct ExemptBuffer(Arc<JsonBuffer>);
 
 /// Holds the bytes that are still expected, and fails at the first other one.
 struct ComparingWriter<'a>(&'a [u8]);
@@ -114,8 +116,8 @@ impl MemoryPool {
             large_values: ByteLimit::new((client_bytes / 4 * 3).min(max_bytes / 2)),
             total: ByteLimit::new(max_bytes),
             accounts: Mutex::default(),
-            huge_value_time: Mutex::default(),
-            huge_value: Mutex::default(),
+            exempt_value_time: Mutex::default(),
+            exempt_value: Mutex::default(),
             eviction_count: 0.into(),
         })
     }
@@ -129,14 +131,14 @@ impl MemoryPool {
         client: Arc<ByteLimit>,
         close_signal: CancellationToken,
     ) -> Arc<MemoryAccount> {
-        let (used_bytes, huge_value_count, huge_value_bytes, sent_bytes) = Default::default();
+        let (used_bytes, exempt_value_count, exempt_value_bytes, sent_bytes) = Default::default();
         let account = Arc::new(MemoryAccount {
             pool: self.clone(),
             client,
             used_bytes,
-            huge_value_count,
+            exempt_value_count,
             windowed_value_count: 0.into(),
-            huge_value_bytes,
+            exempt_value_bytes,
             sent_bytes,
             close_signal,
         });
@@ -151,7 +153,7 @@ impl MemoryPool {
         account
     }
 
-    /// Fails with `RateLimited` if `value` exceeds `HUGE_VALUE_BYTES`, and other such values leave no room for it.
+    /// Fails with `RateLimited` if `value` exceeds `LARGE_VALUE_BYTES`, and other such values leave no room for it.
     pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
         self.try_encode_json(value).inspect_err(|_| self.evict_slow_holders())
     }
@@ -160,48 +162,48 @@ impl MemoryPool {
     pub fn try_encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
         let (pool, bytes) = (self.clone(), Vec::with_capacity(INITIAL_JSON_CAPACITY));
         let mut buffer =
-            JsonBuffer { pool, bytes, charged_bytes: 0, is_large: false, large_bytes: 0, is_huge: false };
+            JsonBuffer { pool, bytes, charged_bytes: 0, is_large: false, large_bytes: 0, is_exempt: false };
         serde_json::to_writer(&mut buffer, value).map_err(|error| {
-            ErrorKind::RateLimited.with_message(error).with_retry_after(HUGE_VALUE_RETRY_DELAY)
+            ErrorKind::RateLimited.with_message(error).with_retry_after(LARGE_VALUE_RETRY_DELAY)
         })?;
         if buffer.is_large {
             buffer.bytes.shrink_to_fit();
         }
-        if buffer.is_huge {
+        if buffer.is_exempt {
             let buffer = Arc::new(buffer);
-            *self.huge_value.lock() = Arc::downgrade(&buffer);
-            return Ok(HugeBuffer(buffer).into_json());
+            *self.exempt_value.lock() = Arc::downgrade(&buffer);
+            return Ok(ExemptBuffer(buffer).into_json());
         }
         buffer.charged_bytes = buffer.bytes.capacity();
         self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
-        Ok(Json::Buffered { is_huge: false, bytes: Bytes::from_owner(buffer) })
+        Ok(Json::Buffered { is_exempt: false, bytes: Bytes::from_owner(buffer) })
     }
 
     /// Returns the exempt value if it is the encoding of `value`, so that any number of readers share one copy.
-    pub fn find_huge_value(&self, value: &impl Serialize) -> Option<Json> {
-        let buffer = self.huge_value.lock().upgrade()?;
+    pub fn find_exempt_value(&self, value: &impl Serialize) -> Option<Json> {
+        let buffer = self.exempt_value.lock().upgrade()?;
         let mut comparison = ComparingWriter(&buffer.bytes);
         let is_equal = serde_json::to_writer(&mut comparison, value).is_ok() && comparison.0.is_empty();
-        is_equal.then(|| HugeBuffer(buffer).into_json())
+        is_equal.then(|| ExemptBuffer(buffer).into_json())
     }
 
-    pub fn has_huge_value(&self) -> bool {
-        self.huge_value_time.lock().is_some()
+    pub fn has_exempt_value(&self) -> bool {
+        self.exempt_value_time.lock().is_some()
     }
 
     #[cold]
-    fn admit_huge_value(&self) -> bool {
-        let mut huge_value_time = self.huge_value_time.lock();
-        let is_free = huge_value_time.is_none();
-        huge_value_time.get_or_insert_with(Instant::now);
+    fn admit_exempt_value(&self) -> bool {
+        let mut exempt_value_time = self.exempt_value_time.lock();
+        let is_free = exempt_value_time.is_none();
+        exempt_value_time.get_or_insert_with(Instant::now);
         is_free
     }
 
     #[cold]
     fn evict_slow_holders(&self) {
-        let huge_value_time = self.huge_value_time.lock();
-        let Some(time) = *huge_value_time else { return };
-        if time.elapsed() > HUGE_VALUE_GRACE_PERIOD {
+        let exempt_value_time = self.exempt_value_time.lock();
+        let Some(time) = *exempt_value_time else { return };
+        if time.elapsed() > EXEMPT_VALUE_GRACE_PERIOD {
             let accounts = self.accounts.lock();
             let holders = accounts.iter().filter_map(Weak::upgrade);
             holders.filter(|it| it.is_too_slow(time.elapsed())).for_each(|it| it.evict_connection());
@@ -256,7 +258,7 @@ impl MemoryAccount {
             account: self.clone(),
             owned_bytes: 0,
             shared_bytes: 0,
-            huge_value_count: 0,
+            exempt_value_count: 0,
             windowed_value_count: 0,
         }
     }
@@ -269,13 +271,13 @@ impl MemoryAccount {
         self.sent_bytes.fetch_add(byte_count, Relaxed);
     }
 
-    /// Whether it holds the huge value of age `elapsed`, and at its rate will not receive it in time. A higher minimum
+    /// Whether it holds the exempt value of age `elapsed`, and at its rate will not receive it in time. A higher minimum
     /// rate would let two slow clients close each other's connections for ever.
     fn is_too_slow(&self, elapsed: Duration) -> bool {
-        let due_fraction = (elapsed - HUGE_VALUE_GRACE_PERIOD).div_duration_f64(HUGE_VALUE_TIMEOUT);
-        let due_bytes = self.huge_value_bytes.load(Relaxed) as f64 * due_fraction;
-        self.huge_value_count.load(Relaxed) > 0
-            && (elapsed > HUGE_VALUE_TIMEOUT || (self.sent_bytes.load(Relaxed) as f64) < due_bytes)
+        let due_fraction = (elapsed - EXEMPT_VALUE_GRACE_PERIOD).div_duration_f64(EXEMPT_VALUE_TIMEOUT);
+        let due_bytes = self.exempt_value_bytes.load(Relaxed) as f64 * due_fraction;
+        self.exempt_value_count.load(Relaxed) > 0
+            && (elapsed > EXEMPT_VALUE_TIMEOUT || (self.sent_bytes.load(Relaxed) as f64) < due_bytes)
     }
 
     fn add_bytes(&self, byte_count: usize) {
@@ -313,16 +315,16 @@ impl Charge {
     }
 
     pub fn add_json(&mut self, json: &Json) {
-        let Json::Buffered { is_huge, .. } = json else {
+        let Json::Buffered { is_exempt, .. } = json else {
             self.windowed_value_count += 1;
             self.account.windowed_value_count.fetch_add(1, Relaxed);
             return;
         };
-        if *is_huge {
-            self.huge_value_count += 1;
-            self.account.huge_value_bytes.store(json.get_size(), Relaxed);
+        if *is_exempt {
+            self.exempt_value_count += 1;
+            self.account.exempt_value_bytes.store(json.get_size(), Relaxed);
             self.account.sent_bytes.store(0, Relaxed);
-            self.account.huge_value_count.fetch_add(1, Relaxed);
+            self.account.exempt_value_count.fetch_add(1, Relaxed);
         } else {
             self.shared_bytes += json.get_size();
             self.account.add_bytes(json.get_size());
@@ -332,11 +334,11 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let MemoryAccount { pool, client, used_bytes, huge_value_count, .. } = &*self.account;
+        let MemoryAccount { pool, client, used_bytes, exempt_value_count, .. } = &*self.account;
         pool.total.used_bytes.fetch_sub(self.owned_bytes, Relaxed);
         client.used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
         used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
-        huge_value_count.fetch_sub(self.huge_value_count, Relaxed);
+        exempt_value_count.fetch_sub(self.exempt_value_count, Relaxed);
         self.account.windowed_value_count.fetch_sub(self.windowed_value_count, Relaxed);
     }
 }
@@ -356,10 +358,10 @@ impl Json {
 }
 
 impl JsonBuffer {
-    /// `size` exceeds `HUGE_VALUE_BYTES`.
+    /// `size` exceeds `LARGE_VALUE_BYTES`.
     fn admit_size(&mut self, size: usize) -> io::Result<()> {
-        if !self.is_large && self.pool.admit_huge_value() {
-            self.is_huge = true;
+        if !self.is_large && self.pool.admit_exempt_value() {
+            self.is_exempt = true;
             return Ok(());
         }
         let ByteLimit { max_bytes, used_bytes } = &self.pool.large_values;
@@ -367,7 +369,7 @@ impl JsonBuffer {
         self.is_large = true;
         if used_bytes.fetch_add(added_bytes, Relaxed) + added_bytes > *max_bytes {
             return Err(io::Error::other(format!(
-                "another message of over {HUGE_VALUE_BYTES} bytes is being sent"
+                "another message of over {LARGE_VALUE_BYTES} bytes is being sent"
             )));
         }
         Ok(())
@@ -381,7 +383,7 @@ impl io::Write for JsonBuffer {
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.bytes.len() + bytes.len() > HUGE_VALUE_BYTES && !self.is_huge {
+        if self.bytes.len() + bytes.len() > LARGE_VALUE_BYTES && !self.is_exempt {
             self.admit_size(self.bytes.len() + bytes.len())?;
         }
         self.bytes.extend_from_slice(bytes);
@@ -404,13 +406,13 @@ impl io::Write for ComparingWriter<'_> {
     }
 }
 
-impl HugeBuffer {
+impl ExemptBuffer {
     fn into_json(self) -> Json {
-        Json::Buffered { is_huge: true, bytes: Bytes::from_owner(self) }
+        Json::Buffered { is_exempt: true, bytes: Bytes::from_owner(self) }
     }
 }
 
-impl AsRef<[u8]> for HugeBuffer {
+impl AsRef<[u8]> for ExemptBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.0.bytes
     }
@@ -426,8 +428,8 @@ impl Drop for JsonBuffer {
     fn drop(&mut self) {
         self.pool.total.used_bytes.fetch_sub(self.charged_bytes, Relaxed);
         self.pool.large_values.used_bytes.fetch_sub(self.large_bytes, Relaxed);
-        if self.is_huge {
-            *self.pool.huge_value_time.lock() = None;
+        if self.is_exempt {
+            *self.pool.exempt_value_time.lock() = None;
         }
     }
 }
@@ -495,23 +497,23 @@ mod tests {
     }
 
     #[test]
-    fn only_an_equal_value_shares_the_huge_value_and_keeps_it() {
-        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
+    fn only_an_equal_value_shares_the_exempt_value_and_keeps_it() {
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(LARGE_VALUE_BYTES));
         let json = pool.encode_json(&text).unwrap();
-        let shared = pool.find_huge_value(&text).unwrap();
+        let shared = pool.find_exempt_value(&text).unwrap();
         drop(json);
-        assert!(pool.find_huge_value(&text[1..].to_owned()).is_none() && pool.has_huge_value());
+        assert!(pool.find_exempt_value(&text[1..].to_owned()).is_none() && pool.has_exempt_value());
         drop(shared);
-        assert!(pool.find_huge_value(&text).is_none() && !pool.has_huge_value());
+        assert!(pool.find_exempt_value(&text).is_none() && !pool.has_exempt_value());
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_holder_of_a_huge_value_is_closed_once_it_is_too_slow_to_finish() {
-        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
+    async fn the_holder_of_an_exempt_value_is_closed_once_it_is_too_slow_to_finish() {
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(LARGE_VALUE_BYTES));
         let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
         let json = pool.encode_json(&text).unwrap();
         charge.add_json(&json);
-        charge.account.record_sent_bytes(HUGE_VALUE_BYTES / 10);
+        charge.account.record_sent_bytes(LARGE_VALUE_BYTES / 10);
         for is_too_slow in [false, true] {
             tokio::time::advance(Duration::from_secs(7)).await;
             assert!(pool.encode_json(&text).is_err());
@@ -520,13 +522,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_huge_value_exists_at_a_time_and_its_holder_times_out() {
-        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
+    async fn one_exempt_value_exists_at_a_time_and_its_holder_times_out() {
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(LARGE_VALUE_BYTES));
         let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
         let json = pool.encode_json(&text).unwrap();
         charge.add_json(&json);
         assert!(pool.encode_json(&text).is_err() && !is_closed(&charge));
-        tokio::time::advance(HUGE_VALUE_TIMEOUT * 2).await;
+        tokio::time::advance(EXEMPT_VALUE_TIMEOUT * 2).await;
         assert!(pool.encode_json(&text).is_err() && is_closed(&charge));
         drop(json);
         assert!(pool.encode_json(&text).is_ok());

@@ -49,7 +49,7 @@ impl Message {
     pub fn push_bytes(&mut self, bytes: impl Into<Bytes>) {
         let bytes = bytes.into();
         self.charge.add_bytes(bytes.len());
-        self.parts.push(Json::Buffered { bytes, is_huge: false });
+        self.parts.push(Json::Buffered { bytes, is_exempt: false });
     }
 
     pub fn push_json(&mut self, json: Json) {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::limits::{
-    HUGE_VALUE_BYTES, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
+    LARGE_VALUE_BYTES, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
     SHARED_NOTIFICATION_DIVISOR,
 };
 use crate::memory::{Json, MemoryPool};
@@ -77,8 +77,8 @@ impl NotificationSource {
         notification.as_ref()?;
         let read_again = move |blocks: &BlockStore| topic.read_notification(blocks, height);
         let json = self.memory.encode_stored_json(&notification, self.blocks.clone(), read_again);
-        // A huge value must end with its delivery, because it excludes others.
-        if json.get_size() <= HUGE_VALUE_BYTES {
+        // An exempt value must end with its delivery, because it excludes others.
+        if json.get_size() <= LARGE_VALUE_BYTES {
             self.cache.lock().insert_notification(topic, height, json.clone());
         }
         Some(json)

@@ -83,13 +83,13 @@ impl MemoryPool {
         blocks: Arc<BlockStore>,
         read_again: impl Fn(&BlockStore) -> Result<T, RpcError> + Send + Sync + 'static,
     ) -> Json {
-        self.find_huge_value(value).or_else(|| self.try_encode_json(value).ok()).unwrap_or_else(|| {
+        self.find_exempt_value(value).or_else(|| self.try_encode_json(value).ok()).unwrap_or_else(|| {
             let (WindowWriter { size, hasher, .. }, pool) =
                 (WindowWriter::encode_value(value, 0..0), self.clone());
             let encode_window: Box<EncodeWindow> = Box::new(move |blocks, range| {
                 let value = read_again(blocks)?;
-                let whole = if pool.has_huge_value() {
-                    pool.find_huge_value(&value)
+                let whole = if pool.has_exempt_value() {
+                    pool.find_exempt_value(&value)
                 } else {
                     pool.try_encode_json(&value).ok()
                 };

@@ -60,7 +60,7 @@ pub enum Behavior {
     OmittedSigners,
     /// Proposes reputation records that suspend honest validators.
     FalseReputation,
-    /// Complains about every honest validator and about no liar, as all forged proposals also do.
+    /// Complains about every honest validator and about no Byzantine node, as all forged proposals also do.
     FalseComplaints,
     /// Sends and includes certificates with a repeated signer, one signer too few or a forged signature.
     InvalidCertificate,

@@ -6,9 +6,9 @@ use jonquil_types::{Ballot, BlockId, Certificate, CertifiedBlock, Decision, Hash
 use rand::RngExt;
 
 use super::forging::{Draft, corrupt_bytes};
-use super::{Behavior, LyingEngine};
+use super::{Behavior, ByzantineEngine};
 
-impl LyingEngine {
+impl ByzantineEngine {
     /// Replaces the included certificate, and recomputes the reputation so that it is no second defect.
     pub(super) fn replace_certificate(&mut self, behavior: Behavior, draft: &mut Draft) -> Option<()> {
         let certificate = draft.metadata.certificate.as_mut()?;
@@ -20,7 +20,7 @@ impl LyingEngine {
         self.falsify_complaints(draft)
     }
 
-    /// Recomputes the reputation with a complaint about every honest validator and about no liar.
+    /// Recomputes the reputation with a complaint about every honest validator and about no Byzantine node.
     pub(super) fn falsify_complaints(&self, draft: &mut Draft) -> Option<()> {
         let parent = self.engine.find_block(draft.position.parent_id)?;
         let schedule = self.engine.get_schedule(draft.position.height)?;
@@ -68,7 +68,7 @@ impl LyingEngine {
         Decision { block_id: BlockId(self.rng.random()), result_hash: Hash(self.rng.random()) }
     }
 
-    /// Sends the certificate of `child` if a liar proposed its parent, whose certificate the liars withhold.
+    /// Sends the certificate of `child` if a Byzantine node proposed its parent, whose certificate the Byzantine nodes withhold.
     pub(super) fn send_early_certificate(&mut self, child: &CertifiedBlock) {
         let parent_proposer = self.last_commit.as_ref().map(|parent| parent.block.get_header().proposer);
         if self.is_active(Behavior::EarlyCertificate) && parent_proposer.is_some_and(|it| !self.is_honest(it))

@@ -20,7 +20,7 @@ use jonquil_types::{
 use rand::RngExt;
 
 use super::forging::{Draft, Forgery};
-use super::{LyingEngine, Outgoing, TICK_INTERVAL};
+use super::{ByzantineEngine, Outgoing, TICK_INTERVAL};
 
 /// The offset of `nonce` in an encoded transaction.
 const NONCE_OFFSET: usize = 33;
@@ -29,7 +29,7 @@ const ORPHAN_HEIGHT_OFFSETS: RangeInclusive<u64> = 1..=5;
 /// Above the default window of 7 heights, and within the three windows for which messages are deferred.
 const DEFERRED_HEIGHT_OFFSET: u64 = 17;
 const GOSSIP_BATCH_TRANSACTION_COUNT: usize = 50;
-/// Signing the whole large block in the liar's turn would take longer than the propose timeout.
+/// Signing the whole large block in the Byzantine node's turn would take longer than the propose timeout.
 const SIGNED_TRANSACTIONS_PER_TICK: usize = 128;
 /// The transactions of the large block are signed again at this age, well before they expire.
 const MAX_SIGNED_TRANSACTION_AGE: Duration = Duration::from_secs(40);
@@ -92,7 +92,7 @@ pub(super) struct ExhaustionState {
     orphan_positions: BTreeSet<(Height, Round)>,
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     /// Sends the orphans of each own turn above the next height, and one valid transaction to each honest validator
     /// alone, so that the honest blocks need a signature check too.
     pub(super) fn send_large_orphans(&mut self) {
@@ -212,7 +212,7 @@ impl LyingEngine {
         }
     }
 
-    /// A vote for the maximum height precedes the requests, to displace the votes which show that the liar has the block.
+    /// A vote for the maximum height precedes the requests, to displace the votes which show that the Byzantine node has the block.
     pub(super) fn request_large_block(&mut self) {
         let Some(height) = self.exhaustion.large_block_height else { return self.prepare_large_block() };
         let vote = Vote { height: Height(u64::MAX), round: Round(0), ballot: Ballot::Prevote(None) };

@@ -14,7 +14,7 @@ use jonquil_types::{
 };
 use rand::RngExt;
 
-use super::{Behavior, LyingEngine};
+use super::{Behavior, ByzantineEngine};
 
 /// Each goes to every honest validator.
 const MESSAGES_PER_TICK: usize = 8;
@@ -27,7 +27,7 @@ pub(super) fn wrap_proposal(proposal: SignedProposal) -> Message {
     Message::Propagation(PropagationMessage::Shards { proposal, bundle })
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     pub(super) fn flood_future_messages(&mut self, behavior: Behavior) {
         for _ in 0..MESSAGES_PER_TICK {
             let height = self.get_next_height() + self.choose_item([0, 0, 1, 2, 4, 1000, u64::MAX]);

@@ -18,7 +18,7 @@ use jonquil_types::{
 };
 use rand::RngExt;
 
-use super::{LyingEngine, Outgoing};
+use super::{ByzantineEngine, Outgoing};
 
 const VALIDITY_WINDOW: Duration = Duration::from_secs(60);
 /// Heights below the next one for which forged blocks are still served.
@@ -129,7 +129,7 @@ pub(super) fn corrupt_bytes(bytes: &mut [u8]) {
     }
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     pub(super) fn sign_vote(&self, vote: Vote) -> SignedVote {
         vote.sign_as(self.own_index, &self.key, self.committee.epoch_id)
     }

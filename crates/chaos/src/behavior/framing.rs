@@ -6,12 +6,12 @@ use jonquil_propagation::{FragmentReply, PropagationMessage};
 use jonquil_types::{Round, Transaction, ValidatorIndex};
 
 use super::forging::{Bodies, Draft, Forgery};
-use super::{LyingEngine, Outgoing};
+use super::{ByzantineEngine, Outgoing};
 
 /// The transactions per tick that `Behavior::HiddenGossip` hides from its targets.
 const HIDDEN_TRANSACTION_COUNT: usize = 40;
 
-impl LyingEngine {
+impl ByzantineEngine {
     /// Returns every third honest validator, or all the others. Delays of all proposers would only raise the median.
     fn list_honest_validators(&self, is_target: bool) -> Vec<ValidatorIndex> {
         let validators = self.honest_validators.iter().enumerate();

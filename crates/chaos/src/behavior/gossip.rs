@@ -10,14 +10,14 @@ use jonquil_types::{Height, NodePhase, Timestamp, Transaction};
 use rand::RngExt;
 
 use super::forging::corrupt_signature;
-use super::{Behavior, LyingEngine, Outgoing};
+use super::{Behavior, ByzantineEngine, Outgoing};
 
 /// Each colliding transaction costs `2^bits` signatures. They share a bucket in a mempool whose
 /// `prefix_bits` is at most this value.
 pub(super) const COLLIDING_PREFIX_BITS: u8 = 6;
 /// Post-dates a gossiped transaction, so that it stays in the mempools.
 const VALID_FROM_LEAD: Duration = Duration::from_secs(30);
-/// Marks the liar's own submissions, whose results the driver must not see.
+/// Marks the Byzantine node's own submissions, whose results the driver must not see.
 const OWN_SUBMISSION_TOKEN: u64 = u64::MAX;
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ pub(super) fn skip_own_fee_check(event: &mut Event) {
     }
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     pub(super) fn rewrite_gossip(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
         let Message::Gossip(message) = &mut outgoing.message else { return };
         let batches = message.get_batches_mut();

@@ -9,13 +9,13 @@ use jonquil_types::{BlockId, Height, ReputationEntry, SignedChange, Timestamp, V
 use rand::RngExt;
 
 use super::forging::{Bodies, Draft, Forgery, corrupt_signature};
-use super::{Behavior, LyingEngine};
+use super::{Behavior, ByzantineEngine};
 
 /// Inside the clock tolerance, at its edge, and far outside it.
 const TIME_OFFSETS: [Duration; 3] =
     [Duration::from_millis(2500), Duration::from_millis(3050), Duration::from_secs(3600)];
 
-impl LyingEngine {
+impl ByzantineEngine {
     /// Returns `None` if `behavior` is of another family, or cannot apply to `draft`.
     pub(super) fn forge_invalid_block(&mut self, behavior: Behavior, mut draft: Draft) -> Option<Forgery> {
         let time = draft.position.time;

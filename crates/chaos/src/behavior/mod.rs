@@ -1,6 +1,6 @@
-//! Lying validators: test doubles that wrap the production engine and hold its key.
+//! Byzantine validators: test doubles that wrap the production engine and hold its key.
 //!
-//! [`LyingEngine`] watches the engine's events, and rewrites, drops, delays or adds to its actions. It
+//! [`ByzantineEngine`] watches the engine's events, and rewrites, drops, delays or adds to its actions. It
 //! reads no clock and draws only from its seed, so the simulator and a real process run the same code.
 //! Each submodule adds the methods of one family; `docs/lying-validators.md` lists the behaviours.
 
@@ -40,7 +40,7 @@ use self::exhaustion::ExhaustionState;
 pub(crate) use self::exhaustion::FloodSizes;
 use self::forging::Forger;
 use self::gossip::GossipState;
-pub(crate) use self::process::run_lying_node;
+pub(crate) use self::process::run_byzantine_node;
 use self::sessions::SessionState;
 use self::sync::ResponseCorrupter;
 use self::voting::VotingState;
@@ -63,7 +63,7 @@ struct Outgoing {
 #[derive(Clone, Default)]
 struct FaultCounter(Arc<AtomicU64>);
 
-pub struct LyingEngine {
+pub struct ByzantineEngine {
     engine: Engine,
     behavior: Behavior,
     /// `behavior`, or the current draw of `Behavior::Mixed`.
@@ -117,8 +117,8 @@ fn derive_rng(purpose: &str, seed: u64, index: u64) -> ChaCha8Rng {
     ChaCha8Rng::from_seed(hash_value(purpose, &(seed, index)).0)
 }
 
-impl LyingEngine {
-    /// `key` is the key of `engine`. Liars cooperate if they get the same `accomplices`, which are mesh
+impl ByzantineEngine {
+    /// `key` is the key of `engine`. Byzantine nodes cooperate if they get the same `accomplices`, which are mesh
     /// indexes, and `seed`.
     pub fn new(
         behavior: Behavior,
@@ -133,7 +133,7 @@ impl LyingEngine {
         let (committee, own_index) = (Committee::clone(table.get_committee()), table.get_own_index());
         let topology = Arc::new(Topology::new(&committee.validators));
         let fault_counter = FaultCounter::default();
-        let mut liar = Self {
+        let mut byzantine = Self {
             engine,
             behavior,
             active_behaviors: Vec::new(),
@@ -163,9 +163,9 @@ impl LyingEngine {
             topology,
             fault_counter,
         };
-        liar.enter_epoch(&table);
-        liar.process_engine_actions();
-        liar
+        byzantine.enter_epoch(&table);
+        byzantine.process_engine_actions();
+        byzantine
     }
 
     fn with_switch(mut self, switch: FaultSwitch) -> Self {
@@ -181,11 +181,11 @@ impl LyingEngine {
 
     fn enter_epoch(&mut self, table: &PeerTable) {
         (self.committee, self.own_index) = (Committee::clone(table.get_committee()), table.get_own_index());
-        let is_liar = |index: &ValidatorIndex| {
+        let is_byzantine = |index: &ValidatorIndex| {
             table.get_mesh_index(*index).is_some_and(|it| self.accomplice_mesh_indexes.contains(&it))
         };
         let others = self.committee.validators.iter_indexes().filter(|index| *index != self.own_index);
-        (self.accomplices, self.honest_validators) = others.partition(is_liar);
+        (self.accomplices, self.honest_validators) = others.partition(is_byzantine);
         self.topology = Arc::new(Topology::new(&self.committee.validators));
         self.verifier.update_history(table.get_history());
         if self.is_member(self.own_index) {
@@ -284,7 +284,7 @@ impl LyingEngine {
                         self.rewrite_message(Outgoing::new(to.clone(), Message::Votes(vec![signed])));
                     }
                 }
-                // A liar chooses the recipients of its votes itself.
+                // A Byzantine node chooses the recipients of its votes itself.
                 Action::Send { message: Message::RelayVote(signed), .. }
                     if !self.active_behaviors.is_empty() =>
                 {
@@ -327,17 +327,19 @@ impl LyingEngine {
     /// Passes a message through every active behaviour, then sends what remains.
     fn rewrite_message(&mut self, mut outgoing: Outgoing) {
         self.redirect_prevote(&mut outgoing);
-        self.run_behaviors(|liar, behavior| match outgoing.message {
+        self.run_behaviors(|byzantine, behavior| match outgoing.message {
             _ if outgoing.to.is_empty() => {}
             Message::Votes(_) | Message::Propagation(_)
                 if matches!(behavior, Behavior::LargeOrphanProposal | Behavior::PaddedShards) =>
             {
-                liar.drop_honest_recipients(&mut outgoing)
+                byzantine.drop_honest_recipients(&mut outgoing)
             }
-            Message::Gossip(_) => liar.rewrite_gossip(behavior, &mut outgoing),
-            Message::Propagation(_) => liar.rewrite_propagation(behavior, &mut outgoing),
-            Message::Status(_) | Message::CatchUpRequest(_) => liar.rewrite_progress(behavior, &mut outgoing),
-            _ => liar.rewrite_consensus(behavior, &mut outgoing),
+            Message::Gossip(_) => byzantine.rewrite_gossip(behavior, &mut outgoing),
+            Message::Propagation(_) => byzantine.rewrite_propagation(behavior, &mut outgoing),
+            Message::Status(_) | Message::CatchUpRequest(_) => {
+                byzantine.rewrite_progress(behavior, &mut outgoing)
+            }
+            _ => byzantine.rewrite_consensus(behavior, &mut outgoing),
         });
         self.queue_message(outgoing);
     }
@@ -419,7 +421,7 @@ impl LyingEngine {
         self.last_commit.as_ref().map_or(Height(0), |certified| certified.block.get_height()) + 1
     }
 
-    /// Splits the honest validators into those that complete a quorum with the liars, and the others.
+    /// Splits the honest validators into those that complete a quorum with the Byzantine nodes, and the others.
     fn split_at_quorum(&self) -> (&[ValidatorIndex], &[ValidatorIndex]) {
         let count = self.committee.validators.get_quorum().saturating_sub(self.accomplices.len() + 1);
         self.honest_validators.split_at(count.min(self.honest_validators.len()))

@@ -1,14 +1,14 @@
-//! `jonquil-chaos node`: a real validator process that runs a [`LyingEngine`].
+//! `jonquil-chaos node`: a real validator process that runs a [`ByzantineEngine`].
 
 use anyhow::{Result, bail};
 use jonquil_node::{Home, run_wrapped_node};
 use jonquil_types::ValidatorIndex;
 
-use super::{Behavior, FloodSizes, LyingEngine};
+use super::{Behavior, ByzantineEngine, FloodSizes};
 use crate::scenario::fault::FaultSwitch;
 
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
-pub(crate) fn run_lying_node(
+pub(crate) fn run_byzantine_node(
     home: Home,
     behavior: Behavior,
     accomplices: Vec<u16>,
@@ -22,7 +22,7 @@ pub(crate) fn run_lying_node(
     }
     let accomplices = accomplices.into_iter().map(ValidatorIndex).collect();
     run_wrapped_node(home, |engine| {
-        LyingEngine { flood_sizes, ..LyingEngine::new(behavior, engine, key, accomplices, seed) }
+        ByzantineEngine { flood_sizes, ..ByzantineEngine::new(behavior, engine, key, accomplices, seed) }
             .with_switch(switch)
     })
 }

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::censoring::has_priority;
 use super::forging::{Bodies, Draft, Forgery};
 use super::gossip::COLLIDING_PREFIX_BITS;
-use super::{Behavior, LyingEngine};
+use super::{Behavior, ByzantineEngine};
 
 /// Spans two fragments.
 const UNSEEN_TRANSACTION_COUNT: usize = FRAGMENT_TRANSACTIONS + 6;
@@ -25,7 +25,7 @@ const MARGINAL_DELAY: Duration = Duration::from_millis(120);
 /// The following heights whose proposers get a hidden parent.
 const HIDDEN_PARENT_CHILD_COUNT: u64 = 2;
 
-impl LyingEngine {
+impl ByzantineEngine {
     /// Returns whether `message` spreads a proposal of the engine that a behaviour has replaced.
     pub(super) fn replace_own_proposal(&mut self, message: &Message) -> bool {
         use PropagationMessage::{Fragments, Shards};
@@ -139,7 +139,7 @@ impl LyingEngine {
                 rival.transactions.reverse();
                 self.append_private_transactions(&mut rival, 1);
             }
-            // An invalid rival makes its recipients prevote nil, so that only the liars complete a quorum.
+            // An invalid rival makes its recipients prevote nil, so that only the Byzantine nodes complete a quorum.
             Behavior::HiddenQuorum | Behavior::HiddenCommit | Behavior::EarlyCertificate => {
                 rival.position.time = Default::default();
                 rival.transactions.clear();

@@ -1,4 +1,4 @@
-//! The methods through which a node or the simulator drives a [`LyingEngine`].
+//! The methods through which a node or the simulator drives a [`ByzantineEngine`].
 
 use std::sync::atomic::Ordering;
 
@@ -6,9 +6,9 @@ use jonquil_engine::{Action, Engine, Event};
 use jonquil_node::{Protocol, ResponseFilter};
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now};
 
-use super::{LyingEngine, TICK_INTERVAL};
+use super::{ByzantineEngine, TICK_INTERVAL};
 
-impl Protocol for LyingEngine {
+impl Protocol for ByzantineEngine {
     fn handle_event(&mut self, event: Event, now: Now) {
         self.now = now;
         if let Some(event) = self.intercept_event(event) {

@@ -9,7 +9,7 @@ use jonquil_types::TransactionId;
 use rand::RngExt;
 
 use super::forging::{corrupt_bytes, corrupt_signature};
-use super::{Behavior, LyingEngine, Outgoing};
+use super::{Behavior, ByzantineEngine, Outgoing};
 
 /// The last copy arrives after the round.
 const REPEAT_DELAYS: [Duration; 3] =
@@ -24,7 +24,7 @@ fn truncate_reply(reply: &mut FragmentReply) {
     reply.is_deferred = true;
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     pub(super) fn rewrite_propagation(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
         let Message::Propagation(message) = &mut outgoing.message else { return };
         let is_reply = matches!(message, RepairReply { .. } | AnnouncementReply { .. });

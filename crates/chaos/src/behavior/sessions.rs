@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::forging::{Draft, Forgery};
-use super::{Behavior, LyingEngine};
+use super::{Behavior, ByzantineEngine};
 
 /// The oldest transaction, and any session, is forgotten beyond this count.
 const MAX_KNOWN_COUNT: usize = 256;
@@ -39,7 +39,7 @@ impl SessionState {
     }
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     pub(super) fn record_session_transactions(&mut self, event: &Event) {
         match event {
             _ if !self.is_active(Behavior::ReorderedSession) => {}

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::forging::{Draft, corrupt_bytes};
-use super::{Behavior, FaultCounter, LyingEngine, Outgoing, choose_item, derive_rng};
+use super::{Behavior, ByzantineEngine, FaultCounter, Outgoing, choose_item, derive_rng};
 
 /// Alters what the driver serves from its disk. A clone runs on the node's serving thread.
 #[derive(Clone)]
@@ -91,7 +91,7 @@ impl ResponseCorrupter {
     }
 }
 
-impl LyingEngine {
+impl ByzantineEngine {
     fn build_claim(&self, behavior: Behavior) -> Option<Progress> {
         let height = match behavior {
             Behavior::HugeHeight | Behavior::HiddenCommit => Height(u64::MAX),

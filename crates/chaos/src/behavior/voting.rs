@@ -10,7 +10,7 @@ use jonquil_types::{
 use rand::RngExt;
 
 use super::forging::RETAINED_HEIGHT_COUNT;
-use super::{Behavior, LyingEngine, Outgoing};
+use super::{Behavior, ByzantineEngine, Outgoing};
 
 /// The limit applies per signer. Beyond it the oldest is dropped.
 const MAX_RECORDED_VOTES: usize = 64;
@@ -19,7 +19,7 @@ const MAX_HIDDEN_VOTE_DELAY_MS: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct VotingState {
-    /// The block that the liars proposed in each round, and when its proposal leaves.
+    /// The block that the Byzantine nodes proposed in each round, and when its proposal leaves.
     endorsed_blocks: BTreeMap<(Height, Round), (BlockId, MonotonicTime)>,
     /// A retransmission repeats these, so that a late endorsement is no equivocation.
     sent_prevotes: BTreeMap<(Height, Round), Option<BlockId>>,
@@ -36,8 +36,8 @@ fn build_nil_vote(vote: Vote) -> Vote {
     Vote { ballot, ..vote }
 }
 
-impl LyingEngine {
-    /// Makes this validator prevote for a liar's proposal, whether or not its block is valid.
+impl ByzantineEngine {
+    /// Makes this validator prevote for a Byzantine node's proposal, whether or not its block is valid.
     pub(super) fn endorse_proposal(&mut self, proposal: Proposal, delay: Duration) {
         let first_height = self.get_next_height() - RETAINED_HEIGHT_COUNT;
         let endorsed_blocks = &mut self.voting.endorsed_blocks;
@@ -73,7 +73,7 @@ impl LyingEngine {
         }
         recorded.push_back(signed);
         if self.is_active(Behavior::SplitBrain) {
-            // Each honest validator sees the liars agree with it, also on a result that they never computed.
+            // Each honest validator sees the Byzantine nodes agree with it, also on a result that they never computed.
             let cached = self.voting.last_mirrored_vote.filter(|mirrored| mirrored.vote == signed.vote);
             let mirrored = cached.unwrap_or_else(|| self.sign_vote(signed.vote));
             self.voting.last_mirrored_vote = Some(mirrored);

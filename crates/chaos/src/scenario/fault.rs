@@ -17,7 +17,7 @@ use signal_hook::consts::{SIGSTOP, SIGUSR1, SIGUSR2};
 use signal_hook::flag::register_usize;
 use signal_hook::low_level::raise;
 
-/// Counts the transactions or messages that a fault or a lying behaviour has affected.
+/// Counts the transactions or messages that a fault or a Byzantine behaviour has affected.
 pub const FAULT_COUNTER: &str = "faults_injected";
 /// Tells an injected crash from any other exit.
 pub const CRASH_EXIT_CODE: i32 = 86;

@@ -75,7 +75,7 @@ pub struct ScenarioArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 1_000_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1000..))]
     pub pending: u32,
-    /// Behaviours that the lying validators of byzantine take in turn, separated by commas
+    /// Behaviours that the Byzantine validators of byzantine take in turn, separated by commas
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "mixed")]
     #[arg(hide_possible_values = true)]
     pub behavior: Vec<Behavior>,

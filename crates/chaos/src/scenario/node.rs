@@ -1,4 +1,4 @@
-//! `jonquil-chaos node`: a validator process that is honest, faulty or lying.
+//! `jonquil-chaos node`: a validator process that is honest, faulty or Byzantine.
 
 use std::path::PathBuf;
 
@@ -8,7 +8,7 @@ use jonquil_node::{initialize_logging, load_home, run_wrapped_node};
 use jonquil_types::ValidatorIndex;
 
 use super::fault::{Fault, FaultConfig, FaultSwitch, FaultyEngine};
-use crate::behavior::{Behavior, FloodSizes, run_lying_node};
+use crate::behavior::{Behavior, FloodSizes, run_byzantine_node};
 
 #[derive(Clone, Debug, Args)]
 pub struct NodeArguments {
@@ -18,7 +18,7 @@ pub struct NodeArguments {
     /// How the validator deviates from the protocol. The signals of --fault apply from the next commit
     #[arg(long, value_name = "NAME", group = "deviation")]
     behavior: Option<Behavior>,
-    /// Indexes of the lying validators; the own index may be among them
+    /// Indexes of the Byzantine validators; the own index may be among them
     #[arg(long, value_name = "INDEXES", value_delimiter = ',', requires = "behavior")]
     accomplices: Vec<u16>,
     /// Seed of the random choices. Accomplices cooperate only if they share it
@@ -55,7 +55,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     } = arguments;
     let _log_guard = initialize_logging(false);
     if let Some(behavior) = behavior {
-        return run_lying_node(
+        return run_byzantine_node(
             load_home(&home)?,
             behavior,
             accomplices,

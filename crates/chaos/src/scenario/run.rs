@@ -40,7 +40,7 @@ pub struct Run<'a> {
     pub findings: Findings,
     /// The entry of `findings.fault_evidence` that is reported as `faults_injected`.
     pub main_evidence: &'static str,
-    pub liars: Vec<usize>,
+    pub byzantine_nodes: Vec<usize>,
     /// The injected crashes so far.
     pub crash_count: usize,
     /// The validator that has been sent SIGTERM.
@@ -87,7 +87,7 @@ impl<'a> Run<'a> {
             localnet,
             findings: Findings::default(),
             main_evidence: "",
-            liars: Vec::new(),
+            byzantine_nodes: Vec::new(),
             crash_count: 0,
             stopping_index: None,
             observers: BTreeMap::new(),
@@ -115,7 +115,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn list_honest_validators(&self) -> Vec<usize> {
-        (0..self.get_validator_count()).filter(|index| !self.liars.contains(index)).collect()
+        (0..self.get_validator_count()).filter(|index| !self.byzantine_nodes.contains(index)).collect()
     }
 
     pub fn get_load_duration(&self) -> Duration {
@@ -177,8 +177,10 @@ impl<'a> Run<'a> {
     pub async fn start_cluster(&mut self) -> Result<()> {
         eprintln!("Starting {} validators", self.get_validator_count());
         (0..self.get_validator_count()).try_for_each(|index| self.start_node(index))?;
-        // A liar that is quarantined for its first message is never active.
-        self.localnet.wait_until_active_except(&self.liars, self.arguments.localnet.start_timeout).await
+        // A Byzantine node that is quarantined for its first message is never active.
+        self.localnet
+            .wait_until_active_except(&self.byzantine_nodes, self.arguments.localnet.start_timeout)
+            .await
     }
 
     pub fn start_load(&mut self) {
@@ -228,7 +230,11 @@ impl<'a> Run<'a> {
             }
             if status.code() == Some(CRASH_EXIT_CODE) {
                 self.crash_count += 1;
-            } else if self.liars.iter().any(|liar| running.contains(liar) && !still_running.contains(liar)) {
+            } else if self
+                .byzantine_nodes
+                .iter()
+                .any(|byzantine| running.contains(byzantine) && !still_running.contains(byzantine))
+            {
                 eprintln!("lying {message}");
             } else {
                 self.findings.add_violation(ViolationKind::NodeExited, message);
@@ -288,7 +294,7 @@ impl<'a> Run<'a> {
         let observers = std::mem::take(&mut self.observers);
         self.past_records
             .extend(observers.into_iter().map(|(index, observer)| (index, observer.into_record())));
-        self.past_records.retain(|(index, _)| !self.liars.contains(index));
+        self.past_records.retain(|(index, _)| !self.byzantine_nodes.contains(index));
         self.localnet.stop_all().await?;
 
         eprintln!("Checking the histories and the chains");
@@ -313,7 +319,7 @@ impl<'a> Run<'a> {
         let peak_rss =
             records.clone().filter_map(|record| Some(record.status.as_ref()?.peak_rss_bytes)).max();
         self.findings.require_at_most("peak_rss_bytes", peak_rss.unwrap_or(0), self.arguments.max_rss_bytes);
-        for name in ACCUSATION_COUNTERS.into_iter().filter(|_| self.liars.is_empty()) {
+        for name in ACCUSATION_COUNTERS.into_iter().filter(|_| self.byzantine_nodes.is_empty()) {
             self.findings.require_at_most(
                 name,
                 records.clone().map(|record| record.get_counter(name)).sum(),
@@ -348,7 +354,7 @@ impl<'a> Run<'a> {
                 .into_iter()
                 .map(|index| self.localnet.get_home(index))
                 .collect(),
-            faulty: self.liars.iter().map(|&index| index as u16).collect(),
+            faulty: self.byzantine_nodes.iter().map(|&index| index as u16).collect(),
             ..CheckArguments::default()
         };
         run_check(&arguments).await

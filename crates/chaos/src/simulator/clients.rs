@@ -1,5 +1,5 @@
 //! Simulated clients: they submit transfers and orders, resubmit and replay them, and read with the
-//! production verification. Every node answers at whatever height it has, as a lying RPC node would.
+//! production verification. Every node answers at whatever height it has, as a Byzantine RPC node would.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;

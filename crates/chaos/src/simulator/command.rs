@@ -38,7 +38,7 @@ pub struct SimulateArguments {
     /// Introduce a defect, which the checker should report.
     #[arg(long)]
     pub defect: Option<Defect>,
-    /// Make f validators run this behaviour in every seed; with --defect too-many-liars, half of them.
+    /// Make f validators run this behaviour in every seed; with --defect too-many-byzantine, half of them.
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,
     /// Add clients that sign in sessions, with the RPC servers and a follower.

@@ -17,7 +17,7 @@ use jonquil_workers::SharedState;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Defect {
     /// Half of the validators are Twins.
-    TooManyLiars,
+    TooManyByzantine,
     /// A locked validator prevotes whatever is proposed.
     NoLockRule,
     /// A validator precommits a child without its parent: it omits its precommits at every second height.

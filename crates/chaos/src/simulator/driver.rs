@@ -182,8 +182,8 @@ impl Simulation<'_> {
             Action::Serve { to, request } => {
                 let process = self.get_process_mut(node);
                 let mut response = process.workers.serving.handle_request(request);
-                if let Replica::Lying(liar) = &mut process.protocol {
-                    response = liar.corrupt_response(response);
+                if let Replica::Byzantine(byzantine) = &mut process.protocol {
+                    response = byzantine.corrupt_response(response);
                 }
                 return self.send_message(node, &[to], &Message::SyncResponse(response));
             }
@@ -210,7 +210,7 @@ impl Simulation<'_> {
                     return self.handle_worker_error(node, error.into());
                 }
             }
-            Action::Halt(_) if matches!(self.nodes[node].role, Role::Liar(_)) => {
+            Action::Halt(_) if matches!(self.nodes[node].role, Role::Byzantine(_)) => {
                 self.stop_process(node, false)
             }
             Action::Halt(reason) => {

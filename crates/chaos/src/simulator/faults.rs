@@ -1,7 +1,7 @@
 //! Draws the faults of a run one after another, and applies them.
 //!
 //! Any number of nodes may crash, pause or be cut off. Loss of fsynced data stays within `f`, together
-//! with the liars, as `docs/protocol.md` requires. Only empty and copied disks may exceed it: they are
+//! with the Byzantine nodes, as `docs/protocol.md` requires. Only empty and copied disks may exceed it: they are
 //! always detected, so they may cost progress but never safety.
 
 use std::time::Duration;
@@ -37,7 +37,7 @@ impl Simulation<'_> {
         for fault in faults {
             self.fault_counts[fault as usize] += u64::from(self.plan.has_fault(fault));
         }
-        if self.options.defect == Some(Defect::TooManyLiars) && self.options.behavior.is_none() {
+        if self.options.defect == Some(Defect::TooManyByzantine) && self.options.behavior.is_none() {
             let sides = self.network.sides.clone();
             self.add_partition(Fault::Partition, LinkEffect::Disconnect, sides, MonotonicTime(u64::MAX));
         }
@@ -159,7 +159,8 @@ impl Simulation<'_> {
     /// Moves `nodes` to the other twin of each Twins validator, and restarts the twins that saw their
     /// key in use and stopped signing.
     fn reassign_twins(&mut self, nodes: &[NodeIndex]) {
-        if self.nodes.len() == self.plan.roles.len() || self.options.defect == Some(Defect::TooManyLiars) {
+        if self.nodes.len() == self.plan.roles.len() || self.options.defect == Some(Defect::TooManyByzantine)
+        {
             return;
         }
         self.count_fault(Fault::Twins);

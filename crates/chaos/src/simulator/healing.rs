@@ -1,4 +1,4 @@
-//! The end of a run: heals a quorum of honest validators and requires progress. Liars stay active.
+//! The end of a run: heals a quorum of honest validators and requires progress. Byzantine nodes stay active.
 
 use std::fmt::Write;
 use std::time::Duration;

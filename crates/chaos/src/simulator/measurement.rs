@@ -1,5 +1,5 @@
 //! The `measure` command: submit-to-commit latency and commit gaps on the reference network, with the
-//! default configuration and `f` lying or frozen validators, or constrained links. CPU time is not modelled.
+//! default configuration and `f` Byzantine or frozen validators, or constrained links. CPU time is not modelled.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -42,7 +42,7 @@ const BURST_LENGTH: f64 = 0.1;
 const BURST_SHARE: f64 = 0.3;
 const HOT_ENDPOINT_COUNT: usize = 3;
 
-/// The turns that the liars hold in the first rotation.
+/// The turns that the Byzantine nodes hold in the first rotation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Placement {
     Random,
@@ -130,10 +130,10 @@ pub struct LatencyReport {
     pub failed_round_count_after_warm_up: u32,
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
-    pub lying_proposer_count: usize,
+    pub byzantine_proposer_count: usize,
     /// Validators that the election skips at the end of the run.
     pub skipped_honest_count: usize,
-    pub skipped_lying_count: usize,
+    pub skipped_byzantine_count: usize,
     /// The reports are keyed by validator.
     pub restarts: BTreeMap<usize, RestartReport>,
 }
@@ -212,7 +212,7 @@ impl MeasureArguments {
         }
         let mut roles = vec![Role::Honest; count];
         for &index in &order[..validators.get_fault_tolerance()] {
-            roles[index] = self.behavior.map_or(Role::Honest, Role::Liar);
+            roles[index] = self.behavior.map_or(Role::Honest, Role::Byzantine);
         }
         let mut engine = EngineConfig::default();
         if self.no_quarantine {
@@ -386,7 +386,7 @@ impl Simulation<'_> {
         let summarize_latencies =
             |start| compute_percentiles(latencies.iter().filter(|it| it.0 >= start).map(|it| it.1));
         let has_proposed = |node: &usize| commits.iter().any(|it| it.0 >= warm_up_end && it.1 == *node);
-        let (honest, lying): (Vec<_>, Vec<_>) =
+        let (honest, byzantine): (Vec<_>, Vec<_>) =
             (0..self.nodes.len()).filter(has_proposed).partition(|it| self.nodes[*it].role == Role::Honest);
         let engine = self.nodes[observer].process.as_ref().map(|process| process.protocol.get_engine());
         let schedule = engine.and_then(|engine| engine.get_schedule(engine.get_status().height + 1));
@@ -398,7 +398,7 @@ impl Simulation<'_> {
         };
         LatencyReport {
             skipped_honest_count: count_skipped(true),
-            skipped_lying_count: count_skipped(false),
+            skipped_byzantine_count: count_skipped(false),
             latency: summarize_latencies(LOAD_START),
             latency_after_warm_up: summarize_latencies(warm_up_end),
             commit_gap: summarize_gaps(LOAD_START),
@@ -410,7 +410,7 @@ impl Simulation<'_> {
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
             failed_round_count_after_warm_up: measurement.newest_round.0 - measurement.warm_up_round.0,
             honest_proposer_count: honest.len(),
-            lying_proposer_count: lying.len(),
+            byzantine_proposer_count: byzantine.len(),
             restarts: measurement.restart_model.list_reports(),
         }
     }
@@ -435,7 +435,7 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
     let format_percentiles = |Percentiles { p50, p99, max }| format!("{p50}/{p99}/{max}");
     println!(
         "{}, {}: p50/p99/max ms: latency {}, after warm-up {}, commit gap {}; {} failed rounds; \
-         {} honest and {} lying proposers after warm-up; {} honest and {} lying skipped at the end",
+         {} honest and {} byzantine proposers after warm-up; {} honest and {} byzantine skipped at the end",
         arguments.behavior.map_or("honest".to_owned(), |behavior| behavior.to_string()),
         get_value_name(&arguments.placement),
         format_percentiles(report.latency),
@@ -443,9 +443,9 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         format_percentiles(report.commit_gap),
         report.failed_round_count,
         report.honest_proposer_count,
-        report.lying_proposer_count,
+        report.byzantine_proposer_count,
         report.skipped_honest_count,
-        report.skipped_lying_count,
+        report.skipped_byzantine_count,
     );
     let counter_names = [
         "gossip_pulls",

@@ -27,7 +27,7 @@ use super::sessions::weaken_replay_set;
 use super::simulation::{Simulation, add_count};
 use super::violation::{Checked, require};
 use super::{Fault, ViolationKind};
-use crate::behavior::LyingEngine;
+use crate::behavior::ByzantineEngine;
 
 /// The transactions in a full block of a run with scarce credit.
 const SCARCE_BLOCK_CAPACITY: u32 = 4;
@@ -102,7 +102,7 @@ pub(super) struct Process {
 
 pub(super) enum Replica {
     Honest(Box<dyn Protocol>),
-    Lying(Box<LyingEngine>),
+    Byzantine(Box<ByzantineEngine>),
 }
 
 /// What a process found on its disk at its start, and what its workers have since reported as fsynced.
@@ -120,7 +120,7 @@ impl Deref for Replica {
     fn deref(&self) -> &Self::Target {
         match self {
             Self::Honest(engine) => &**engine,
-            Self::Lying(engine) => &**engine,
+            Self::Byzantine(engine) => &**engine,
         }
     }
 }
@@ -129,7 +129,7 @@ impl DerefMut for Replica {
     fn deref_mut(&mut self) -> &mut Self::Target {
         match self {
             Self::Honest(engine) => &mut **engine,
-            Self::Lying(engine) => &mut **engine,
+            Self::Byzantine(engine) => &mut **engine,
         }
     }
 }
@@ -252,10 +252,12 @@ impl Simulation<'_> {
         let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
         let peer_table = engine.get_peer_table().clone();
         let protocol = match (self.nodes[index].role, self.options.defect) {
-            (Role::Liar(behavior), _) => {
-                let liars = self.nodes.iter().filter(|node| matches!(node.role, Role::Liar(_)));
-                let (accomplices, seed) = (liars.map(|node| node.validator).collect(), self.options.seed);
-                Replica::Lying(Box::new(LyingEngine::new(behavior, engine, key, accomplices, seed)))
+            (Role::Byzantine(behavior), _) => {
+                let byzantine_nodes =
+                    self.nodes.iter().filter(|node| matches!(node.role, Role::Byzantine(_)));
+                let (accomplices, seed) =
+                    (byzantine_nodes.map(|node| node.validator).collect(), self.options.seed);
+                Replica::Byzantine(Box::new(ByzantineEngine::new(behavior, engine, key, accomplices, seed)))
             }
             (_, Some(defect)) => {
                 let (committee, state) = (self.genesis.to_committee(), workers.committed_state.clone());
@@ -395,10 +397,10 @@ impl Simulation<'_> {
     pub fn collect_counters(&mut self, node: NodeIndex) {
         let Some(process) = &self.nodes[node].process else { return };
         let counters = process.protocol.get_status().counters;
-        if let Role::Liar(behavior) = self.nodes[node].role {
-            let lie_count = counters.get("faults_injected").copied().unwrap_or(0);
-            self.fault_counts[Fault::LyingValidators as usize] += lie_count;
-            add_count(&mut self.effects, &format!("lies: {behavior}"), lie_count);
+        if let Role::Byzantine(behavior) = self.nodes[node].role {
+            let fault_count = counters.get("faults_injected").copied().unwrap_or(0);
+            self.fault_counts[Fault::LyingValidators as usize] += fault_count;
+            add_count(&mut self.effects, &format!("lies: {behavior}"), fault_count);
         } else {
             counters.iter().for_each(|(name, count)| add_count(&mut self.effects, name, *count));
         }

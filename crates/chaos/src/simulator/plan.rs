@@ -1,4 +1,4 @@
-//! What a seed decides before its run starts: the size, the configuration, the liars and the fault mix.
+//! What a seed decides before its run starts: the size, the configuration, the Byzantine nodes and the fault mix.
 
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
@@ -28,7 +28,7 @@ pub struct RunOptions {
     /// The kinds from which the seed draws its mix.
     pub faults: Vec<Fault>,
     pub defect: Option<Defect>,
-    /// Replaces the drawn roles: `f` validators run this behaviour, or half with `Defect::TooManyLiars`.
+    /// Replaces the drawn roles: `f` validators run this behaviour, or half with `Defect::TooManyByzantine`.
     pub behavior: Option<Behavior>,
     /// Adds clients that sign in sessions, and reach the validators through RPC servers and a follower.
     pub has_sessions: bool,
@@ -90,7 +90,7 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     Honest,
-    Liar(Behavior),
+    Byzantine(Behavior),
     /// Two nodes run the honest code with one key, and each peer is connected to one of them.
     Twins,
 }
@@ -221,15 +221,18 @@ impl Plan {
 fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> Vec<Role> {
     let fault_tolerance = (count - 1) / 3;
     let mut roles = vec![Role::Honest; count];
-    if options.defect == Some(Defect::TooManyLiars) {
-        roles[..count.div_ceil(2)].fill(options.behavior.map_or(Role::Twins, Role::Liar));
+    if options.defect == Some(Defect::TooManyByzantine) {
+        roles[..count.div_ceil(2)].fill(options.behavior.map_or(Role::Twins, Role::Byzantine));
     } else if let Some(behavior) = options.behavior {
-        roles[..fault_tolerance].fill(Role::Liar(behavior));
+        roles[..fault_tolerance].fill(Role::Byzantine(behavior));
     } else {
-        let liar = Role::Liar(choose_item(rng, Behavior::list_drawable()));
-        let liar =
-            if options.has_sessions && rng.random() { Role::Liar(Behavior::ReorderedSession) } else { liar };
-        let kinds = [(Fault::LyingValidators, liar), (Fault::Twins, Role::Twins)];
+        let byzantine = Role::Byzantine(choose_item(rng, Behavior::list_drawable()));
+        let byzantine = if options.has_sessions && rng.random() {
+            Role::Byzantine(Behavior::ReorderedSession)
+        } else {
+            byzantine
+        };
+        let kinds = [(Fault::LyingValidators, byzantine), (Fault::Twins, Role::Twins)];
         let faulty_roles: Vec<_> = kinds.iter().filter(|(fault, _)| faults.contains(fault)).collect();
         let faulty_count = if rng.random() { fault_tolerance } else { rng.random_range(0..=fault_tolerance) };
         roles[..faulty_count].fill_with(|| faulty_roles.choose(rng).map_or(Role::Honest, |(_, role)| *role));

@@ -215,9 +215,9 @@ impl<'a> Simulation<'a> {
 
     /// Validators must agree on validity, also after a restart or a snapshot has rebuilt a replay set.
     fn check_rejections(&self) -> Checked {
-        let has_liar = self.plan.roles.iter().any(|role| matches!(role, Role::Liar(_)));
+        let has_byzantine_node = self.plan.roles.iter().any(|role| matches!(role, Role::Byzantine(_)));
         let count = self.effects.get("invalid_blocks").copied().unwrap_or(0);
-        require!(has_liar || count == 0, HonestBlockRejected, "invalid_blocks is {count}");
+        require!(has_byzantine_node || count == 0, HonestBlockRejected, "invalid_blocks is {count}");
         Ok(())
     }
 

@@ -12,7 +12,7 @@ pub enum ViolationKind {
     InvalidCertificate,
     /// A committed block has a wrong parent, a time that does not advance, or an invalid transaction.
     InvalidBlock,
-    /// An honest validator rejected a block as invalid in a run without liars.
+    /// An honest validator rejected a block as invalid in a run without Byzantine nodes.
     HonestBlockRejected,
     DuplicateTransaction,
     /// A block includes a transaction below the floor of its session, or without its predecessor.

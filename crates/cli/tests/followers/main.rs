@@ -165,9 +165,9 @@ fn follower_without_an_upstream_serves_reads_that_are_marked_as_outdated() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("no endpoint is up to date"), "{output:?}");
 }
 
-/// Each follower has a lying upstream first, and an honest one that answers only once the lie has had its effect.
+/// Each follower has a Byzantine upstream first, and an honest one that answers only once the lie has had its effect.
 #[test]
-fn lying_upstreams_cost_only_time() {
+fn byzantine_upstreams_cost_only_time() {
     use Behavior::*;
     let behaviors = [
         ForgedBlock,
@@ -184,23 +184,23 @@ fn lying_upstreams_cost_only_time() {
     cluster.wait_for_height(0, 2 * SNAPSHOT_THRESHOLD);
     let mut cases = Vec::new();
     for (index, behavior) in (1..).zip(behaviors) {
-        let [liar, honest] = [behavior, Honest]
+        let [byzantine, honest] = [behavior, Honest]
             .map(|behavior| Proxy::start_relaying(&runtime, cluster.get_feed_address(0), chain_id, behavior));
         cluster.set_upstreams(
             index,
-            &[liar.address.clone(), honest.address.clone()],
+            &[byzantine.address.clone(), honest.address.clone()],
             behavior == ForgedBlock,
         );
         cluster.localnet.start_node(index).unwrap();
-        cases.push((index, behavior, liar, honest));
+        cases.push((index, behavior, byzantine, honest));
     }
     let cluster = &cluster;
-    let run_case = |(index, behavior, liar, honest): &(usize, Behavior, Arc<Proxy>, Arc<Proxy>)| {
+    let run_case = |(index, behavior, byzantine, honest): &(usize, Behavior, Arc<Proxy>, Arc<Proxy>)| {
         let index = *index;
         match behavior {
             Stall => {
                 cluster.wait_for_phase(index, "active");
-                liar.is_triggered.store(true, SeqCst);
+                byzantine.is_triggered.store(true, SeqCst);
                 cluster.wait_for_phase(index, "stalled");
             }
             DroppedSubmissions | RefusedSubmissions => cluster.wait_for_phase(index, "active"),
@@ -216,10 +216,10 @@ fn lying_upstreams_cost_only_time() {
         honest.is_triggered.store(true, SeqCst);
         cluster.wait_for_height(index, cluster.get_height(0) + 10);
         cluster.wait_for_phase(index, "active");
-        // The liar gets the submissions only while it is not suspended for another reason.
+        // The Byzantine node gets the submissions only while it is not suspended for another reason.
         wait_until("the lie has been told", || {
             cluster.assert_confirmation(0, &cluster.send_payment(index));
-            liar.altered_count.load(SeqCst) > 0
+            byzantine.altered_count.load(SeqCst) > 0
         });
         assert!(*behavior != DroppedSubmissions || cluster.get_counter(index, "resent_txs") > 0);
     };

@@ -48,7 +48,7 @@ pub(super) const MAX_ANSWER_DELAY: Duration = Duration::from_secs(120);
 /// No chunk is needed soon while other peers send chunks.
 const PREFETCH_TIMEOUT_FACTOR: u32 = 4;
 const MAX_LATENCY: Duration = Duration::from_secs(60);
-/// Liars can get honest peers penalized, so a penalty ends. The peer then ranks behind the responsive
+/// Byzantine nodes can get honest peers penalized, so a penalty ends. The peer then ranks behind the responsive
 /// peers and ahead of those that time out.
 const PENALTY_DURATION: Duration = Duration::from_secs(5);
 const LATENCY_AFTER_PENALTY: Duration = Duration::from_millis(500);

@@ -77,13 +77,15 @@ fn block_sync_takes_no_forged_block_or_result() {
                 true => chain.build_branch(99, 100).get_block(100),
                 false => chain.certify_result(Height(forged_height), build_false_result()),
             };
-            let has_lied = std::cell::Cell::new(0);
+            let forgery_count = std::cell::Cell::new(0);
             run_network(&chain, &mut network, |peer, request| match request {
                 SyncRequest::Block(Height(height)) if height == forged_height && peer == 1 => {
-                    has_lied.set(has_lied.get() + 1);
+                    forgery_count.set(forgery_count.get() + 1);
                     Some(SyncResponse::Block(forged.clone()))
                 }
-                SyncRequest::Block(Height(height)) if height == forged_height && has_lied.get() < 2 => None,
+                SyncRequest::Block(Height(height)) if height == forged_height && forgery_count.get() < 2 => {
+                    None
+                }
                 _ => Some(chain.answer_request(request, 1, 1)),
             });
             assert_eq!(network.halt_reason, None, "height {forged_height}");

@@ -24,7 +24,7 @@ const MAX_HOP_COUNT: u8 = 8;
 /// A follower's interval is the validators' divided by this, so that the waits of several tiers add little.
 const FOLLOWER_INTERVAL_DIVISOR: u32 = 4;
 const MIN_FOLLOWER_INTERVAL: Duration = Duration::from_millis(10);
-/// A lying upstream can pad a path until a later follower drops it. A round therefore stays open after a longer path
+/// A Byzantine upstream can pad a path until a later follower drops it. A round therefore stays open after a longer path
 /// than this, for a proof with at most half of that length.
 const MAX_FINAL_PATH_LENGTH: usize = 64;
 

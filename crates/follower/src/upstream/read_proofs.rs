@@ -92,7 +92,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_lying_upstream_neither_passes_nor_blocks_the_barrier() {
+    async fn a_byzantine_upstream_neither_passes_nor_blocks_the_barrier() {
         let (upstreams, committee) = (build_upstreams(), build_committee());
         upstreams.set_committed_height(Height(5));
         let mut call = upstreams.read_barrier.request_height();

@@ -29,7 +29,7 @@ use crate::wire::{
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
-/// Bounds the verification work that a lying upstream can cause.
+/// Bounds the verification work that a Byzantine upstream can cause.
 const RECONNECT_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(5);
 /// Further commands fail at once, and go to another upstream.
 const MAX_QUEUED_COMMANDS: usize = 1024;

@@ -301,7 +301,7 @@ fn restarted_validators_resume_their_streams() {
 }
 
 #[test]
-fn lying_relays_lose_nothing_and_wedge_no_stream() {
+fn byzantine_relays_lose_nothing_and_wedge_no_stream() {
     for tick_ms in list_ticks_ms() {
         let forgeries: [fn(&mut Batch); 6] = [
             |_| {},

@@ -94,8 +94,9 @@ async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
     fn remove_batch(result: &mut Value, index: usize) {
         result.get_mut("batches").and_then(Value::as_array_mut).map(|batches| batches.remove(index));
     }
-    let expect_rejection = async |liar: &[String], account, cursor| {
-        let result = chain.build_client(liar).get_account_history(get_address(account), cursor, 10).await;
+    let expect_rejection = async |byzantine: &[String], account, cursor| {
+        let result =
+            chain.build_client(byzantine).get_account_history(get_address(account), cursor, 10).await;
         assert!(matches!(result, Err(ClientError::Verification { .. })), "cursor {cursor:?}: {result:?}");
     };
     let rewrites: [(u64, Rewrite, Rewrite); 8] = [
@@ -109,9 +110,9 @@ async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
         (5, |request| set_member(request, "/params/address", json!(get_address(1))), |_| {}),
     ];
     for (account, rewrite_request, rewrite_result) in rewrites {
-        let liar = [start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await];
+        let byzantine = [start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await];
         for cursor in [None, "3:0".parse().ok()] {
-            expect_rejection(&liar, account, cursor).await;
+            expect_rejection(&byzantine, account, cursor).await;
         }
     }
     let request_rewrites: [(Rewrite, _); 2] = [

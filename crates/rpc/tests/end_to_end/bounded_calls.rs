@@ -1,4 +1,4 @@
-//! One lagging, slow or lying endpoint neither outdates nor blocks a call, and makes the client hold little.
+//! One lagging, slow or Byzantine endpoint neither outdates nor blocks a call, and makes the client hold little.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

@@ -96,8 +96,8 @@ async fn id_lists_of_a_retired_set_prove_no_expiry() {
             result["transactionIds"] = json!([]);
         }
     };
-    let liar = start_proxy(node.get_endpoint(), |_| (), replace_block).await;
-    let client = chain.build_client(&[liar, node.get_endpoint()]);
+    let byzantine = start_proxy(node.get_endpoint(), |_| (), replace_block).await;
+    let client = chain.build_client(&[byzantine, node.get_endpoint()]);
     assert_eq!(
         client.with_endpoint_order(&[0]).resolve_transaction(&transaction).await,
         Outcome::Expired,
@@ -126,8 +126,8 @@ async fn retired_set_cannot_confirm_a_later_transaction() {
             (result["status"], result["confirmation"]) = (json!("confirmed"), confirmation.clone());
         }
     };
-    let liar = start_proxy(node.get_endpoint(), |_| (), claim_confirmation).await;
-    let client = Client::new(&chain.genesis, &[liar], ClientConfig::default()).unwrap();
+    let byzantine = start_proxy(node.get_endpoint(), |_| (), claim_confirmation).await;
+    let client = Client::new(&chain.genesis, &[byzantine], ClientConfig::default()).unwrap();
     client.get_verifier().add_change_proof(&proof).unwrap();
     let outcome = client.submit_transaction(transaction).await;
     assert!(
@@ -205,8 +205,8 @@ impl RetiredChain {
                 (result["certifiedHeader"], result["transactionIds"]) = (header.clone(), json!([]));
             }
         };
-        let liar = start_proxy(self.node.get_endpoint(), |_| (), replace_block).await;
-        let endpoints = [liar, self.node.get_endpoint()];
+        let byzantine = start_proxy(self.node.get_endpoint(), |_| (), replace_block).await;
+        let endpoints = [byzantine, self.node.get_endpoint()];
         // A loaded machine needs long for thousands of headers.
         let config = ClientConfig { expiry_timeout: Duration::from_secs(300), ..ClientConfig::default() };
         let client = Client::new(&self.chain.genesis, &endpoints, config).unwrap();

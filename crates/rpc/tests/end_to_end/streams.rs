@@ -218,10 +218,10 @@ async fn a_stream_rejects_a_skipped_repeated_or_altered_height() {
         Ok(counts)
     };
     for (rewrite_request, rewrite_result) in rewrites {
-        let liar = start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await;
-        let result = count_trades(std::slice::from_ref(&liar)).await;
+        let byzantine = start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await;
+        let result = count_trades(std::slice::from_ref(&byzantine)).await;
         assert!(matches!(result, Err(ClientError::Verification { .. })), "{result:?}");
-        assert_eq!(count_trades(&[liar, node.get_endpoint()]).await, Ok(vec![(1, 1), (2, 1), (3, 1)]));
+        assert_eq!(count_trades(&[byzantine, node.get_endpoint()]).await, Ok(vec![(1, 1), (2, 1), (3, 1)]));
     }
 }
 

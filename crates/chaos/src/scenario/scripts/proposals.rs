@@ -1,4 +1,4 @@
-//! Proposals that are incomplete, lose their round, or come from liars.
+//! Proposals that are incomplete, lose their round, or come from Byzantine nodes.
 
 use std::time::Duration;
 
@@ -62,11 +62,11 @@ pub async fn run_failed_rounds(run: &mut Run<'_>) -> Result<()> {
 
 pub async fn run_byzantine(run: &mut Run<'_>) -> Result<()> {
     let count = run.get_fault_tolerance();
-    let liars =
+    let byzantine_nodes =
         if run.arguments.fill_regions { (0..count).collect() } else { run.select_spread_validators(count) };
-    let accomplices = Vec::from_iter(liars.iter().map(usize::to_string)).join(",");
+    let accomplices = Vec::from_iter(byzantine_nodes.iter().map(usize::to_string)).join(",");
     let seed = run.arguments.localnet.load.seed;
-    for (&index, behavior) in liars.iter().zip(run.arguments.behavior.iter().cycle()) {
+    for (&index, behavior) in byzantine_nodes.iter().zip(run.arguments.behavior.iter().cycle()) {
         run.set_node_arguments(
             index,
             &format!("--behavior {behavior} --accomplices {accomplices} --seed {seed}"),
@@ -77,12 +77,12 @@ pub async fn run_byzantine(run: &mut Run<'_>) -> Result<()> {
             run.edit_config(index, |config| config.engine.consensus.quarantine_duration = Duration::ZERO)?;
         }
     }
-    run.liars.clone_from(&liars);
+    run.byzantine_nodes.clone_from(&byzantine_nodes);
     run.start_cluster().await?;
     run.start_load();
     let load = run.finish_load().await?;
 
-    run.add_main_evidence("lies", run.sum_counters(&liars, FAULT_COUNTER));
+    run.add_main_evidence("lies", run.sum_counters(&byzantine_nodes, FAULT_COUNTER));
     run.expect_commit_gaps(&load, RESUMPTION_LIMIT);
     run.expect_confirmations(&load);
     Ok(())

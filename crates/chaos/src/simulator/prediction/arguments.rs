@@ -56,10 +56,10 @@ pub struct PredictArguments {
     /// The --frozen validators only lose their peer connections, and regain them after this long
     #[arg(long, value_name = "DURATION", requires = "frozen", value_parser = humantime::parse_duration)]
     pub reconnect_after: Option<Duration>,
-    /// The behaviour of f lying validators
+    /// The behaviour of f Byzantine validators
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,
-    /// The frozen or lying validators fill this region first [default: they are random]
+    /// The frozen or Byzantine validators fill this region first [default: they are random]
     #[arg(long, value_name = "REGION")]
     pub faulty_region: Option<String>,
     /// Threads of the simulator, which do not change the result [default: one per core]

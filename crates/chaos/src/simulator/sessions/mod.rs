@@ -241,7 +241,7 @@ impl Sessions {
             let submissions =
                 endpoint.iter().flat_map(|it| std::mem::take(&mut it.backend.ports.lock().submissions));
             for Submission { submitter, transactions, reply } in submissions {
-                if matches!(simulation.nodes[node].role, Role::Liar(_)) {
+                if matches!(simulation.nodes[node].role, Role::Byzantine(_)) {
                     self.history.record_byzantine_receiver(&transactions);
                 }
                 self.last_token += 1;

@@ -29,7 +29,7 @@ use super::environment::{Environment, boot_empty_node, read_clock};
 use super::packet::{Outbox, Packet};
 use super::processor::Processor;
 use super::report::Usage;
-use crate::behavior::{Behavior, LyingEngine};
+use crate::behavior::{Behavior, ByzantineEngine};
 use crate::simulator::LinkConditions;
 use crate::simulator::scheduler::TaskQueue;
 
@@ -163,7 +163,9 @@ impl Validator {
             read_clock(now),
         );
         let protocol: Box<dyn Protocol> = match behavior {
-            Some(behavior) => Box::new(LyingEngine::new(behavior, engine, key, accomplices, network_seed)),
+            Some(behavior) => {
+                Box::new(ByzantineEngine::new(behavior, engine, key, accomplices, network_seed))
+            }
             None => Box::new(engine),
         };
         let verification_count = config.threads.get_verification_count(core_count);

@@ -1,4 +1,4 @@
-//! Each lie is rejected when the liar is the only node, and costs only time beside an honest one.
+//! Each lie is rejected when the Byzantine node is the only node, and costs only time beside an honest one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,14 +28,14 @@ async fn start_market() -> (Arc<Chain>, Node) {
     (chain, node)
 }
 
-/// Returns the error that `read` gets from `liar` alone, after checking that it succeeds with failover.
-async fn detect_lie<T: std::fmt::Debug + PartialEq>(
+/// Returns the error that `read` gets from `Byzantine node` alone, after checking that it succeeds with failover.
+async fn detect_forgery<T: std::fmt::Debug + PartialEq>(
     chain: &Chain,
-    liar: String,
+    byzantine: String,
     honest: &Node,
     read: impl AsyncFn(Client) -> Result<T, ClientError>,
 ) -> VerificationError {
-    let endpoints = [liar, honest.get_endpoint()];
+    let endpoints = [byzantine, honest.get_endpoint()];
     let lie = read(build_client_without_timeouts(chain, &endpoints[..1])).await;
     let expected = read(build_client_without_timeouts(chain, &endpoints[1..])).await.unwrap();
     assert_eq!(read(chain.build_client(&endpoints)).await.unwrap(), expected);
@@ -70,18 +70,18 @@ async fn stale_answers_and_false_heights_are_rejected() {
     let stale = chain.restart_node(tempfile::tempdir().unwrap(), 0, Height(1)).await;
     let ignore_min_height = |request: &mut Value| replace_member(request, "/params/minHeight", json!(0));
 
-    let liar = start_proxy(stale.get_endpoint(), ignore_min_height, |_| ()).await;
+    let byzantine = start_proxy(stale.get_endpoint(), ignore_min_height, |_| ()).await;
     let expected = VerificationError::StaleAnswer { height: Height(1), min_height: Height(2) };
-    assert_eq!(detect_lie(&chain, liar, &honest, read_account).await, expected);
+    assert_eq!(detect_forgery(&chain, byzantine, &honest, read_account).await, expected);
 
     let claim_height = |result: &mut Value| replace_member(result, "/height", json!(900));
-    let liar = start_proxy(stale.get_endpoint(), ignore_min_height, claim_height).await;
-    let client = chain.build_client(std::slice::from_ref(&liar));
+    let byzantine = start_proxy(stale.get_endpoint(), ignore_min_height, claim_height).await;
+    let client = chain.build_client(std::slice::from_ref(&byzantine));
     assert!(read_account(client.clone()).await.is_err());
     assert_eq!(client.get_highest_height(), Height(0));
     drop(client);
     let expected = VerificationError::WrongHeight { expected: Height(900), found: Height(1) };
-    assert_eq!(detect_lie(&chain, liar, &honest, read_account).await, expected);
+    assert_eq!(detect_forgery(&chain, byzantine, &honest, read_account).await, expected);
 }
 
 #[tokio::test]
@@ -104,9 +104,9 @@ async fn forged_certificates_are_rejected() {
     ];
     for (forge, expected) in forgeries {
         let (chain, honest) = start_market().await;
-        let liar =
+        let byzantine =
             start_proxy(honest.get_endpoint(), |_| (), move |result| rewrite_header(result, forge)).await;
-        assert_eq!(detect_lie(&chain, liar, &honest, read_account).await, expected.into());
+        assert_eq!(detect_forgery(&chain, byzantine, &honest, read_account).await, expected.into());
     }
 }
 
@@ -115,17 +115,17 @@ async fn valid_proofs_of_other_queries_are_rejected() {
     let (chain, honest) = start_market().await;
     let query_absent_account =
         |request: &mut Value| replace_member(request, "/params/address", json!(get_address(99)));
-    let liar = start_proxy(honest.get_endpoint(), query_absent_account, |_| ()).await;
-    let error = detect_lie(&chain, liar, &honest, read_account).await;
+    let byzantine = start_proxy(honest.get_endpoint(), query_absent_account, |_| ()).await;
+    let error = detect_forgery(&chain, byzantine, &honest, read_account).await;
     assert!(matches!(error, VerificationError::InvalidStateProof(_)), "{error}");
 
     // The leaves of a proof of depth 1 can hold a small book whole, which would make it a true answer.
     let sign_order = |id| chain.build_signer(2).sign_operation(build_sell_order(id, 100 + id), &[]).unwrap();
     chain.commit_block((4..=10).map(sign_order).collect());
     let omit_level = |request: &mut Value| replace_member(request, "/params/depth", json!(1));
-    let liar = start_proxy(honest.get_endpoint(), omit_level, |_| ()).await;
+    let byzantine = start_proxy(honest.get_endpoint(), omit_level, |_| ()).await;
     let read_book = async |client: Client| client.with_min_height(Height(3)).get_order_book(0, 10).await;
-    let error = detect_lie(&chain, liar, &honest, read_book).await;
+    let error = detect_forgery(&chain, byzantine, &honest, read_book).await;
     assert!(matches!(error, VerificationError::InvalidStateProof(_)), "{error}");
 }
 
@@ -137,10 +137,13 @@ async fn an_incomplete_id_list_is_rejected() {
             ids.pop();
         }
     };
-    let liar = start_proxy(honest.get_endpoint(), |_| (), omit_id).await;
+    let byzantine = start_proxy(honest.get_endpoint(), |_| (), omit_id).await;
     let read_ids =
         async |client: Client| client.get_block(Some(Height(2)), BlockDetail::TransactionIds).await;
-    assert_eq!(detect_lie(&chain, liar, &honest, read_ids).await, VerificationError::InvalidBlockContents);
+    assert_eq!(
+        detect_forgery(&chain, byzantine, &honest, read_ids).await,
+        VerificationError::InvalidBlockContents
+    );
 }
 
 fn forge_receipts(result: &mut Value) {
@@ -155,20 +158,24 @@ fn forge_receipts(result: &mut Value) {
 async fn a_forged_receipt_is_never_reported() {
     let (chain, honest) = start_market().await;
     chain.start_producing(Duration::from_millis(20));
-    let liar = start_proxy(honest.get_endpoint(), |_| (), forge_receipts).await;
+    let byzantine = start_proxy(honest.get_endpoint(), |_| (), forge_receipts).await;
     let transaction = chain.sign_transfer(1);
-    let client = chain.build_client(&[liar.clone(), honest.get_endpoint()]);
+    let client = chain.build_client(&[byzantine.clone(), honest.get_endpoint()]);
     let confirmation = expect_confirmed(client.submit_transaction(transaction.clone()).await);
     assert_eq!(confirmation.decode_receipt().unwrap().get_failure_reason(), None);
     let read = async |client: Client| client.get_transaction(transaction.get_id()).await;
-    assert_eq!(detect_lie(&chain, liar.clone(), &honest, read).await, VerificationError::InvalidReceiptProof);
+    assert_eq!(
+        detect_forgery(&chain, byzantine.clone(), &honest, read).await,
+        VerificationError::InvalidReceiptProof
+    );
 
-    // With only the liar, an included transaction is neither confirmed nor expired.
+    // With only the Byzantine node, an included transaction is neither confirmed nor expired.
     let config = ClientConfig { expiry_timeout: Duration::from_millis(500), ..build_fast_config() };
     let transaction =
         chain.sign_expiring_transfer(1, Timestamp::read_system_clock() + Duration::from_secs(1));
     chain.commit_block(vec![transaction.clone()]);
-    let outcome = Client::new(&chain.genesis, &[liar], config).unwrap().submit_transaction(transaction).await;
+    let outcome =
+        Client::new(&chain.genesis, &[byzantine], config).unwrap().submit_transaction(transaction).await;
     assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
 }
 
@@ -181,12 +188,12 @@ async fn dropped_and_falsely_refused_submissions_execute_once() {
         (true, Some(AdmissionError::NonceUsed.into())),
     ] {
         let (chain, honest) = start_market().await;
-        let liar = chain.start_node().await;
+        let byzantine = chain.start_node().await;
         chain.start_producing(Duration::from_millis(20));
-        liar.backend.behavior.lock().drops_submissions = drops_submissions;
-        liar.backend.behavior.lock().refusal = refusal;
+        byzantine.backend.behavior.lock().drops_submissions = drops_submissions;
+        byzantine.backend.behavior.lock().refusal = refusal;
         let transaction = chain.sign_transfer(1);
-        let client = chain.build_client(&[liar.get_endpoint(), honest.get_endpoint()]);
+        let client = chain.build_client(&[byzantine.get_endpoint(), honest.get_endpoint()]);
         expect_confirmed(client.submit_transaction(transaction.clone()).await);
         assert_eq!(chain.count_inclusions(&transaction), 1);
         assert!(honest.backend.submitted_ids.lock().iter().all(|id| *id == transaction.get_id()));
@@ -248,6 +255,6 @@ async fn false_transaction_details_are_rejected() {
         let proxy = start_proxy(honest.get_endpoint(), |_| (), rewrite_result).await;
         let read_details =
             async |client: Client| client.with_min_height(Height(3)).get_transaction_details(id, None).await;
-        assert_eq!(detect_lie(&chain, proxy, &honest, read_details).await, expected);
+        assert_eq!(detect_forgery(&chain, proxy, &honest, read_details).await, expected);
     }
 }
