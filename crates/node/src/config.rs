@@ -45,7 +45,8 @@ pub struct NodeConfig {
 pub struct NetworkSection {
     pub listen_address: SocketAddr,
     /// Delays frames by the reference network's one-way delay between the validators' regions.
-    /// For clusters on one machine.
+    /// That gives one machine the latency of a wide-area network. Off by default, because it would add to the delay
+    /// of real links; set it for a test cluster on loopback. See `journal/transport.md`.
     pub emulate_latency: bool,
     pub transport: TransportConfig,
     /// `host:port` by validator key. The own key may be listed, so that all nodes can share one table.

@@ -93,26 +93,15 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use jonquil_engine::Verifier;
+    use jonquil_types::Hash;
     use jonquil_types::testing::build_genesis;
-    use jonquil_types::{Hash, ValidatorHistory};
 
     use super::*;
 
     /// Returns a follower with two connected upstreams, whose sessions never run.
     fn build_follower() -> Arc<Upstreams> {
         let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
-        let verifier = Arc::new(Verifier::from_history(ValidatorHistory::from_genesis(&genesis).into()));
-        let (committee, addresses) = (genesis.to_committee(), [String::new(), String::new()]);
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let (upstreams, _) = Upstreams::start_sessions(
-            &addresses,
-            None,
-            committee,
-            verifier,
-            genesis.block_interval,
-            runtime.handle(),
-        );
+        let upstreams = Upstreams::build_disconnected(&genesis, 2);
         (0..2).for_each(|index| _ = upstreams.connect_test_session(index));
         upstreams
     }
