@@ -55,6 +55,11 @@ The check of the 100 chains did not finish within its minute; the drivers verifi
 | Every third validator has `censoring-proposal` from second 6 | The p99 of each second stays between 970 and 2,300 until the end, 44 s later. `predict` had them all skipped after 25 s. 0.3% refused or expired. A cancel that is 20 ms ahead wins 89% of the races |
 | us-east freezes at second 10 | The p99 of the accepted is 6,357 in that second, about 2,000 for four more, and then 710 to 1,600. Six rounds fail. 0.3% refused or expired |
 
+## Third question
+
+Does the minimum age of 2 ms cause the worse tail? Repairs depend on the spread of arrival times among 100 validators with their own clocks and hosts, which one machine lacks.
+With the best setting, what are the p99 at 0, 0.1 and 1% loss, and the cost of a frozen region of 25 endpoints after the fix of the client's failover?
+
 ## Beside the first version
 
 Sixteen validators on one idle machine, at 20,000 tx/s without a fee or loss, in three alternating runs of 30 s: commit 1f9fa78 gave 400 / 566, 399 / 559 and 397 / 559 ms, and 45b9fc0 gave
