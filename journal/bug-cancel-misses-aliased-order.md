@@ -1,6 +1,6 @@
 # A cancel or a cancel-all missed an aliased order
 
-**Found by** a model developer of the scripts for open bugs, from a reading of the code. `checks/reproductions/cancel-misses-aliased-order` shows the first two causes.
+**Found by** a model developer of the scripts for open bugs, from a reading of the code. `checks/reproductions/cancel-misses-aliased-order` (in commit `227e1090`) shows the first two causes.
 
 **Symptom.** After a failed replacement of bid 1 by 20, the bid filled although its chain had ended.
 

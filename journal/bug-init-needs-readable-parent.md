@@ -8,6 +8,6 @@
 
 **Fix:** That refusal is ignored for an existing directory, which another user has then created. A new directory still needs the fsync.
 
-**Test:** `existing_directory_opens_below_a_parent_that_cannot_be_listed` in `crates/storage/tests`; `checks/reproductions/init-needs-readable-parent`.
+**Test:** `existing_directory_opens_below_a_parent_that_cannot_be_listed` in `crates/storage/tests`; `checks/reproductions/init-needs-readable-parent` (in commit `227e1090`).
 
 **Cost:** None.

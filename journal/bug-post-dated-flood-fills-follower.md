@@ -9,4 +9,4 @@
 **Fix:** The follower and the validator each leave [the last part of that space](fair-queue.md) to addresses that hold little. A reserve at the follower alone would not do, because the validator's pool admits
 about as many bytes, so the feed now names the client.
 
-**Tests:** `post_dated_flood_leaves_space_to_another_client`, `post_dated_flood_of_many_signers_leaves_space_to_another_client`, and `checks/reproductions/post-dated-flood-fills-follower`.
+**Tests:** `post_dated_flood_leaves_space_to_another_client`, `post_dated_flood_of_many_signers_leaves_space_to_another_client`.

@@ -9,7 +9,7 @@ That is inferred from the fix; the refusals came and went with unrelated changes
 
 **Fix.** Each failed round in the last 12 blocks, up to four, widens the window as an overdue commit of one propose timeout does.
 
-**Test.** `failure_of_a_third_of_the_validators_causes_no_refusal_below_the_capacity`, and `checks/reproductions/refusals-after-mass-failure`. The benchmark with 400
+**Test.** `failure_of_a_third_of_the_validators_causes_no_refusal_below_the_capacity`. The benchmark with 400
 validators was not repeated. A longer gap still exceeds the 600 ms that a submission waits for credit.
 
 **Cost.** In an overload with failed rounds, the window and thus the backlog can be about twice as large.

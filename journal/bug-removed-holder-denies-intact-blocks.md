@@ -12,6 +12,6 @@ those heights until its next pass.
 Later reads and each backfill pass repeat the attempt: `failed_rebuild_of_an_index_is_repeated`.
 
 **Test:** `read_rebuilds_a_damaged_index_each_time_and_denies_no_height` and `heights_of_an_index_that_cannot_be_rebuilt_are_unreadable_and_not_damaged` in
-`crates/storage/tests`; `checks/reproductions/removed-holder-denies-intact-blocks`.
+`crates/storage/tests`; `checks/reproductions/removed-holder-denies-intact-blocks` (in commit `227e1090`).
 
 **Cost:** That read waits for a scan of one segment, by default at most 128 MiB.

@@ -6,6 +6,6 @@
 
 **Fix.** Where no endpoint has the links, the certificate suffices. It is [part of the same change](bug-retired-links-exceed-rate-limit.md) as the shorter range of links.
 
-**Test.** `old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks`, and `checks/reproductions/retired-gap-hides-confirmations`.
+**Test.** `old_payment_of_a_retired_epoch_is_confirmed_without_the_later_blocks`.
 
 **Cost.** Retired keys can forge such a block, which is a known issue.

@@ -11,7 +11,7 @@ and the restore was aborted after 5 s while its next chunk was in transit.
 **Fix:** Once every offer has failed, the timeouts of a restore allow for the longest response time of a chunk, including one that arrived after an abort. Using that time from the
 first attempt would let a Byzantine source lengthen its own timeout while an honest one is available.
 
-**Test:** `restore_ends_if_each_chunk_outlasts_the_restore_timeout_and_a_peer_lacks_the_checkpoint` in `crates/engine/tests/sync`, and `checks/reproductions/slow-chunks-abort-restore`.
+**Test:** `restore_ends_if_each_chunk_outlasts_the_restore_timeout_and_a_peer_lacks_the_checkpoint` in `crates/engine/tests/sync`.
 
 **Cost:** On such a link each offer still fails once, and the follower then compares them: it was `active` after 117 to 133 s in five runs, of which the snapshot needs 40 s. After every offer has failed,
 a Byzantine peer can raise the request timeout of a restore to 30 s, and the time until an abort to 62 s.
