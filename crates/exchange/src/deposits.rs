@@ -35,6 +35,8 @@ impl Operation {
             Self::Cancel { .. }
             | Self::RevokeAllowance { .. }
             | Self::CancelAll { .. }
+            | Self::ReissuedCancel { .. }
+            | Self::ReissuedCancelAll { .. }
             | Self::Batch { .. }
             | Self::RevokeKey { .. }
             | Self::Reduce { .. }

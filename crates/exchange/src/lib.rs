@@ -34,6 +34,7 @@ mod payload;
 mod prefetch;
 mod query;
 mod receipt;
+mod reissues;
 mod schema;
 mod settings;
 mod sponsors;
