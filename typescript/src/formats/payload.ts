@@ -157,9 +157,7 @@ export function listItems(operation: Operation): Operation[] {
 
 /** Whether `operation` only cancels orders or revokes a grant. */
 export function isRemoval(operation: Operation): boolean {
-  return listItems(operation).every(({ op }) =>
-    [...CANCELS, "revoke_key", "revoke_allowance"].includes(op),
-  );
+  return listItems(operation).every(({ op }) => [...CANCELS, "revoke_key", "revoke_allowance"].includes(op));
 }
 
 function findGrantee(operation: Operation): Address | undefined {
