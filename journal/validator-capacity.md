@@ -61,6 +61,55 @@ Blocks grow to a mean of 34,000 transactions, and about 41,000 fill one. That bo
 The pool is still on the engine thread, and selection, validation and the fee check still wait for a whole block. The pool is over half of that thread's profile, so a thread of its own would shorten no step of the chain above.
 It would take a pool that is sharded by signer, and blocks that are announced in parts.
 
+## The steps between two proposals
+
+A profile does not show which work the next proposal waits for, so a temporary build logged the time of each step. These are ms per block of 12,000 to 15,000 transactions, over three alternating runs
+of two six-core validators. The host had IFMA and was overloaded, so they include waits for a core.
+
+| Step | Unchanged | With both changes below |
+|---|---|---|
+| The link | 52-54 | 53-55 |
+| Lookup of the parent's short IDs | 2.5-2.8 | 3.1-4.2 |
+| From there until its validation starts | 4.4-10.3 | 8.9-27.8 |
+| Validation | 1.6-2.4 | 2.1-2.5 |
+| Selection | 8.2-9.4 | 10.3-12.7 |
+| **Fee check** | 11.9-14.5 | 9.8-12.3 |
+| Encoding, the vote log and hand-offs between threads | 9.4-17.4 | 13.7-16.7 |
+
+Two changes address the largest step. They are on the branch `capacity-speed`, and were measured only together.
+
+- `f97c5bfe` divides the fee check of a large draft into four parts on helper threads. Each part treats the earlier ones as ancestors.
+- `6c71b4cd` moves the selection to the next event. Actions leave only when an event ends, so a late parent's prevote, execution and debit sums otherwise wait for the selection of its child.
+
+On the idle host, with four validators of seven cores, in alternating runs at 250,000 tx/s:
+
+| | `56992fdc` | With both |
+|---|---|---|
+| p50 / p99 | 696 / 1,401, 680 / 1,442; one run refused 23%, with 467 / 934 of the accepted | 643 / 1,073, 594 / 946, 651 / 1,319; none refused |
+| Mean block, in the runs without refusals | 34,300-36,000 | 30,600-32,200 |
+| Peak RSS after 10 s, GB | 2.1-2.3 | 2.2-2.3 |
+
+**They are not merged,** and do not reach the target. The tests of `exchange`, `workers` and `engine` pass. The simulator was not run, and no test was added for the boundaries between parts.
+
+## Floods, crashes and one ingress
+
+Single runs of `56992fdc` on the idle host, with four validators of seven cores:
+
+| Load | Result |
+|---|---|
+| 210,000 tx/s | None refused; 473 / 799, so this run misses 750 |
+| 120,000 tx/s with `--submit-to=0` | None refused; 385 / 569 |
+| A flood of 630,000 tx/s from one client, for 10 s | Goodput 139% of 210,000. None of the other clients' 200,000 was refused, and their p99 was 811. The report had no finite value for the slowest answer, so the limit of 1 s is not shown to hold |
+| `--crash` | None of 500,802 refused; p99 of cancels 467, of reads 94 |
+
+Single runs of `bc8114c7` on a busy host with IFMA:
+
+| Load | Result |
+|---|---|
+| `--crash`, four validators of three cores | 24% refused, cancels too; p99 of reads 561 |
+| 100,000 tx/s of gossip, two validators of six cores | 13.2 µs per transaction, against the roofline's 11.3: signatures at least 4.7, execution with its helpers 4.0, engine 1.7, bulk network 1.2. With two validators nothing is relayed, so this does not replace the 16.9 |
+| The same at 20,000 tx/s, with the AVX2 verifier | 8.5 µs per signature; peak RSS 0.97 GB |
+
 ## Sweeps
 
 With `--crash`, whose two orders each sweep 50,000, the longest commit gap on seven cores was 143 ms (one run). On two cores `predict` gives 303 ms at the default interval, and 431 at the 170 ms of `commit-gap-at-sweep`, which stays open.
