@@ -23,7 +23,7 @@ from links import (
 )
 from market_model import FEES_FLAG, Allowance, FillFees, MarketRules, OrderEnd, compute_quote_amount
 from settings import Settings
-from transactions import CANCELS, ENUMERATIONS, ORDER_OPERATIONS
+from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
 REASONS = {
     "insufficient_fee": 0,
@@ -87,20 +87,6 @@ class Origin:
     def is_later_than(self, other: "Origin") -> bool:
         is_same_signer = (self.account, self.grant_id) == (other.account, other.grant_id)
         return is_same_signer and self.valid_from > other.valid_from
-
-
-def resolve_reissue(origin: Origin, item: Json) -> tuple[Origin, Json]:
-    """Returns the origin and the item of the original if `item` is a reissue, and otherwise the arguments."""
-    if "originalValidFrom" not in item:
-        return origin, item
-    original = item | {"op": item["op"].removeprefix("reissued_")}
-    return replace(origin, valid_from=min(origin.valid_from, original.pop("originalValidFrom"))), original
-
-
-def get_target(item: Json) -> Json:
-    """Returns what the cancel log records of `item`."""
-    is_recorded = item["op"] in ("cancel", "cancel_all", "replace")
-    return is_recorded and (item["market"], item.get("orderId"), item.get("fromOrderId"))
 
 
 def matches_order(item: Json, market: int, order_id: int) -> bool:
@@ -203,10 +189,6 @@ class State:
     """The origin of the current transaction."""
     later_items: list[Json] = field(default_factory=list)
     """The items that the current signer signed after the current transaction, and that executed before it."""
-    past_items: tuple[tuple[Origin, Json], ...] = ()
-    """The executed items of the current account."""
-    spared_ids: frozenset[int] = frozenset()
-    """The orders that the current item must not remove, because it is a reissue."""
     next_items: list[Json] = field(default_factory=list)
     """The items that follow the current one in its batch."""
     has_scheduled: bool = False
@@ -426,9 +408,7 @@ class State:
 
     def cancel_order(self, owner: str, operation: Json) -> None:
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
-        orders = self.select_aliased_orders(owner, operation) + (
-            [named] if named and named.order_id not in self.spared_ids else []
-        )
+        orders = self.select_aliased_orders(owner, operation) + ([named] if named else [])
         require_condition(bool(orders), "order_not_found")
         self.end_orders(orders, "cancelled")
 
@@ -569,7 +549,6 @@ class State:
             for order in self.orders.values()
             if order.owner == owner
             if matches_order(operation, order.market, order.order_id) or order in aliased
-            if order.order_id not in self.spared_ids or order in aliased
         ]
         self.end_orders(orders, "cancelled")
         return struct.pack("<BIB", CANCELLED_ALL_TAG, len(orders), 0)
@@ -637,30 +616,8 @@ class State:
                 self.delete_entry(account, "allowance", grantee)
         return SUCCESS_RECEIPT
 
-    def execute_reissue(self, account: str, item: Json) -> bytes:
-        own_origin, (origin, original) = self.origin, resolve_reissue(self.origin, item)
-        has_executed = any(
-            (other == origin or other.is_later_than(origin)) and get_target(past) == get_target(original)
-            for other, past in self.past_items
-        )
-        self.origin, self.spared_ids = (
-            origin,
-            frozenset(
-                order.order_id
-                for order in self.orders.values()
-                if order.owner == account
-                if order.origin.valid_from > origin.valid_from
-                or (has_executed and order.origin.grant_id != origin.grant_id)
-            ),
-        )
-        receipt = self.execute_operation(account, original)
-        self.origin, self.spared_ids = own_origin, frozenset()
-        return receipt
-
     def execute_operation(self, account: str, operation: Json) -> bytes:
         """Returns the receipt. An operation that fails changes nothing."""
-        if "originalValidFrom" in operation:
-            return self.execute_reissue(account, operation)
         before, inherited = self.copy_state(), self.find_inherited_alias(account, operation)
         try:
             receipt = self.apply_operation(account, operation)
@@ -688,7 +645,7 @@ class State:
 
     def compute_min_sponsor_budget(self, operation: Json) -> int:
         """With a lower budget of its sponsor, the account of the current transaction pays for itself."""
-        if not any(item["op"].endswith("cancel_all") for item in operation.get("items", [operation])):
+        if all(item["op"] != "cancel_all" for item in operation.get("items", [operation])):
             return self.fee
         order_count = sum(order.owner == self.origin.account for order in self.orders.values())
         max_fee = self.fee + self.step_fee * (order_count - OWN_STEP_COUNT)
@@ -701,7 +658,7 @@ class State:
     def execute_removal(self, account: str, operation: Json) -> bytes:
         """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
         names = {item["op"] for item in operation.get("items", [operation])}
-        if names <= {*CANCELS, "revoke_key", "revoke_allowance"}:
+        if names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}:
             entry_count = len(self.orders) + len(self.grants) + len(self.allowances)
             receipt = self.execute_operation(account, operation)
             if len(self.orders) + len(self.grants) + len(self.allowances) < entry_count:

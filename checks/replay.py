@@ -5,15 +5,7 @@ from collections import defaultdict
 from itertools import groupby
 
 from charges import Charges
-from exchange_model import (
-    SUCCESS_RECEIPT,
-    Origin,
-    State,
-    encode_events,
-    encode_failure,
-    encode_list,
-    resolve_reissue,
-)
+from exchange_model import SUCCESS_RECEIPT, Origin, State, encode_events, encode_failure, encode_list
 from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
@@ -98,8 +90,7 @@ class Replay:
         state.transaction_index, state.has_scheduled = position[1], False
         account = delegation["account"] if delegation else transaction.signer
         state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)
-        past_items, items = self.past_items[transaction.signer], operation.get("items", [operation])
-        state.past_items = tuple(past_items) if any("originalValidFrom" in item for item in items) else ()
+        past_items = self.past_items[transaction.signer]
         state.later_items = [item for origin, item in past_items if origin.is_later_than(state.origin)]
         payers = account, transaction.signer, transaction.payload.get("sponsor", account)
         old_deposits = {payer: state.sum_deposits(payer) for payer in set(payers)}
@@ -115,10 +106,9 @@ class Replay:
             encode_failure, ("unauthorized_key", "forbidden_operation", "malformed_payload")
         ):
             sender = account
+            items = operation.get("items", [operation])
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
-            past_items += [
-                resolve_reissue(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS
-            ]
+            past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
         sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None
         if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] not in (sender, sponsor):
             recipient = operation["to"]

@@ -26,13 +26,6 @@ WITHHELD_COUNT = 2
 """Signed transactions that each trader thread withholds, so that later cancels overtake them."""
 
 
-def draw_reissue(generator: random.Random, cancel: Json) -> Json:
-    """Returns `cancel`, or in a quarter of the cases its reissue."""
-    original_valid_from = time.time_ns() // 1000 - generator.randint(0, 10**7)
-    reissue = cancel | {"op": f"reissued_{cancel['op']}", "originalValidFrom": original_valid_from}
-    return reissue if generator.random() < 0.25 else cancel
-
-
 def draw_order_operation(generator: random.Random) -> Json:
     market, order_id = generator.choice(OWN_MARKETS), generator.randint(1, MAX_ORDER_ID)
     order = {"market": market, "orderId": order_id}
@@ -47,15 +40,13 @@ def draw_order_operation(generator: random.Random) -> Json:
             new_order_id, is_post_only = generator.randint(1, MAX_ORDER_ID), generator.random() < 0.3
             return {"op": "replace", "newOrderId": new_order_id, "postOnly": is_post_only} | order | terms
         case "cancel":
-            return draw_reissue(generator, {"op": "cancel"} | order)
+            return {"op": "cancel"} | order
         case "reduce":
             return {"op": "reduce", "quantity": generator.randint(0, 12)} | order
         case "schedule_cancel":
             deadline = time.time_ns() // 1000 + generator.randint(0, MAX_CANCEL_TIMEOUT_MICROSECONDS)
             return {"op": "schedule_cancel", "deadline": deadline if generator.random() < 0.8 else None}
-    return draw_reissue(
-        generator, {"op": "cancel_all", "market": generator.choice([None, market]), "fromOrderId": order_id}
-    )
+    return {"op": "cancel_all", "market": generator.choice([None, market]), "fromOrderId": order_id}
 
 
 def build_batch(generator: random.Random, items: list[Json]) -> Json:

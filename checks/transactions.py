@@ -46,11 +46,8 @@ OPERATIONS = {
     "burn": {"asset": "u16", "amount": "u64"},
     "grant_allowance": {"account": "key", "limit": "u64"},
     "revoke_allowance": {"account": "key"},
-    "reissued_cancel": {"market": "u16", "orderId": "u64", "originalValidFrom": "u64"},
-    "reissued_cancel_all": {"market": "optional u16", "fromOrderId": "u64", "originalValidFrom": "u64"},
 }
-CANCELS = {"cancel", "cancel_all", "reissued_cancel", "reissued_cancel_all"}
-ORDER_OPERATIONS = {"place", "replace", "schedule_cancel", "reduce"} | CANCELS
+ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all", "schedule_cancel", "reduce"}
 SKIP_PAYLOAD = {"operation": {"op": "skip"}}
 """Stands for the empty payload of a skip."""
 

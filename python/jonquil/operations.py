@@ -76,24 +76,6 @@ class CancelAll:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class ReissuedCancel:
-    """Repeats a cancel that a session has passed. It spares the orders that were signed after that one."""
-
-    market: int
-    order_id: int
-    original_valid_from_us: int
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
-class ReissuedCancelAll:
-    """The same as `ReissuedCancel`, for a `CancelAll`."""
-
-    market: int | None = None
-    from_order_id: int = 0
-    original_valid_from_us: int
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
 class Reduce:
     """Lowers the unfilled quantity of an order to at most `quantity`. The order keeps its queue position."""
 
@@ -115,9 +97,7 @@ class ScheduleCancel:
         return cls(deadline_us=time.time_ns() // 1000 + round(seconds * 10**6))
 
 
-BatchItem = (
-    Place | Replace | Cancel | CancelAll | ReissuedCancel | ReissuedCancelAll | Reduce | ScheduleCancel
-)
+BatchItem = Place | Replace | Cancel | CancelAll | Reduce | ScheduleCancel
 
 
 @dataclass(frozen=True, slots=True)

@@ -91,8 +91,6 @@ fn get_operation_name(operation: &Operation) -> &'static str {
         Operation::Reduce { .. } => "reduce",
         Operation::Cancel { .. } => "cancel",
         Operation::CancelAll { .. } => "cancel_all",
-        Operation::ReissuedCancel { .. } => "reissued_cancel",
-        Operation::ReissuedCancelAll { .. } => "reissued_cancel_all",
         Operation::ScheduleCancel { .. } => "schedule_cancel",
         Operation::Batch { .. } => "batch",
         Operation::GrantKey { .. } => "grant_key",

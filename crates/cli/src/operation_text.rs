@@ -43,14 +43,6 @@ pub fn format_operation(units: &Units, signer: Address, operation: &Operation) -
             if from_order_id > 0 { format!(" from ID {from_order_id} on") } else { String::new() },
             market.map_or("all markets".to_owned(), |market| format!("market {market}"))
         ),
-        Operation::ReissuedCancel { .. } | Operation::ReissuedCancelAll { .. } => {
-            let (original, valid_from) = operation.get_original().expect("the operation is a reissue");
-            format!(
-                "{}, reissued from {}",
-                format_operation(units, signer, &original),
-                valid_from.to_rfc3339()
-            )
-        }
         Operation::ScheduleCancel { deadline: Some(deadline) } => {
             format!("schedule a cancel of all orders at {}", deadline.to_rfc3339())
         }

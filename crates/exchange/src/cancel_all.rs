@@ -117,15 +117,11 @@ impl Ledger<'_, '_> {
             if end_id.is_some_and(|end_id| order_id >= end_id) {
                 break;
             }
-            let has_market = market.is_none_or(|market| market == order.level.market);
-            let is_selected = has_market && !self.is_order_spared(order);
+            let is_selected = market.is_none_or(|market| market == order.level.market);
             let is_full = index == count;
             // Earlier rules have no index that bounds the orders of other markets.
-            let step = if is_selected {
-                Some(Step::Cancel)
-            } else {
-                (has_market || !self.has_version_5()).then_some(Step::Skip)
-            };
+            let step =
+                if is_selected { Some(Step::Cancel) } else { (!self.has_version_5()).then_some(Step::Skip) };
             if is_full || step.is_some_and(|step| !self.budget.take_step(step)) {
                 return Selection {
                     next_order_id: Some(order_id),

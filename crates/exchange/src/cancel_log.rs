@@ -42,7 +42,7 @@ pub(crate) struct CancelLog {
 }
 
 /// The orders that one cancel, cancel-all or replacement matches.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Target {
     market: MarketId,
     order_id: OrderId,
@@ -73,14 +73,6 @@ pub(crate) struct VoidedOrders {
     orders: Vec<(MarketId, OrderId)>,
     /// Some later cancels could not be read, so any other order may be void too.
     is_incomplete: bool,
-}
-
-/// How many full pages a search reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PageLimit {
-    /// Only the first, which takes no step.
-    FreePages,
-    Budget,
 }
 
 impl CancelLog {
@@ -136,7 +128,7 @@ impl Operation {
             }
             Self::CancelAll { market, from_order_id } => (market.unwrap_or(ALL_MARKETS), from_order_id, true),
             Self::ScheduleCancel { .. } => (DEADLINE_ORDER.0, DEADLINE_ORDER.1, false),
-            _ => return self.get_original()?.0.get_target(),
+            _ => return None,
         };
         Some(Target { market, order_id, includes_greater_ids })
     }
@@ -200,55 +192,29 @@ fn is_page_expired(mut page: &[u8], time: Timestamp) -> bool {
 impl Ledger<'_, '_> {
     /// Returns the new orders of `items` that a cancel of the current signer with a greater `valid_from` matches.
     pub(crate) fn find_voided_orders(&mut self, items: &[Operation]) -> VoidedOrders {
+        let (valid_from, mut voided) = (self.order_origin.valid_from, VoidedOrders::default());
         let new_orders = items.iter().filter_map(Operation::get_new_order);
         if new_orders.clone().next().is_none() {
-            return VoidedOrders::default();
+            return voided;
         }
-        let (mut remaining_orders, mut orders) = (None, Vec::new());
-        let is_complete = self.search_cancels(self.order_origin.valid_from, PageLimit::Budget, |target| {
-            let remaining_orders = remaining_orders.get_or_insert_with(|| Vec::from_iter(new_orders.clone()));
-            orders.extend(remaining_orders.extract_if(.., |order| target.matches_order(*order)));
-            remaining_orders.is_empty()
-        });
-        VoidedOrders { orders, is_incomplete: !is_complete }
-    }
-
-    /// Whether the current signer may have executed `item` with the current `valid_from` or a greater one.
-    pub(crate) fn may_have_recorded(&mut self, item: &Operation, page_limit: PageLimit) -> bool {
-        let (after, mut is_found) = (Timestamp(self.order_origin.valid_from.0.saturating_sub(1)), false);
-        let is_complete = self.search_cancels(after, page_limit, |target| {
-            is_found = Some(target) == item.get_target();
-            is_found
-        });
-        is_found || !is_complete || after + MAX_VALIDITY_WINDOW < self.block_time
-    }
-
-    /// Passes the cancels of the current signer whose `valid_from` exceeds `after` to `is_last`, until it returns true.
-    /// Returns false if a page could not be read.
-    fn search_cancels(
-        &mut self,
-        after: Timestamp,
-        page_limit: PageLimit,
-        mut is_last: impl FnMut(Target) -> bool,
-    ) -> bool {
         let key = &HeadPageKey(self.account, self.order_origin.grant_id);
         let copy_later_page =
-            |page: &Page| (page.header.max_valid_from > after).then(|| Box::new(page.clone()));
+            |page: &Page| (page.header.max_valid_from > valid_from).then(|| Box::new(page.clone()));
         let Some(head_page) = self.tables.head_pages.read_value(self.overlay, key, copy_later_page).flatten()
         else {
-            return true;
+            return voided;
         };
-        let (mut page, mut is_full_page) = (Some(*head_page), false);
+        let (mut orders, mut page, mut is_full_page) = (Vec::from_iter(new_orders), Some(*head_page), false);
         while let Some(Page { header, records }) = page {
-            let mut cancels = records.iter().map(Target::decode_record);
-            if cancels.any(|(target, valid_from)| valid_from > after && is_last(target))
-                || header.previous_valid_from <= after
-            {
-                return true;
+            let cancels = records.iter().map(Target::decode_record);
+            for (target, _) in cancels.filter(|(_, cancel_valid_from)| *cancel_valid_from > valid_from) {
+                voided.orders.extend(orders.extract_if(.., |order| target.matches_order(*order)));
+            }
+            if orders.is_empty() || header.previous_valid_from <= valid_from {
+                return voided;
             }
             // The head page may hold only one record, so the first full page takes no step.
-            if is_full_page && (page_limit == PageLimit::FreePages || !self.budget.take_step(Step::PageRead))
-            {
+            if is_full_page && !self.budget.take_step(Step::PageRead) {
                 break;
             }
             page = self
@@ -257,7 +223,7 @@ impl Ledger<'_, '_> {
                 .map(Page::decode_stored);
             is_full_page = true;
         }
-        false
+        VoidedOrders { is_incomplete: true, ..voided }
     }
 
     /// Appends the cancels, cancel-alls, replacements and schedule-cancels among `items` to the log of the current signer.
@@ -265,7 +231,7 @@ impl Ledger<'_, '_> {
     pub(crate) fn record_cancels(&mut self, items: &[Operation], results: &[Receipt]) {
         let get_target = |(index, item): (usize, &Operation)| match item {
             Operation::ScheduleCancel { .. } if results.get(index) != Some(&Receipt::EMPTY_SUCCESS) => None,
-            _ => Some((item.get_target()?, item.get_original().map(|(_, time)| time))),
+            _ => item.get_target(),
         };
         let mut targets = items.iter().enumerate().filter_map(get_target).peekable();
         if targets.peek().is_none() {
@@ -282,8 +248,7 @@ impl Ledger<'_, '_> {
         let key = &HeadPageKey(self.account, self.order_origin.grant_id);
         self.tables.head_pages.update_value(self.overlay, key, |page| {
             let page = page.get_or_insert_with(|| log.create_head_page(PageHeader::default()));
-            for (target, original_valid_from) in targets {
-                let valid_from = original_valid_from.map_or(valid_from, |time| time.min(valid_from));
+            for target in targets {
                 let record = target.encode_record(valid_from);
                 if let Some(other) =
                     page.records.iter_mut().find(|other| other[..TARGET_BYTES] == record[..TARGET_BYTES])

@@ -24,7 +24,7 @@ impl Operation {
         match *self {
             Self::Place { time_in_force, .. } => time_in_force != TimeInForce::PostOnly,
             Self::Replace { post_only, .. } => !post_only,
-            Self::CancelAll { .. } | Self::ReissuedCancelAll { .. } => true,
+            Self::CancelAll { .. } => true,
             _ => false,
         }
     }
@@ -89,7 +89,7 @@ fn read_cost(mut bytes: &[u8], rules_version: RulesVersion) -> Option<u32> {
     let mut stepping_item_count = 0;
     for _ in 0..item_count {
         let item = Operation::deserialize(&mut bytes).ok()?;
-        (item.get_min_rules_version() <= rules_version).then_some(())?;
+        (has_version_5 || item.get_min_rules_version() <= rules_version).then_some(())?;
         stepping_item_count += usize::from(item.can_take_steps());
     }
     Some(item_count + compute_guaranteed_steps(stepping_item_count))

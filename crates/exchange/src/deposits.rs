@@ -35,8 +35,6 @@ impl Operation {
             Self::Cancel { .. }
             | Self::RevokeAllowance { .. }
             | Self::CancelAll { .. }
-            | Self::ReissuedCancel { .. }
-            | Self::ReissuedCancelAll { .. }
             | Self::Batch { .. }
             | Self::RevokeKey { .. }
             | Self::Reduce { .. }

@@ -8,7 +8,7 @@ use jonquil_types::{
 
 use crate::book::{NewOrder, get_counterpart};
 use crate::budget::WorkBudget;
-use crate::cancel_log::{PageLimit, VoidedOrders};
+use crate::cancel_log::VoidedOrders;
 use crate::charges::ChargeList;
 use crate::cost::compute_block_cost;
 use crate::history::ReceiptList;
@@ -310,7 +310,6 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Cancel { market, order_id } => {
                 let aliased = self.ledger.select_aliased_orders(Some(market), order_id, later_items);
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
-                let named = named.filter(|(_, order)| !self.ledger.is_order_spared(*order));
                 require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {
                     self.ledger.cancel_order(owner, order_id, order, OrderEndReason::Cancelled);
@@ -319,13 +318,6 @@ impl TransactionContext<'_, '_, '_> {
             }
             Operation::CancelAll { market, from_order_id } => {
                 Ok(self.ledger.execute_cancel_all(market, from_order_id, later_items))
-            }
-            Operation::ReissuedCancel { .. } | Operation::ReissuedCancelAll { .. } => {
-                let (original, valid_from) =
-                    self.ledger.begin_reissue(operation, PageLimit::Budget).expect("the item is a reissue");
-                let result = self.apply_operation(&original, later_items);
-                self.ledger.end_reissue(valid_from);
-                result
             }
             Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
             Operation::GrantKey { key } => self.ledger.grant_key(owner, key),

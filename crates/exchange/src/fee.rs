@@ -2,27 +2,23 @@
 
 use jonquil_types::Address;
 
-use crate::cancel_log::PageLimit;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::schema::{InlineBytes, ORDER_TAG, Order, build_allowance_key, build_grant_key, build_order_key};
 use crate::tables::OrderKey;
 use crate::{
     Allowance, BatchMode, Delegation, MAX_UNINDEXED_ORDERS, MarketId, Operation, OrderId, QUOTE_ASSET,
-    Receipt, TRANSACTION_STEP_ALLOWANCE,
+    Receipt,
 };
 
 /// Aliases that the search for one transaction's removal reads. Nobody pays for that search.
 const MAX_SEARCHED_ALIASES: u32 = 64;
-/// The same for the orders that its reissued cancel-alls spare. Their execution has free steps for as many.
-const MAX_SPARED_ORDERS: usize = TRANSACTION_STEP_ALLOWANCE as usize - 1;
 
 /// What the items of one transaction share in the search for its removal.
 #[derive(Default)]
 struct RemovalSearch {
     unindexed_orders: Option<Vec<(OrderId, Order)>>,
     alias_count: u32,
-    spared_count: usize,
 }
 
 impl Operation {
@@ -33,8 +29,6 @@ impl Operation {
                 item,
                 Self::Cancel { .. }
                     | Self::CancelAll { .. }
-                    | Self::ReissuedCancel { .. }
-                    | Self::ReissuedCancelAll { .. }
                     | Self::RevokeKey { .. }
                     | Self::RevokeAllowance { .. }
             )
@@ -119,8 +113,7 @@ impl Ledger<'_, '_> {
         let items = operation.is_removal().then(|| operation.get_items())?;
         let mut search = RemovalSearch::default();
         let is_missing = |item| {
-            matches!(item, &Operation::Cancel { .. } | &Operation::ReissuedCancel { .. })
-                && self.find_item_key(item, &mut search).is_none()
+            matches!(item, &Operation::Cancel { .. }) && self.find_item_key(item, &mut search).is_none()
         };
         if matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
             && items.iter().any(is_missing)
@@ -147,22 +140,16 @@ impl Ledger<'_, '_> {
     }
 
     fn find_item_key(&mut self, item: &Operation, search: &mut RemovalSearch) -> Option<InlineBytes> {
-        if let Some((original, valid_from)) = self.begin_reissue(item, PageLimit::FreePages) {
-            let key = self.find_item_key(&original, search);
-            self.end_reissue(valid_from);
-            return key;
-        }
         let owner = self.account;
         match *item {
             Operation::Cancel { market, order_id } => {
                 let named = self.find_order(market, order_id).map(|order| (order_id, order));
-                let named = named.filter(|(_, order)| !self.is_order_spared(*order));
                 let (order_id, _) =
                     named.or_else(|| self.find_aliased_orders(Some(market), order_id).pop())?;
                 Some(build_order_key(owner, order_id))
             }
             Operation::CancelAll { market, from_order_id } => {
-                let order_id = self.find_first_unspared(market, from_order_id, search);
+                let order_id = self.find_first_order(market, from_order_id, search);
                 Some(build_order_key(
                     owner,
                     order_id.or_else(|| self.find_first_aliased(market, from_order_id, search))?,
@@ -176,22 +163,6 @@ impl Ledger<'_, '_> {
             }
             _ => None,
         }
-    }
-
-    fn find_first_unspared(
-        &mut self,
-        market: Option<MarketId>,
-        mut start_id: OrderId,
-        search: &mut RemovalSearch,
-    ) -> Option<OrderId> {
-        while search.spared_count <= MAX_SPARED_ORDERS {
-            let order_id = self.find_first_order(market, start_id, search)?;
-            if self.reissue.is_none() || !self.is_order_spared(self.get_order(self.account, order_id)?) {
-                return Some(order_id);
-            }
-            (search.spared_count, start_id) = (search.spared_count + 1, order_id.checked_add(1)?);
-        }
-        None
     }
 
     fn find_first_order(

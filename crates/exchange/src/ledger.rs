@@ -10,7 +10,6 @@ use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
 use crate::deadlines::DeadlineSummary;
 use crate::prefetch::KeyLists;
-use crate::reissues::Reissue;
 use crate::schema::{
     Balance, Level, LevelId, MARKET_RULES_TAG, MARKET_TAG, Order, OrderOrigin, QueueValue,
     build_numbered_key, decode_value, encode_inline,
@@ -54,7 +53,6 @@ pub struct Ledger<'a, 'state> {
     pub sponsor: Option<Address>,
     /// The origin of the orders of the current transaction.
     pub order_origin: OrderOrigin,
-    pub reissue: Option<Reissue>,
     /// The open orders that `account` has gained in the current transaction, and that its stored count lacks.
     pub order_count_change: i32,
     /// Whether the state had no room for an account at the start of the current transaction.
@@ -101,7 +99,6 @@ impl<'a, 'state> Ledger<'a, 'state> {
             account: PublicKey([0; 32]),
             sponsor: None,
             order_origin: OrderOrigin::default(),
-            reissue: None,
             order_count_change: 0,
             was_state_full: false,
             truncating_limit: None,

@@ -34,7 +34,6 @@ mod payload;
 mod prefetch;
 mod query;
 mod receipt;
-mod reissues;
 mod schema;
 mod settings;
 mod sponsors;

@@ -157,23 +157,6 @@ pub enum Operation {
     },
     /// The outstanding deposits still return to the signer.
     RevokeAllowance { account: Address },
-    /// Repeats a cancel that may have executed. It spares the orders with a greater `valid_from` than
-    /// `original_valid_from`, and voids only those with a smaller one.
-    ReissuedCancel {
-        market: MarketId,
-        #[serde_as(as = "DisplayFromStr")]
-        order_id: OrderId,
-        original_valid_from: Timestamp,
-    },
-    /// The same for a cancel-all.
-    ReissuedCancelAll {
-        #[serde(default)]
-        market: Option<MarketId>,
-        #[serde_as(as = "DisplayFromStr")]
-        #[serde(default)]
-        from_order_id: OrderId,
-        original_valid_from: Timestamp,
-    },
 }
 
 /// States that the signer is a trade key of `account`, and acts for it.
@@ -257,9 +240,8 @@ impl Operation {
             Self::Place { market, .. }
             | Self::Replace { market, .. }
             | Self::Reduce { market, .. }
-            | Self::Cancel { market, .. }
-            | Self::ReissuedCancel { market, .. } => Some(market),
-            Self::CancelAll { market, .. } | Self::ReissuedCancelAll { market, .. } => market,
+            | Self::Cancel { market, .. } => Some(market),
+            Self::CancelAll { market, .. } => market,
             Self::Transfer { .. }
             | Self::Mint { .. }
             | Self::Burn { .. }
@@ -290,21 +272,17 @@ impl Operation {
                 | Self::Cancel { .. }
                 | Self::CancelAll { .. }
                 | Self::ScheduleCancel { .. }
-                | Self::ReissuedCancel { .. }
-                | Self::ReissuedCancelAll { .. }
         )
     }
 
     /// Returns the first rules that decode the operation.
     pub(crate) fn get_min_rules_version(&self) -> RulesVersion {
         match self {
-            Self::Batch { items, .. } => {
-                let is_long = items.len() > MAX_VERSION_4_BATCH_ITEMS;
-                let version = if is_long { RulesVersion::V5 } else { RulesVersion::V1 };
-                items.iter().map(Self::get_min_rules_version).fold(version, Ord::max)
+            Self::Batch { items, .. } if items.len() <= MAX_VERSION_4_BATCH_ITEMS => {
+                items.iter().map(Self::get_min_rules_version).fold(RulesVersion::V1, Ord::max)
             }
-            Self::ReissuedCancel { .. } | Self::ReissuedCancelAll { .. } => RulesVersion::V6,
-            Self::GrantAllowance { .. }
+            Self::Batch { .. }
+            | Self::GrantAllowance { .. }
             | Self::RevokeAllowance { .. }
             | Self::Place { time_in_force: TimeInForce::Fok, .. } => RulesVersion::V5,
             Self::Reduce { .. } | Self::ScheduleCancel { .. } | Self::Mint { .. } | Self::Burn { .. } => {
@@ -320,8 +298,6 @@ impl Operation {
             Self::Cancel { .. }
                 | Self::CancelAll { .. }
                 | Self::ScheduleCancel { .. }
-                | Self::ReissuedCancel { .. }
-                | Self::ReissuedCancelAll { .. }
                 | Self::Reduce { .. }
                 | Self::RevokeKey { .. }
                 | Self::RevokeAllowance { .. }
@@ -388,10 +364,9 @@ fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
 /// Whether the untrusted `bytes` start with anything that `rules_version` cannot decode, whatever follows it.
 pub(crate) fn needs_later_rules(mut bytes: &[u8], rules_version: RulesVersion) -> bool {
     let is_later = |operation: Operation| operation.get_min_rules_version() > rules_version;
-    rules_version < RulesVersion::LATEST
+    rules_version < RulesVersion::V5
         && read_prefixes(&mut bytes).is_ok_and(|(sponsor, _)| {
-            sponsor.is_some() && rules_version < RulesVersion::V5
-                || BorshDeserialize::deserialize(&mut bytes).is_ok_and(is_later)
+            sponsor.is_some() || BorshDeserialize::deserialize(&mut bytes).is_ok_and(is_later)
         })
 }
 

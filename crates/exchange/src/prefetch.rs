@@ -51,7 +51,7 @@ impl KeyLists {
                 self.orders.extend((new_order_id != order_id).then_some(OrderKey(owner, new_order_id)));
                 orders.push((owner, order_id, Some(price)));
             }
-            Operation::Cancel { order_id, .. } | Operation::ReissuedCancel { order_id, .. } => {
+            Operation::Cancel { order_id, .. } => {
                 self.orders.push(OrderKey(owner, order_id));
                 orders.push((owner, order_id, None));
             }

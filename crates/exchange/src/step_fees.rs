@@ -18,15 +18,12 @@ impl Ledger<'_, '_> {
     /// A transaction has one payer, so the account then pays for all of it.
     pub(crate) fn can_account_cancel_more(&self, request: &Request, sponsor_funds: u128) -> bool {
         let mut items = request.payload.iter().flat_map(|payload| payload.operation.get_items());
-        self.step_fee > 0
-            && items
-                .any(|item| matches!(item, Operation::CancelAll { .. } | Operation::ReissuedCancelAll { .. }))
-            && {
-                let step_count =
-                    self.read_order_count(self.account).count.saturating_sub(TRANSACTION_STEP_ALLOWANCE);
-                let max_fee = u128::from(self.fee) + u128::from(self.step_fee) * u128::from(step_count);
-                sponsor_funds < max_fee.min(self.get_balance(self.account, QUOTE_ASSET).free)
-            }
+        self.step_fee > 0 && items.any(|item| matches!(item, Operation::CancelAll { .. })) && {
+            let step_count =
+                self.read_order_count(self.account).count.saturating_sub(TRANSACTION_STEP_ALLOWANCE);
+            let max_fee = u128::from(self.fee) + u128::from(self.step_fee) * u128::from(step_count);
+            sponsor_funds < max_fee.min(self.get_balance(self.account, QUOTE_ASSET).free)
+        }
     }
 
     /// A transaction that has not paid its fee must change no balance unless it succeeds, so it can pay nothing.

@@ -885,9 +885,6 @@ impl Model {
                 });
                 Ok(Receipt::CancelledAll { order_count: order_count as u32, next_order_id: None })
             }
-            Operation::ReissuedCancel { .. } | Operation::ReissuedCancelAll { .. } => {
-                unreachable!("the model ends at rules version 5")
-            }
             Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
             Operation::GrantAllowance { limit: 0, .. } => Err(ZeroAmount),
             Operation::GrantAllowance { account, .. } if account == signer => Err(SelfAllowance),

@@ -109,8 +109,6 @@ convert_operations! {
     Replace { market, order_id, new_order_id = _signed_new_order_id, price, quantity, post_only }
     Cancel { market, order_id }
     CancelAll { market, from_order_id }
-    ReissuedCancel { market, order_id, original_valid_from: original_valid_from_us }
-    ReissuedCancelAll { market, from_order_id, original_valid_from: original_valid_from_us }
     Batch { mode, items }
     GrantKey { key }
     RevokeKey { key }

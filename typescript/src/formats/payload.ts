@@ -39,8 +39,6 @@ export type OrderOperation =
     }
   | { op: "cancel"; market: number; orderId: bigint }
   | { op: "cancel_all"; market?: number | null; fromOrderId?: bigint }
-  | { op: "reissued_cancel"; market: number; orderId: bigint; originalValidFrom: bigint }
-  | { op: "reissued_cancel_all"; market?: number | null; fromOrderId?: bigint; originalValidFrom: bigint }
   | { op: "reduce"; market: number; orderId: bigint; quantity: bigint }
   | { op: "schedule_cancel"; deadline: bigint | null };
 
@@ -70,14 +68,12 @@ const MAX_MEMO_BYTES = 4096;
 const MAX_BATCH_ITEMS = 221;
 const SPONSOR_TAG = 254;
 const DELEGATION_TAG = 255;
-const CANCELS = ["cancel", "cancel_all", "reissued_cancel", "reissued_cancel_all"];
-const ORDER_OPERATIONS = ["place", "replace", "reduce", "schedule_cancel", ...CANCELS];
+const ORDER_OPERATIONS = ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"];
 
 export const sideCoder = defineEnum<Side>(["buy", "sell"]);
 export const timeInForceCoder = defineEnum<TimeInForce>(["gtc", "ioc", "post_only", "fok"]);
 
 const orderFields = { market: P.U16LE, orderId: P.U64LE };
-const cancelAllFields = { market: defineOption(P.U16LE), fromOrderId: P.U64LE };
 const amountFields = { asset: P.U16LE, amount: P.U64LE };
 const operationCoder: P.CoderType<Operation> = P.apply(
   defineUnion<Operation, "op">("op", {
@@ -91,7 +87,7 @@ const operationCoder: P.CoderType<Operation> = P.apply(
     },
     replace: { ...orderFields, newOrderId: P.U64LE, price: P.U64LE, quantity: P.U64LE, postOnly: P.bool },
     cancel: orderFields,
-    cancel_all: cancelAllFields,
+    cancel_all: { market: defineOption(P.U16LE), fromOrderId: P.U64LE },
     batch: {
       mode: defineEnum(["per_item", "all_or_nothing"]),
       items: defineList(P.lazy(() => operationCoder)),
@@ -104,8 +100,6 @@ const operationCoder: P.CoderType<Operation> = P.apply(
     burn: amountFields,
     grant_allowance: { account: addressCoder, limit: P.U64LE },
     revoke_allowance: { account: addressCoder },
-    reissued_cancel: { ...orderFields, originalValidFrom: P.U64LE },
-    reissued_cancel_all: { ...cancelAllFields, originalValidFrom: P.U64LE },
   }),
   { encode: (operation) => operation, decode: addDefaults },
 );
@@ -143,7 +137,6 @@ function addDefaults(operation: Operation): Operation {
         postOnly: operation.postOnly ?? false,
       };
     case "cancel_all":
-    case "reissued_cancel_all":
       return { ...operation, market: operation.market ?? null, fromOrderId: operation.fromOrderId ?? 0n };
     default:
       return operation;
@@ -157,7 +150,9 @@ export function listItems(operation: Operation): Operation[] {
 
 /** Whether `operation` only cancels orders or revokes a grant. */
 export function isRemoval(operation: Operation): boolean {
-  return listItems(operation).every(({ op }) => [...CANCELS, "revoke_key", "revoke_allowance"].includes(op));
+  return listItems(operation).every(({ op }) =>
+    ["cancel", "cancel_all", "revoke_key", "revoke_allowance"].includes(op),
+  );
 }
 
 function findGrantee(operation: Operation): Address | undefined {

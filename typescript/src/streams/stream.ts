@@ -55,19 +55,11 @@ export async function* iterateTopic<T>(
         lackingHeight.add(endpoint);
       failedAt ??= performance.now();
       if (!pool.isExhausted(tried.add(endpoint))) continue;
-      if (pool.isExhausted(lackingHeight)) throw error;
-      if (performance.now() - failedAt > settings.streamTimeoutMs) {
-        if (!(await isFutureHeight(reader, nextHeight))) throw error;
-        failedAt = undefined;
-      }
+      if (pool.isExhausted(lackingHeight) || performance.now() - failedAt > settings.streamTimeoutMs)
+        throw error;
       await sleepFor(RETRY_DELAY_MS);
     }
   }
-}
-
-/** Whether the parent of `height` was above every verified header, and the chain is advancing. */
-async function isFutureHeight(reader: Reader, height: number): Promise<boolean> {
-  return reader.verifier.highestHeight + 1 < height && !reader.isOutdated(await reader.getLatestHeader());
 }
 
 async function* iterateSubscription<T>(

@@ -37,13 +37,10 @@ class Delivery extends Submission {
   unansweredCount = 0;
   failureCount = 0;
   invalidCount = 0;
-  /** The endpoints that have found it invalid. */
-  invalidEndpoints?: Set<Endpoint>;
 }
 
 const MAX_UNCONFIRMED_COUNT = 4096;
 const MIN_RESEND_DELAY_MS = 50;
-const FEE_CHECK_INTERVAL_MS = 100;
 const MAX_TIMEOUT_FACTOR = 8;
 /** A transaction is given up after this many failures, but not before every endpoint has failed unless it is invalid. */
 const MAX_FAILURE_COUNT = 3;
@@ -57,7 +54,6 @@ export class SendQueue {
   #attempt?: Attempt;
   #pausedUntil = 0;
   #confirmedAt = 0;
-  #feesCheckedAt = 0;
   #timeoutFactor = 1;
 
   /** `scheduleSends` requests a call of `collectSends`. */
@@ -90,7 +86,6 @@ export class SendQueue {
       if (slot.submission) slot.submission.successorId ??= this.order.findSuccessorId(slot);
     }
     this.order.removeEndedSlots(time);
-    this.#checkFees(now);
 
     const sends: Send[] = [];
     const unresolved = this.order.slots.filter((slot) => !slot.isAbandoned && !slot.submission?.isSettled);
@@ -149,32 +144,14 @@ export class SendQueue {
     }
     if (attempt === this.#attempt) this.#endAttempt();
     delivery.failureCount++;
-    if (error instanceof RpcError && error.retry === "never") {
-      delivery.invalidCount++;
-      delivery.invalidEndpoints = (delivery.invalidEndpoints ?? new Set()).add(attempt.endpoint);
-    }
+    if (error instanceof RpcError && error.retry === "never") delivery.invalidCount++;
     const endpointCount = this.reader.pool.endpoints.length;
     const isInvalid = delivery.invalidCount >= Math.min(MAX_FAILURE_COUNT, endpointCount);
     const isUndeliverable = delivery.failureCount >= Math.max(MAX_FAILURE_COUNT, endpointCount);
-    // One faulty node must not get a removal passed.
-    const hasSecondVerdict = (delivery.invalidEndpoints?.size ?? 0) >= Math.min(2, endpointCount);
     // A cancel is resent for as long as an earlier order can execute.
     if (delivery.unansweredCount > 0 || (slot.isRemoval && this.order.hasUnresolvedPredecessor(slot))) return;
     if (!delivery.mayHaveSpread && (isInvalid || isUndeliverable)) delivery.reportFailure("refused", error);
-    else if (isInvalid && (!slot.isRemoval || hasSecondVerdict)) this.#abandonSlot(slot);
-  }
-
-  #checkFees(now: number): void {
-    if (
-      now <
-      Math.max(this.#feesCheckedAt + FEE_CHECK_INTERVAL_MS, this.#confirmedAt + this.reader.blockIntervalMs)
-    )
-      return;
-    this.#feesCheckedAt = now;
-    for (const slot of this.order.listFeeChecks(now)) {
-      const delivery = this.#deliveries.get(slot);
-      if (delivery?.unansweredCount === 0) delivery.needsResend = true;
-    }
+    else if (isInvalid) this.#abandonSlot(slot);
   }
 
   #checkTimeout(oldest: Delivery, now: number, time: number): void {

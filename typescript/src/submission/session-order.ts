@@ -47,7 +47,6 @@ const MAX_EXPIRY_MARGIN_US = 4_000_000;
 const MIN_OVERDUE_AGE_MS = 2000;
 /** Removals keep their whole windows until this many have expired without a confirmation. */
 const MAX_EXPIRED_REMOVAL_COUNT = 2;
-const MAX_FEE_CHECK_COUNT = 64;
 
 export class SessionOrder {
   slots: Slot[] = [];
@@ -131,17 +130,6 @@ export class SessionOrder {
       if (slot.isRemoval) removalWaitMs = Math.max(removalWaitMs, ageMs);
       return !slot.isRemoval && !slot.isAccepted && removalWaitMs > MAX_REMOVAL_WAIT_MS;
     });
-  }
-
-  /** Returns the first accepted slots that an overdue removal waits for. Only a resend shows that they cannot pay. */
-  listFeeChecks(now: number): Slot[] {
-    const pending = this.slots.filter((slot) => !slot.isAbandoned && slot.submission?.isSettled === false);
-    const removalIndex = pending.findLastIndex(({ isRemoval, submission }) => {
-      const ageMs = now - (submission?.submittedAt ?? now);
-      return isRemoval && MAX_REMOVAL_WAIT_MS < ageMs && ageMs < MIN_OVERDUE_AGE_MS;
-    });
-    const count = Math.min(Math.max(removalIndex, 0), MAX_FEE_CHECK_COUNT);
-    return pending.slice(0, count).filter((slot) => slot.isAccepted);
   }
 
   /**

@@ -422,7 +422,7 @@ describe("a session", () => {
   });
 
   // See docs/known-issues.md.
-  test("passes accepted transactions that cannot pay before the resend timeout", async () => {
+  test.fails("passes accepted transactions that cannot pay before the resend timeout", async () => {
     const node = await startInterceptingNode(({ id }) => (id === transactions[0].id ? INVALID : undefined), {
       sendTransactions(params, context) {
         if (this.countCalls("sendTransactions") > 1) return this.sendTransactions(params, context);

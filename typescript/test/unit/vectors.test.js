@@ -35,9 +35,7 @@ beforeEach(freezeClock);
 
 function parsePayload({ memo, ...fields }) {
   const parseValue = (key, value) =>
-    /^\d+$/.test(value) && (typeof value === "string" || ["deadline", "originalValidFrom"].includes(key))
-      ? BigInt(value)
-      : value;
+    /^\d+$/.test(value) && (typeof value === "string" || key === "deadline") ? BigInt(value) : value;
   return { ...JSON.parse(JSON.stringify(fields), parseValue), memo: decodeHex(memo) };
 }
 

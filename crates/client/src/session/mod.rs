@@ -9,13 +9,14 @@
 //! items of an abandoned cancel are [reissued](reissues).
 
 mod order_log;
+mod order_users;
 mod recent_orders;
 pub(crate) mod registry;
 mod reissues;
 mod renamings;
 mod submissions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
@@ -30,7 +31,6 @@ use jonquil_types::{
 
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-pub(crate) use self::reissues::Evidence;
 use self::reissues::{OrderKey, list_order_keys};
 use self::renamings::Renamings;
 use crate::signing::{SigningError, encode_payload};
@@ -74,6 +74,8 @@ struct State {
     last_valid_from: Timestamp,
     /// `last_valid_from` without the reissued cancels.
     last_caller_valid_from: Timestamp,
+    /// The `valid_from` of the latest reissued cancel.
+    last_reissued: Timestamp,
     last_expires_at: Timestamp,
     /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
     floor: Option<(Timestamp, TransactionId)>,
@@ -85,6 +87,9 @@ struct State {
     last_copied: Timestamp,
     /// The abandoned orders above the floor that a node may have, by `valid_from`.
     abandoned_orders: BTreeMap<Timestamp, Box<[OrderKey]>>,
+    /// The orders outside `retained` that a reissue must not remove: all abandoned ones above the floor, by `valid_from`,
+    /// and those of [other sessions](order_users), by `last_valid_from` at their signing.
+    unretained_orders: BTreeSet<(Timestamp, OrderKey)>,
     renamings: Renamings,
     /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
     leading_cancels: BTreeMap<Timestamp, Payload>,
@@ -100,7 +105,7 @@ struct Slot {
     is_removal: bool,
     order_keys: Box<[OrderKey]>,
     /// The floor at which a node has found it invalid. A higher floor voids that verdict.
-    invalid_floor: Option<(Timestamp, Evidence)>,
+    invalid_floor: Option<Timestamp>,
 }
 
 /// The latest answer of a working node.
@@ -143,6 +148,11 @@ impl State {
         self.floor.map_or(Timestamp(0), |(valid_from, _)| valid_from)
     }
 
+    /// Returns the `valid_from` up to which the session may have forgotten its orders.
+    fn get_retention_start(&self) -> Timestamp {
+        self.last_valid_from - 2 * MAX_VALIDITY_WINDOW
+    }
+
     /// Returns the `after` for `valid_from`. A window that has ended by then precedes it without being named.
     fn find_predecessor(&self, valid_from: Timestamp) -> Option<Timestamp> {
         let mut earlier = self.retained.range(valid_from - MAX_VALIDITY_WINDOW..valid_from);
@@ -171,6 +181,7 @@ impl State {
         if slot.transaction.is_none() && self.leading_cancels.contains_key(&(valid_from - POSITION_STEP)) {
             self.abandon_slot(valid_from - POSITION_STEP);
         }
+        self.unretained_orders.extend(slot.order_keys.iter().map(|key| (valid_from, *key)));
         if slot.router_count > 0 && slot.has_order() {
             self.abandoned_orders.insert(valid_from, slot.order_keys);
         }
@@ -191,6 +202,9 @@ impl State {
 
     fn forget_abandoned_orders(&mut self, last_valid_from: Timestamp) {
         self.abandoned_orders.extract_if(..=last_valid_from, |_, _| true).for_each(drop);
+        while self.unretained_orders.first().is_some_and(|(time, _)| *time <= last_valid_from) {
+            self.unretained_orders.pop_first();
+        }
     }
 }
 

@@ -8,9 +8,10 @@ use std::sync::{Arc, LazyLock, MutexGuard, Weak};
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::Payload;
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
 
+use super::order_users::OrderUsers;
 use super::{Reservation, Session, SharedSession, SignFunction};
 use crate::signing::SigningError;
 use crate::{TransactionSigner, record_signing};
@@ -34,6 +35,8 @@ struct Shard {
     sessions: HashMap<(Address, u64), Session>,
     default_sessions: HashMap<SignerKey, Weak<SharedSession>>,
     pruning_count: usize,
+    /// Its shard is that of the account, not of the signer.
+    order_users: OrderUsers,
 }
 
 impl Shard {
@@ -142,6 +145,22 @@ pub(crate) fn find_session(transaction: &Transaction, process_id: u32) -> Option
     lock_shard(signer, process_id).sessions.get(&(signer, position.session_id)).cloned()
 }
 
+/// Tells the other sessions of the account about the order IDs that `transaction`, which has `payload`, reuses.
+pub(crate) fn record_order_ids(transaction: &Transaction, payload: &Payload) {
+    if matches!(payload.operation, Operation::Transfer { .. }) {
+        return;
+    }
+    let (process_id, valid_from) = (std::process::id(), transaction.get_window().valid_from);
+    let session = find_session(transaction, process_id);
+    let account = payload.delegation.map_or(transaction.get_signer(), |delegation| delegation.account);
+    lock_shard(account, process_id).order_users.record_payload(
+        account,
+        payload,
+        session.as_ref(),
+        valid_from,
+    );
+}
+
 /// [`record_signing`] for a version 2 transaction whose position the caller has chosen. Adopt the transactions of a session
 /// in their order, each before its submission, and let none name a predecessor that has expired by then.
 /// `sign_transaction` signs skips and reissued cancels. Those take the microseconds after the last adopted `valid_from`.
@@ -156,13 +175,16 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
     };
     let payload = Payload::from_bytes(transaction.get_payload()).ok();
     session.0.state.lock().append_slot(transaction.get_window(), payload.as_ref());
+    drop(shard);
+    if let Some(payload) = payload {
+        record_order_ids(transaction, &payload);
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use jonquil_exchange::Operation;
     use jonquil_types::{PublicKey, Signature};
 
     use super::*;

@@ -1,5 +1,8 @@
 //! A session passes a cancel only if it keeps its effect. It *reissues* the cancel: it signs the items again at its end,
-//! with the `valid_from` of the original. That may execute too, so the chain lets a reissue remove no later order.
+//! where the chain orders them after every order that they can match, and before any that is signed later.
+//!
+//! The original may execute too. So only a cancel by ID is reissued: a second cancel-all would remove the orders that
+//! other processes have placed since the first.
 
 use foldhash::HashMap;
 use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
@@ -10,17 +13,18 @@ use super::{POSITION_STEP, Reservation, Session, Slot, State};
 
 pub(super) type OrderKey = (MarketId, OrderId);
 
-/// What a router knows about the transactions that it passes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Evidence {
-    /// The answers of one node, which may be faulty.
-    Unconfirmed,
-    /// Their windows are about to end, or several nodes have found them invalid.
-    Conclusive,
+/// The highest `valid_from` of each order above the floor, and of each unconditional item of a retained removal.
+#[derive(Default)]
+struct LastUses {
+    orders: HashMap<OrderKey, Timestamp>,
+    /// The key is the encoded item with its delegation.
+    removals: HashMap<Vec<u8>, Timestamp>,
+    retention_start: Timestamp,
 }
 
 /// The reissued cancels, with their positions.
 #[must_use]
+#[derive(Default)]
 pub(super) struct Reissues(Vec<(Reservation, Payload)>);
 
 /// Returns the orders that `payload` can leave open.
@@ -33,42 +37,29 @@ pub(super) fn list_order_keys(payload: Option<&Payload>) -> Box<[OrderKey]> {
     payload.iter().flat_map(|payload| payload.operation.get_items()).filter_map(find_key).collect()
 }
 
-/// Whether `item` matches the order `key` of a transaction with `valid_from`.
-pub(super) fn cancels_order(item: &Operation, key: OrderKey, valid_from: Timestamp) -> bool {
+pub(super) fn cancels_order(item: &Operation, key: OrderKey) -> bool {
     match *item {
         Operation::Cancel { market, order_id } => key == (market, order_id),
         Operation::CancelAll { market, from_order_id } => {
             market.is_none_or(|market| market == key.0) && key.1 >= from_order_id
         }
-        _ => (item.get_original())
-            .is_some_and(|(original, time)| valid_from <= time && cancels_order(&original, key, valid_from)),
+        _ => false,
     }
 }
 
 /// Returns a batch of `items` with the sponsor and the delegation of `template`.
-pub(super) fn build_batch(template: &Payload, mode: BatchMode, items: Vec<Operation>) -> Payload {
-    let operation = Operation::Batch { mode, items };
+pub(super) fn build_batch(template: &Payload, items: Vec<Operation>) -> Payload {
+    let operation = Operation::Batch { mode: BatchMode::PerItem, items };
     Payload { sponsor: template.sponsor, delegation: template.delegation, ..operation.into() }
 }
 
-fn get_mode(payload: &Payload) -> BatchMode {
-    match payload.operation {
-        Operation::Batch { mode, .. } => mode,
-        _ => BatchMode::PerItem,
-    }
+fn encode_item(payload: &Payload, item: &Operation) -> Vec<u8> {
+    Payload { delegation: payload.delegation, ..item.clone().into() }.to_bytes()
 }
 
-/// Returns `items`, which are reissues, without those that a later one with the same target includes.
-fn merge_items(items: impl Iterator<Item = Operation>) -> Vec<Operation> {
-    let (mut indexes, mut merged) = (HashMap::default(), Vec::<(Operation, Timestamp)>::new());
-    for (original, time) in items.filter_map(|item| item.get_original()) {
-        let index = *indexes.entry(jonquil_types::encode_value(&original)).or_insert(merged.len());
-        match merged.get_mut(index) {
-            Some((_, last_time)) => *last_time = time.max(*last_time),
-            None => merged.push((original, time)),
-        }
-    }
-    merged.iter().filter_map(|(original, time)| original.build_reissue(*time)).collect()
+/// Whether each item of `payload` takes effect only if all succeed, which depends on its position.
+fn is_atomic(payload: &Payload) -> bool {
+    matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
 }
 
 impl Slot {
@@ -77,18 +68,33 @@ impl Slot {
     }
 }
 
-impl State {
-    /// Whether a reissue has all effects of `removal`, which has `valid_from`. A revocation has no reissue, an
-    /// `all_or_nothing` batch can abort at another position, and a later order can need the ID or the hold.
-    pub(super) fn has_equivalent_reissue(&self, valid_from: Timestamp, removal: &Payload) -> bool {
-        let is_equivalent = |item: &Operation| {
-            let Some((original, _)) = item.build_reissue(valid_from).and_then(|it| it.get_original()) else {
-                return false;
-            };
-            let mut later_keys = self.retained.range(valid_from..).flat_map(|(_, slot)| &slot.order_keys);
-            !later_keys.any(|key| cancels_order(&original, *key, valid_from))
-        };
-        get_mode(removal) == BatchMode::PerItem && removal.operation.get_items().iter().all(is_equivalent)
+impl LastUses {
+    fn new(state: &State) -> Self {
+        let mut uses = Self { retention_start: state.get_retention_start(), ..Self::default() };
+        for (&time, slot) in state.retained.range(..) {
+            uses.orders.extend(slot.order_keys.iter().map(|key| (*key, time)));
+            if let Some(payload) = slot.decode_removal().filter(|payload| !is_atomic(payload)) {
+                let items = payload.operation.get_items();
+                uses.removals.extend(items.iter().map(|item| (encode_item(&payload, item), time)));
+            }
+        }
+        for &(time, key) in &state.unretained_orders {
+            let last_time = uses.orders.entry(key).or_default();
+            *last_time = time.max(*last_time);
+        }
+        uses
+    }
+
+    /// Returns the items of `payload` that no removal after `valid_from` repeats.
+    fn list_unrepeated(&self, payload: &Payload, valid_from: Timestamp) -> Vec<Operation> {
+        let is_last = |item: &&Operation| self.removals.get(&encode_item(payload, item)) <= Some(&valid_from);
+        payload.operation.get_items().iter().filter(is_last).cloned().collect()
+    }
+
+    /// Whether `item` is a cancel by ID that matches no order after `valid_from`.
+    fn can_reissue(&self, item: &Operation, valid_from: Timestamp) -> bool {
+        let Operation::Cancel { market, order_id } = *item else { return false };
+        self.retention_start < valid_from && self.orders.get(&(market, order_id)) < Some(&valid_from)
     }
 }
 
@@ -104,50 +110,62 @@ impl Reissues {
 
 impl Session {
     /// Returns how many of the ascending `times` the caller must now abandon, and the cancels that it must submit instead.
-    /// The count ends at a revocation, and with unconfirmed `evidence` at any removal without an equivalent reissue.
-    pub(crate) fn reissue_removals(
-        &self,
-        times: &[Timestamp],
-        evidence: Evidence,
-    ) -> (usize, Vec<Transaction>) {
+    /// The count ends at a removal that can be neither reissued nor left to a later one with the same items.
+    pub(crate) fn reissue_removals(&self, times: &[Timestamp]) -> (usize, Vec<Transaction>) {
         let mut state = self.0.state.lock();
-        let (mut removals, mut passed_count) = (Vec::new(), 0);
+        let (mut last_uses, mut cancels, mut passed_count) = (None, Vec::new(), 0);
         for &time in times {
             if let Some(payload) = state.retained.get(&time).and_then(Slot::decode_removal) {
-                let can_pass = match evidence {
-                    Evidence::Unconfirmed => state.has_equivalent_reissue(time, &payload),
-                    Evidence::Conclusive => payload.operation.get_items()[0].build_reissue(time).is_some(),
-                };
-                if !can_pass {
+                let uses = last_uses.get_or_insert_with(|| LastUses::new(&state));
+                let items = uses.list_unrepeated(&payload, time);
+                if !items.iter().all(|item| !is_atomic(&payload) && uses.can_reissue(item, time)) {
                     break;
                 }
-                removals.push((time, payload));
+                cancels.push(build_batch(&payload, items));
             }
             passed_count += 1;
         }
-        let reissues = self.reserve_reissues(&mut state, &removals);
+        let reissues = self.reserve_reissues(&mut state, &cancels);
         drop(state);
         (passed_count, reissues.sign_transactions())
     }
 
-    /// Appends the reissues of `removals`, each with its `valid_from`. Adjacent ones with one sponsor and delegation
-    /// share batches, unless they are `all_or_nothing`.
-    pub(super) fn reserve_reissues(&self, state: &mut State, removals: &[(Timestamp, Payload)]) -> Reissues {
-        let can_merge = |(_, first): &(_, Payload), (_, second): &(_, Payload)| {
-            (first.sponsor, first.delegation) == (second.sponsor, second.delegation)
-                && [first, second].map(get_mode) == [BatchMode::PerItem; 2]
+    /// Takes the abandoned `removals` that a node has called invalid, with their `valid_from`. That node may be faulty, and
+    /// an abandoned order can still execute. A cancel-all is reissued only for those orders, by ID.
+    pub(super) fn reissue_invalid(&self, state: &mut State, removals: &[(Timestamp, Payload)]) -> Reissues {
+        if removals.is_empty() {
+            return Reissues::default();
+        }
+        let uses = LastUses::new(state);
+        let build_cancel = |&(time, ref payload): &(Timestamp, Payload)| {
+            let (mut items, narrowed_items): (Vec<_>, Vec<_>) = uses
+                .list_unrepeated(payload, time)
+                .into_iter()
+                .partition(|item| uses.can_reissue(item, time));
+            items.extend(
+                (state.abandoned_orders.range(..time).flat_map(|(_, keys)| keys))
+                    .filter(|key| narrowed_items.iter().any(|item| cancels_order(item, **key)))
+                    .map(|&(market, order_id)| Operation::Cancel { market, order_id })
+                    .filter(|item| uses.can_reissue(item, time)),
+            );
+            build_batch(payload, items)
         };
+        let cancels = Vec::from_iter(removals.iter().filter(|it| !is_atomic(&it.1)).map(build_cancel));
+        self.reserve_reissues(state, &cancels)
+    }
+
+    /// Merges the items of adjacent `cancels` with one sponsor and delegation into full batches at the end of the session.
+    fn reserve_reissues(&self, state: &mut State, cancels: &[Payload]) -> Reissues {
         let mut reissues = Vec::new();
-        for group in removals.chunk_by(can_merge) {
-            let items = group.iter().flat_map(|(time, payload)| {
-                payload.operation.get_items().iter().filter_map(|item| item.build_reissue(*time))
-            });
-            let (template, mode) = (&group[0].1, get_mode(&group[0].1));
-            let items = if mode == BatchMode::PerItem { merge_items(items) } else { items.collect() };
+        for group in cancels.chunk_by(|a, b| (a.sponsor, a.delegation) == (b.sponsor, b.delegation)) {
+            let mut items = Vec::from_iter(group.iter().flat_map(|it| it.operation.get_items()).cloned());
+            items.sort_by_cached_key(|item| encode_item(&group[0], item));
+            items.dedup();
             for items in items.chunks(MAX_BATCH_ITEMS) {
-                let payload = build_batch(template, mode, items.to_vec());
-                let valid_from = state.last_valid_from + POSITION_STEP;
+                let (payload, valid_from) =
+                    (build_batch(&group[0], items.to_vec()), state.last_valid_from + POSITION_STEP);
                 let expires_at = state.last_expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
+                state.last_reissued = valid_from;
                 let window = ValidityWindow { valid_from, expires_at };
                 reissues.push((self.append_position(state, &payload, window), payload));
             }

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, Operation, Payload};
+use jonquil_exchange::{MAX_BATCH_ITEMS, Operation, Payload};
 use jonquil_types::{Timestamp, ValidityWindow};
 
 use super::reissues::{OrderKey, build_batch, cancels_order};
@@ -29,16 +29,9 @@ struct Renaming {
     cancel: Option<(Timestamp, Payload)>,
 }
 
-/// An old ID, and the `valid_from` of its renaming. That may have executed, and another process may have reused the ID.
-type MissedKey = (OrderKey, Timestamp);
-
-fn build_cancel(template: &Payload, keys: &[MissedKey]) -> Payload {
-    let items = keys.iter().map(|&((market, order_id), original_valid_from)| Operation::ReissuedCancel {
-        market,
-        order_id,
-        original_valid_from,
-    });
-    build_batch(template, BatchMode::PerItem, items.take(MAX_BATCH_ITEMS).collect())
+fn build_cancel(template: &Payload, keys: &[OrderKey]) -> Payload {
+    let items = keys.iter().map(|&(market, order_id)| Operation::Cancel { market, order_id });
+    build_batch(template, items.take(MAX_BATCH_ITEMS).collect())
 }
 
 impl Renamings {
@@ -60,8 +53,8 @@ impl Renamings {
                         cancel: None,
                     });
                 }
-                _ if item.is_removal() => {
-                    missed_keys.extend(self.record_cancel(payload, window, item));
+                Operation::Cancel { .. } | Operation::CancelAll { .. } => {
+                    missed_keys.extend(self.record_cancel(payload, window, |key| cancels_order(item, key)));
                 }
                 _ => {}
             }
@@ -80,19 +73,17 @@ impl Renamings {
         &mut self,
         payload: &Payload,
         window: ValidityWindow,
-        item: &Operation,
-    ) -> Vec<MissedKey> {
+        is_cancelled: impl Fn(OrderKey) -> bool,
+    ) -> Vec<OrderKey> {
         let (mut earlier_keys, mut missed_keys) = (Vec::new(), Vec::new());
         for renaming in self.0.iter_mut().rev() {
-            let valid_from = renaming.window.valid_from;
-            let is_cancelled = |key| cancels_order(item, key, valid_from);
             if is_cancelled(renaming.new_key) || earlier_keys.contains(&renaming.new_key) {
                 earlier_keys.push(renaming.old_key);
                 renaming.cancel = Some((window.valid_from, build_cancel(payload, &[])));
                 // No transaction names one whose window has ended.
                 renaming.is_abandoned |= renaming.window.expires_at <= window.valid_from;
                 if renaming.is_abandoned && !is_cancelled(renaming.old_key) {
-                    missed_keys.insert(0, (renaming.old_key, valid_from));
+                    missed_keys.insert(0, renaming.old_key);
                 }
             }
         }
@@ -108,7 +99,7 @@ impl Renamings {
             renaming.is_abandoned |= is_new;
             let Some((_, payload)) = renaming.cancel.take_if(|_| is_new) else { return true };
             template = Some(payload);
-            missed_keys.push((renaming.old_key, valid_from));
+            missed_keys.push(renaming.old_key);
             false
         });
         template.map(|template| build_cancel(&template, &missed_keys))

@@ -7,7 +7,7 @@ use jonquil_exchange::Payload;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
-use super::{Evidence, Session, Slot, State, Verdict};
+use super::{Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
@@ -33,9 +33,9 @@ impl State {
     fn abandon_slots(
         &mut self,
         times: Range<Timestamp>,
-        mut is_selected: impl FnMut(&Self, Timestamp, &Slot) -> bool,
+        mut is_selected: impl FnMut(Timestamp, &Slot) -> bool,
     ) -> Vec<Timestamp> {
-        let slots = self.retained.range(times).filter(|(time, slot)| is_selected(self, **time, slot));
+        let slots = self.retained.range(times).filter(|(time, slot)| is_selected(**time, slot));
         let times = Vec::from_iter(slots.map(|(time, _)| *time));
         times.iter().for_each(|time| self.abandon_slot(*time));
         times
@@ -62,7 +62,7 @@ impl Session {
 
     /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with
     /// `invalid_floor`, the floor at the send that a node found invalid.
-    pub(crate) fn record_refusal(&self, valid_from: Timestamp, invalid_floor: Option<(Timestamp, Evidence)>) {
+    pub(crate) fn record_refusal(&self, valid_from: Timestamp, invalid_floor: Option<Timestamp>) {
         // The node of one router cannot revoke the acceptance that another router has.
         let can_refuse = |slot: &&mut Slot| slot.router_count <= 1 || slot.verdict != Verdict::Accepted;
         let mut state = self.0.state.lock();
@@ -97,10 +97,6 @@ impl Session {
         !state.leading_cancels.is_empty()
     }
 
-    pub(crate) fn is_leading_cancel(&self, valid_from: Timestamp) -> bool {
-        self.0.state.lock().leading_cancels.contains_key(&valid_from)
-    }
-
     pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {
         self.0.state.lock().abandon_slot(valid_from);
     }
@@ -121,7 +117,7 @@ impl Session {
 
     /// Abandons what the overdue removal at `valid_from` must not wait for. Returns the times in ascending order, and the
     /// reissued cancels. It passes a removal only if that is invalid, and no retained order or removal before it can
-    /// make it payable. The verdict of one node suffices only for a removal with an equivalent reissue.
+    /// make it payable.
     pub(crate) fn abandon_predecessors(
         &self,
         valid_from: Timestamp,
@@ -129,14 +125,8 @@ impl Session {
     ) -> (Vec<Timestamp>, Vec<Transaction>) {
         let mut state = self.0.state.lock();
         let (floor, mut may_be_funded, mut removals) = (state.get_floor(), false, Vec::new());
-        let times = state.abandon_slots(Timestamp(0)..valid_from, |state, time, slot| {
-            let is_invalid = || match slot.invalid_floor.filter(|(invalid_floor, _)| *invalid_floor == floor)
-            {
-                Some((_, Evidence::Conclusive)) => true,
-                Some(_) => slot.decode_removal().is_some_and(|it| state.has_equivalent_reissue(time, &it)),
-                None => false,
-            };
-            let is_valid_removal = slot.is_removal && (may_be_funded || !is_invalid());
+        let times = state.abandon_slots(Timestamp(0)..valid_from, |time, slot| {
+            let is_valid_removal = slot.is_removal && (may_be_funded || slot.invalid_floor != Some(floor));
             let is_retained = is_valid_removal || !includes_accepted && slot.verdict == Verdict::Accepted;
             may_be_funded |= is_retained && (slot.is_removal || slot.has_order());
             if !is_retained && let Some(payload) = slot.decode_removal() {
@@ -144,13 +134,13 @@ impl Session {
             }
             !is_retained
         });
-        let reissues = self.reserve_reissues(&mut state, &removals);
+        let reissues = self.reissue_invalid(&mut state, &removals);
         drop(state);
         (times, reissues.sign_transactions())
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
-        self.0.state.lock().abandon_slots(times, |_, _, slot| slot.transaction.is_none() && !slot.is_removal);
+        self.0.state.lock().abandon_slots(times, |_, slot| slot.transaction.is_none() && !slot.is_removal);
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.

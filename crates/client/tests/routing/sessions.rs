@@ -30,7 +30,6 @@ struct Fixture {
     time: u64,
     transactions: Vec<Transaction>,
     calls: Vec<(CallId, Vec<Transaction>)>,
-    endpoints: BTreeMap<CallId, usize>,
     resolutions: BTreeMap<usize, Resolution<()>>,
 }
 
@@ -60,7 +59,6 @@ impl Fixture {
             time: 0,
             transactions: Vec::new(),
             calls: Vec::new(),
-            endpoints: BTreeMap::new(),
             resolutions: BTreeMap::new(),
         }
     }
@@ -102,8 +100,7 @@ impl Fixture {
             self.router.handle_timeout(build_now(self.time).monotonic);
             while let Some(action) = self.router.poll_action() {
                 match action {
-                    Action::Send { call, transactions, endpoint, .. } => {
-                        self.endpoints.insert(call, endpoint);
+                    Action::Send { call, transactions, .. } => {
                         sends.extend(transactions.iter().map(|item| self.describe_transaction(item)));
                         self.calls.push((call, transactions));
                     }
@@ -546,7 +543,7 @@ fn cancel_passes_an_invalid_removal_within_400_ms_unless_an_order_before_that_ca
                 };
             }
             assert_eq!(
-                sends.ends_with("skip(1>0) 2 3"),
+                sends.ends_with("skip(1>0) 2"),
                 passes_removal && kind == InvalidTransaction,
                 "{kind:?}: {sends}"
             );
@@ -844,13 +841,6 @@ fn build_cancel(order_id: u64) -> Operation {
     Operation::Cancel { market: 0, order_id }
 }
 
-impl Fixture {
-    /// Returns `operation` as a reissue with the `valid_from` of the transaction at `index`.
-    fn build_reissue(&self, index: usize, operation: &Operation) -> Operation {
-        operation.build_reissue(self.transactions[index].get_window().valid_from).unwrap()
-    }
-}
-
 fn list_items(transaction: &Transaction) -> Vec<Operation> {
     Payload::from_bytes(transaction.get_payload()).unwrap().operation.get_items().to_vec()
 }
@@ -874,11 +864,7 @@ fn cancel_of_a_new_id_names_one_of_the_old_id_if_the_renaming_was_abandoned() {
         }
         assert_eq!(fixture.submit_operation(cancel), if expected_ids.is_empty() { "3" } else { "4 3" });
         let items = fixture.get_predecessor(3).map(|index| list_items(&fixture.transactions[index]));
-        let expected_items = expected_ids
-            .into_iter()
-            .zip([0, 2])
-            .map(|(id, index)| fixture.build_reissue(index, &build_cancel(id)));
-        assert_eq!(items.unwrap_or_default(), Vec::from_iter(expected_items));
+        assert_eq!(items.unwrap_or_default(), Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
     }
 }
 
@@ -893,7 +879,7 @@ fn skip_of_an_unpaid_renaming_names_a_cancel_of_the_old_id_if_the_new_id_is_canc
     let sends =
         fixture.answer_call(&[build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }]);
     assert_eq!(sends, "2 skip(0>2) 1");
-    assert_eq!(list_items(&fixture.transactions[2]), [fixture.build_reissue(0, &build_cancel(1))]);
+    assert_eq!(list_items(&fixture.transactions[2]), [build_cancel(1)]);
     // The old order has ended, so its cancel cannot pay either.
     let sends = fixture.refuse_call(&[InvalidTransaction, PredecessorMissing, PredecessorMissing]);
     assert_eq!(sends, "skip(0) 1");

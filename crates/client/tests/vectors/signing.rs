@@ -78,13 +78,6 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
             "sponsored batch of a trade key",
             json!({"sponsor": key, "delegation": delegation, "operation": batch, "memo": ""}),
         ),
-        (
-            "reissued cancels",
-            json!({"operation": {"op": "batch", "mode": "per_item", "items": [
-                {"op": "reissued_cancel", "market": 1, "orderId": "8", "originalValidFrom": 1_700_000_000_000_000u64},
-                {"op": "reissued_cancel_all", "market": null, "fromOrderId": "0", "originalValidFrom": 7},
-            ]}, "memo": ""}),
-        ),
     ];
     payloads.into_iter().chain(others).collect()
 }

@@ -54,8 +54,6 @@ fn list_operations() -> Vec<Operation> {
         build_batch(BatchMode::PerItem),
         build_batch(BatchMode::AllOrNothing),
         Operation::CancelAll { market: None, from_order_id: 0 },
-        Operation::ReissuedCancel { market: 0, order_id: 1, original_valid_from: Timestamp(1) },
-        Operation::ReissuedCancelAll { market: None, from_order_id: 0, original_valid_from: Timestamp(1) },
         build_order(4, Side::Buy, 80),
         Operation::Reduce { market: 0, order_id: 4, quantity: 1 },
         Operation::ScheduleCancel { deadline: None },

@@ -86,7 +86,6 @@ impl History {
             return Ok(());
         };
         for item in operation.get_items() {
-            let (item, valid_from) = item.get_original().unwrap_or((item.clone(), valid_from));
             match (item, receipt.get_failure_reason()) {
                 (Operation::Transfer { .. }, None) => {
                     require!(

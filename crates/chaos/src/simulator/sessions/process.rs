@@ -204,12 +204,9 @@ impl Process {
         self.library.handle_event(event, context);
     }
 
-    /// Whether a later transaction has the reissue of `transaction` among its items.
+    /// Whether a later transaction has the operation of `transaction` among its items.
     fn is_reissued(&self, transaction: &Transaction) -> bool {
         let operation = decode_operation(transaction).expect("the application has encoded the payload");
-        let Some(operation) = operation.build_reissue(transaction.get_window().valid_from) else {
-            return false;
-        };
         let log = self.signing_log.lock();
         let later = log.transactions.iter().rev().take_while(|it| *it != transaction);
         later.filter_map(decode_operation).any(|it| it.get_items().contains(&operation))

@@ -216,10 +216,6 @@ impl Routes {
         Some(alternatives[position.checked_rem(alternatives.len())?])
     }
 
-    pub fn has_single_endpoint(&self, route: RouteId) -> bool {
-        self.routes[route.0].order.len() == 1
-    }
-
     pub fn iter_available(&self, route: RouteId) -> impl Iterator<Item = EndpointIndex> {
         self.routes[route.0].order.iter().copied().filter(|&index| self.is_available(index))
     }

@@ -10,7 +10,7 @@ use super::entry::{Cause, Entry, Position, Refusal, State};
 use super::{Stream, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Resolution, TICK_INTERVAL};
-use crate::session::{Evidence, Session};
+use crate::session::Session;
 
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK_INTERVAL);
@@ -109,7 +109,7 @@ impl<C> Streams<C> {
             let margin = Backoff::new(timeout, max_margin).compute_delay(stream.expiry_count);
             let expiring = iter_later().take_while(|later| is_expiring(later, margin));
             let ids = Vec::from_iter(expiring.map(|later| later.transaction.get_id()));
-            let has_margin = self.pass_entries(&ids, Evidence::Conclusive, routes, now);
+            let has_margin = self.pass_entries(&ids, routes, now);
             self.get_stream(key).expiry_count += u32::from(has_margin);
         }
         self.leave_session(id, now);
@@ -120,14 +120,13 @@ impl<C> Streams<C> {
     pub(super) fn pass_entries(
         &mut self,
         ids: &[TransactionId],
-        evidence: Evidence,
         routes: &mut Routes,
         now: MonotonicTime,
     ) -> bool {
         let Some(first) = ids.first().map(|id| &self.entries[id]) else { return true };
         let (key, Some(session)) = (first.get_stream_key(), self.get_session(first)) else { return false };
         let times = Vec::from_iter(ids.iter().map(|id| self.entries[id].get_valid_from()));
-        let (passed_count, cancels) = session.reissue_removals(&times, evidence);
+        let (passed_count, cancels) = session.reissue_removals(&times);
         ids[..passed_count].iter().for_each(|id| self.abandon_entry(*id, routes, now));
         self.add_reissued_cancels(key, cancels, routes, now);
         passed_count == ids.len()
@@ -244,7 +243,7 @@ impl<C> Streams<C> {
             && self.count_acceptance_timeouts(entry, now) >= 3
             && !session.has_pending_predecessor(entry.get_valid_from())
         {
-            self.pass_entries(&[id], Evidence::Unconfirmed, routes, now);
+            self.pass_entries(&[id], routes, now);
         }
         self.release_removal(key, position, true, routes, now);
     }

@@ -5,7 +5,7 @@ use jonquil_types::{MonotonicTime, Now, Priority, Timestamp, Transaction};
 
 use super::StreamKey;
 use crate::ClientError;
-use crate::routing::{EndpointIndex, Fault, RouteId};
+use crate::routing::{Fault, RouteId};
 
 /// The `valid_from` and the sequence of an entry, which order its stream.
 pub(super) type Position = (Timestamp, u64);
@@ -76,8 +76,6 @@ pub(super) struct SendHistory {
     pub accepted_at: Option<MonotonicTime>,
     /// Refusals by working nodes.
     pub refusal_count: usize,
-    /// The first endpoint that has found it invalid, and whether a second one has, or the route has none.
-    pub invalidity: Option<(EndpointIndex, bool)>,
     /// The most informative error so far.
     pub error: Option<Box<ClientError>>,
 }

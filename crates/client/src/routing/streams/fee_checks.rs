@@ -8,7 +8,7 @@ use super::entry::{Cause, Entry, Refusal, State};
 use super::{Attempt, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallPurpose, TICK_INTERVAL};
-use crate::session::{Evidence, Session};
+use crate::session::Session;
 
 /// The first resend makes a node read the balances, and the next one gets its verdict.
 pub(super) const FEE_CHECK_DELAY: Backoff =
@@ -123,7 +123,7 @@ impl<C> Streams<C> {
         if ids.first().is_some_and(|id| self.entries[id].state.can_fail_over())
             && iter_entries().any(Entry::is_accepted_removal)
         {
-            self.pass_entries(&ids, Evidence::Unconfirmed, routes, now);
+            self.pass_entries(&ids, routes, now);
             self.get_stream(key).fee_check_delay.reset_delay();
         }
     }

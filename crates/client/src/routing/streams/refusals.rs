@@ -88,17 +88,6 @@ impl<C> Streams<C> {
             && let Some(endpoint) = self.select_failover_endpoint(entry, routes)
         {
             Decision::Move(endpoint)
-        } else if let Some((first_endpoint, false)) = entry.history.invalidity
-            && refusal.cause == Cause::Invalid
-            && entry.is_removal
-            && stream.session.is_some()
-            && !has_ended
-            && (refusal.is_provisional || !entry.history.is_unaccepted())
-        {
-            // That node may be faulty, and no refusal would tell the caller.
-            routes
-                .select_successor(entry.route, |index| index == first_endpoint)
-                .map_or(Decision::Wait, Decision::Move)
         } else if refusal.is_provisional && !has_ended {
             Decision::Wait
         } else if entry.history.is_unaccepted() {

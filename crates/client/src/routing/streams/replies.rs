@@ -8,7 +8,7 @@ use super::{Attempt, CallItem, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, CallPurpose, EndpointIndex, Fault, Reply, RouteId};
-use crate::session::{Evidence, Session};
+use crate::session::Session;
 
 fn get_kind(error: &ClientError) -> Option<ErrorKind> {
     error.get_rpc_error().map(|error| error.kind)
@@ -56,28 +56,23 @@ fn record_predecessor_reply<C>(
     transaction: &Transaction,
     sent_floor: Timestamp,
     reply: Reply<C>,
-    evidence: Evidence,
 ) -> bool {
     let valid_from = transaction.get_window().valid_from;
-    // No router has the submission of a leading cancel, so none asks a second node.
-    let can_pass_removal = || {
-        (evidence == Evidence::Conclusive || session.is_leading_cancel(valid_from))
-            && !session.has_abandoned_order(valid_from)
-    };
     match reply {
         Reply::Confirmed(..) => session.record_confirmation(transaction),
         Reply::Pending { .. } => return session.record_acceptance(transaction),
         Reply::Failed(error) => match get_cause(&error) {
             Cause::Invalid
-                if (!is_removal(transaction) || can_pass_removal())
-                    && !session.has_pending_predecessor(valid_from)
-                    && session.get_floor() == sent_floor =>
+                if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>
             {
+                if is_removal(transaction) && session.has_abandoned_order(valid_from) {
+                    session.record_refusal(valid_from, Some(sent_floor));
+                    return false;
+                }
                 session.abandon_transaction(valid_from);
             }
             cause @ (Cause::Invalid | Cause::Unavailable) if is_verdict(&error) => {
-                session
-                    .record_refusal(valid_from, (cause == Cause::Invalid).then_some((sent_floor, evidence)));
+                session.record_refusal(valid_from, (cause == Cause::Invalid).then_some(sent_floor));
                 return false;
             }
             _ => return false,
@@ -98,10 +93,6 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.purpose != CallPurpose::Submission, None);
-        let has_other_endpoint = |item: &CallItem| matches!(item, CallItem::Attempt(attempt) if self.entries.get(&attempt.id).is_none_or(|it| !routes.has_single_endpoint(it.route)));
-        let is_conclusive = call.items.iter().any(|item| matches!(item, CallItem::Predecessor(..)))
-            && !call.items.iter().any(has_other_endpoint);
-        let evidence = if is_conclusive { Evidence::Conclusive } else { Evidence::Unconfirmed };
         let mut has_progress = false;
         for (item, reply) in call.items.into_iter().zip(replies) {
             let attempt @ Attempt { id, number, .. } = match item {
@@ -112,7 +103,7 @@ impl<C> Streams<C> {
                 },
                 CallItem::Skip => continue,
                 CallItem::Predecessor(session, transaction, floor) => {
-                    has_progress |= record_predecessor_reply(&session, &transaction, floor, reply, evidence);
+                    has_progress |= record_predecessor_reply(&session, &transaction, floor, reply);
                     continue;
                 }
             };
@@ -258,13 +249,7 @@ impl<C> Streams<C> {
     ) -> Refusal {
         let cause = get_cause(error);
         let is_verdict = is_verdict(error);
-        let key = self.entries[&attempt.id].get_stream_key();
-        let endpoint = self.streams[&key].endpoint;
         let history = &mut self.get_entry(attempt.id).history;
-        if cause == Cause::Invalid {
-            let (first_endpoint, is_confirmed) = history.invalidity.get_or_insert((endpoint, false));
-            *is_confirmed |= *first_endpoint != endpoint || routes.has_single_endpoint(key.0);
-        }
         // The nodes that lacked its predecessor have not judged the transaction itself.
         let is_outdated = |earlier: &mut Box<_>| {
             is_verdict
@@ -282,6 +267,9 @@ impl<C> Streams<C> {
             && session.zip(attempt.floor).is_some_and(|(session, floor)| {
                 session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
             });
+        if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
+            session.record_refusal(entry.get_valid_from(), attempt.floor.filter(|_| cause == Cause::Invalid));
+        }
         // A failover helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are. Nodes serve
         // removals first, so one with fewer of them may accept it even then.
         let is_shed = is_capacity_refusal(error)
@@ -291,14 +279,6 @@ impl<C> Streams<C> {
             && entry.history.refusal_count < self.config.max_refusal_count
             && self.can_send(entry)
             && self.select_failover_endpoint(entry, routes).is_some();
-        if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
-            let is_conclusive = !can_fail_over && matches!(entry.history.invalidity, Some((_, true)));
-            let evidence = if is_conclusive { Evidence::Conclusive } else { Evidence::Unconfirmed };
-            session.record_refusal(
-                entry.get_valid_from(),
-                attempt.floor.zip((cause == Cause::Invalid).then_some(evidence)),
-            );
-        }
         Refusal {
             cause,
             can_fail_over,

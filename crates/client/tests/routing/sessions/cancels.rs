@@ -4,15 +4,7 @@ use jonquil_exchange::{BatchMode, Delegation};
 
 use super::*;
 
-const REVOCATION: Operation = Operation::RevokeKey { key: PublicKey([8; 32]) };
-
 impl Fixture {
-    /// Returns the cancels of the transaction at `index`, each limited to the orders that were signed before it.
-    fn list_reissues(&self, index: usize) -> Vec<Operation> {
-        let items = list_items(&self.transactions[index]);
-        items.iter().filter(|item| **item != REVOCATION).map(|item| self.build_reissue(index, item)).collect()
-    }
-
     /// Answers each item with `build_reply` of its index, or accepts it if it is a skip, until a send has a skip or the time
     /// reaches `end_time`. Returns the last sends.
     fn answer_until_skip(&mut self, end_time: u64, build_reply: impl Fn(usize) -> Reply<()>) -> String {
@@ -76,12 +68,12 @@ fn report_pending(_index: usize) -> Reply<()> {
 
 #[test]
 fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it() {
-    for (cancel, last_operation) in [
-        (build_cancel(1), PAYMENT),
-        (CANCEL, build_order(0, 2)),
-        (build_cancel(2), PAYMENT),
-        (build_cancel(9), PAYMENT),
-        (build_cancel(1), build_order(0, 1)),
+    for (cancel, last_operation, expected_items) in [
+        (build_cancel(1), PAYMENT, vec![build_cancel(1)]),
+        (CANCEL, build_order(0, 2), vec![build_cancel(1)]),
+        (build_cancel(2), PAYMENT, vec![build_cancel(2)]),
+        (build_cancel(9), PAYMENT, vec![]),
+        (build_cancel(1), build_order(0, 1), vec![]),
     ] {
         let mut fixture = Fixture::with_abandoned_order();
         fixture.submit_operation(cancel);
@@ -95,7 +87,7 @@ fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it
         [0, 2].into_iter().for_each(|index| _ = fixture.confirm_transaction(index));
         fixture.submit_transaction(3);
         fixture.advance_time(50);
-        assert_eq!(fixture.list_items_from(4), fixture.list_reissues(1));
+        assert_eq!(fixture.list_items_from(4), expected_items);
         assert!((4..fixture.transactions.len()).all(|index| fixture.get_predecessor(index) == Some(3)));
     }
 }
@@ -106,7 +98,7 @@ fn build_atomic_batch(order_ids: [u64; 2]) -> Operation {
 
 #[test]
 fn reissue_matches_no_later_order_that_is_abandoned() {
-    for cancel in [CANCEL, build_cancel(2)] {
+    for (cancel, expected_items) in [(CANCEL, vec![build_cancel(1)]), (build_cancel(2), vec![])] {
         for is_submitted in [true, false] {
             let mut fixture = Fixture::with_abandoned_order();
             fixture.submit_operation(cancel.clone());
@@ -115,57 +107,22 @@ fn reissue_matches_no_later_order_that_is_abandoned() {
                 fixture.submit_transaction(index);
             }
             fixture.pass_invalid_transactions();
-            assert_eq!(fixture.list_items_from(4), fixture.list_reissues(1));
+            assert_eq!(fixture.list_items_from(4), expected_items);
         }
     }
 }
 
 #[test]
-fn unpaid_all_or_nothing_batch_keeps_its_mode() {
+fn unpaid_all_or_nothing_batch_is_not_reissued() {
     let mut fixture = Fixture::with_abandoned_order();
     fixture.submit_operation(build_atomic_batch([7, 1]));
-    let batch = Operation::Batch { mode: BatchMode::AllOrNothing, items: fixture.list_reissues(1) };
-    assert_eq!(fixture.pass_invalid_transactions(), [batch.into()]);
-}
-
-#[test]
-fn one_of_two_nodes_cannot_get_a_removal_passed_that_has_no_equivalent_reissue() {
-    for removal in [REVOCATION, CANCEL, build_atomic_batch([7, 8]), build_cancel(1)] {
-        for faulty_endpoint in [0, 1] {
-            let mut fixture = Fixture::new(&[0, 1]);
-            fixture.submit_operation(removal.clone());
-            fixture.accept_call();
-            fixture.submit_operation(build_cancel(9));
-            fixture.sign_operation(build_order(0, 1), fixture.build_window(0));
-            let mut answer_until = |end_time, honest_kind| {
-                let mut sends = String::new();
-                while fixture.time < end_time && !sends.contains("skip") {
-                    let Some((call, items)) = fixture.calls.first() else {
-                        sends += &fixture.advance_time(1);
-                        continue;
-                    };
-                    let kind = if fixture.endpoints[call] == faulty_endpoint {
-                        InvalidTransaction
-                    } else {
-                        honest_kind
-                    };
-                    let select_kind =
-                        |item| if item == &fixture.transactions[0] { kind } else { PredecessorMissing };
-                    sends += &fixture.refuse_call(&Vec::from_iter(items.iter().map(select_kind)));
-                }
-                sends
-            };
-            let sends = answer_until(10_000, RateLimited);
-            assert!(!sends.contains("skip"), "{removal:?} with faulty endpoint {faulty_endpoint}: {sends}");
-            assert!(answer_until(13_000, InvalidTransaction).contains("skip(0) 1"), "{removal:?}");
-        }
-    }
+    assert_eq!(fixture.pass_invalid_transactions(), []);
 }
 
 #[test]
 fn reissue_keeps_the_sponsor_and_the_delegation_of_each_cancel() {
     let batch = Payload::from(Operation::Batch { mode: BatchMode::PerItem, items: vec![build_cancel(1)] });
-    let mut payloads = [
+    let payloads = [
         Payload { sponsor: Some(PublicKey([8; 32])), ..batch.clone() },
         Payload { delegation: Some(Delegation { account: PublicKey([9; 32]), grant_id: 0 }), ..batch },
     ];
@@ -173,10 +130,6 @@ fn reissue_keeps_the_sponsor_and_the_delegation_of_each_cancel() {
     for payload in &payloads {
         fixture.transactions.push(fixture.session.sign_payload(payload, fixture.build_window(0)).unwrap());
         fixture.submit_transaction(fixture.transactions.len() - 1);
-    }
-    for (index, payload) in (1..).zip(&mut payloads) {
-        payload.operation =
-            Operation::Batch { mode: BatchMode::PerItem, items: fixture.list_reissues(index) };
     }
     assert_eq!(fixture.pass_invalid_transactions(), payloads);
 }
@@ -192,23 +145,24 @@ fn unpaid_cancel_is_not_passed_while_an_accepted_cancel_can_release_its_fee() {
 }
 
 #[test]
-fn expiring_cancel_is_passed_only_if_it_is_reissued() {
-    for (removal, last_operation, expected_sends) in [
-        (build_cancel(1), PAYMENT, "skip(3) 4 5"),
-        (CANCEL, PAYMENT, "skip(3) 4 5"),
-        (build_atomic_batch([7, 1]), PAYMENT, "skip(3) 4 5"),
-        (build_cancel(1), build_atomic_batch([7, 1]), "skip(3) 4 5"),
-        (CANCEL, CANCEL, "skip(3) 4 5"),
-        (CANCEL, build_order(0, 2), "skip(3) 4 5"),
-        (build_cancel(1), build_order(0, 1), "skip(3) 4 5"),
-        (REVOCATION, PAYMENT, "skip(1) 2"),
+fn expiring_cancel_is_passed_only_if_it_is_reissued_or_repeated() {
+    let revocation = Operation::RevokeKey { key: PublicKey([8; 32]) };
+    for (removal, last_operation, expected_sends, expected_items) in [
+        (build_cancel(1), PAYMENT, "skip(3) 4 5", vec![build_cancel(1)]),
+        (CANCEL, PAYMENT, "skip(1) 2", vec![]),
+        (build_atomic_batch([7, 1]), PAYMENT, "skip(1) 2", vec![]),
+        (build_cancel(1), build_atomic_batch([7, 1]), "skip(3) 4 5", vec![build_cancel(1)]),
+        (CANCEL, CANCEL, "skip(3) 4", vec![]),
+        (CANCEL, build_order(0, 2), "skip(1) 2", vec![]),
+        (build_cancel(1), build_order(0, 1), "skip(1) 2", vec![]),
+        (revocation, PAYMENT, "skip(1) 2", vec![]),
     ] {
         let mut fixture = Fixture::new(&[0]);
         let operations = [PAYMENT, build_order(0, 1), removal, PAYMENT, last_operation];
         fixture.submit_expiring(operations.into_iter().zip([5000, 5500, 5900, 5950, 20_000]));
         fixture.answer_until_skip(4900, |_| build_refusal(RateLimited));
         assert_eq!(fixture.answer_until_skip(5100, |_| build_refusal(RateLimited)), expected_sends);
-        assert_eq!(fixture.list_items_from(5), fixture.list_reissues(2));
+        assert_eq!(fixture.list_items_from(5), expected_items);
     }
 }
 
@@ -217,7 +171,7 @@ fn cancel_that_a_node_keeps_accepting_is_reissued_when_a_later_cancel_passes_it(
     let mut fixture = Fixture::new(&[0]);
     fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
     assert_eq!(fixture.answer_until_skip(10_000, report_pending), "skip(0) 1 2");
-    assert_eq!(fixture.list_items_from(2), fixture.list_reissues(0));
+    assert_eq!(fixture.list_items_from(2), [build_cancel(1)]);
 }
 
 #[test]
@@ -274,7 +228,7 @@ fn accepted_cancel_passes_an_unpaid_run_within_100_ms_of_the_block_that_omits_it
     assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(20), "1 2 3");
     fixture.answer_call(&[1, 2, 3].map(report_pending));
     assert_eq!(fixture.answer_until_skip(305, |_| build_refusal(InvalidTransaction)), "skip(3) 4 5");
-    assert_eq!(fixture.list_items_from(5), fixture.list_reissues(3));
+    assert_eq!(fixture.list_items_from(5), [build_cancel(1)]);
 }
 
 #[test]
