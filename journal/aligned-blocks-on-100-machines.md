@@ -58,7 +58,16 @@ The check of the 100 chains did not finish within its minute; the drivers verifi
 ## Third question
 
 Does the minimum age of 2 ms cause the worse tail? Repairs depend on the spread of arrival times among 100 validators with their own clocks and hosts, which one machine lacks.
-With the best setting, what are the p99 at 0, 0.1 and 1% loss, and the cost of a frozen region of 25 endpoints after the fix of the client's failover?
+With the best setting, what are the p99 at 0, 0.1 and 1% loss, and the cost of a frozen region of 25 endpoints after a fix of the client's failover?
+
+## Third answer
+
+Commit 56992fd, on machines with IFMA whose hosts withheld 0.3 cores. In one run of 30 s each, a minimum age of 2 ms gave 299 / 412 with 1,055,000 repaired transactions, and 5 ms gave 301 / 404 with 901,000.
+That is within the spread between runs, so the default stays. Three runs of two minutes then [met the target](../docs/benchmarks.md#ordinary-links) without a failed round.
+
+No speed change lies between the second answer and this one: the machines made the difference. So the [regression on starved hosts](tail-on-starved-hosts.md) is neither confirmed nor excluded.
+In the second run, 60% of the slowest 1% came from europe and 25% from asia. They waited 213 ms for their block, against a median of 94, and only 15 ms longer than the median for its commit.
+The remaining 30 ms to the goal of 380 must therefore come from the path to the proposer. The runs without loss and with a frozen region were not made.
 
 ## Beside the first version
 
