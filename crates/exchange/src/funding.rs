@@ -2,9 +2,7 @@
 //! the validity or the result of a block.
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{
-    Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State, map_indexes,
-};
+use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State};
 use jonquil_types::{
     Address, AllowanceFunding, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts,
 };
@@ -23,10 +21,6 @@ use crate::{
 
 /// The transactions that are decoded during one access to main memory.
 const LOOKAHEAD_COUNT: usize = 8;
-/// The fee check divides a draft into at most this many parts. Each payer is looked up in every earlier part.
-const MAX_PART_COUNT: usize = 4;
-/// Transactions for about a millisecond of one core.
-const MIN_PART_LENGTH: usize = 2048;
 
 pub(crate) fn read_debit_rates(state: &State) -> DebitRates {
     let read_amount =
@@ -107,7 +101,8 @@ fn derive_allowance_address(account: Address, sponsor: Address) -> Address {
 }
 
 /// Decodes each transaction some time after its prefetch.
-fn iter_requests(transactions: &[Transaction]) -> impl Iterator<Item = Request<'_>> {
+fn iter_requests(block: &Block) -> impl Iterator<Item = Request<'_>> {
+    let transactions = block.get_transactions();
     transactions.iter().zip(LOOKAHEAD_COUNT..).map(|(transaction, upcoming_index)| {
         transactions.get(upcoming_index).inspect(|upcoming| upcoming.prefetch_header());
         Request::new(transaction)
@@ -115,103 +110,53 @@ fn iter_requests(transactions: &[Transaction]) -> impl Iterator<Item = Request<'
 }
 
 pub(crate) fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
-    let mut debits = BlockDebits::for_transactions(block.get_transactions());
-    iter_requests(block.get_transactions()).for_each(|request| add_debit(&mut debits, rates, &request));
+    let mut debits = BlockDebits::for_block(block);
+    iter_requests(block).for_each(|request| add_debit(&mut debits, rates, &request));
     debits
 }
 
-/// What consecutive transactions of a draft need to pay their fees, if nothing before them takes any funds.
-struct PartBounds {
-    debits: BlockDebits,
-    /// Each payer with its committed free balance.
-    balances: Vec<(Address, u128)>,
-    /// By transaction: the index in `balances` and the balance that it needs, or `None` if no balance suffices.
-    requirements: Vec<Option<(u32, u128)>>,
-    /// The index of each sponsored transaction, the address of its allowance, and what its fee leaves of that.
-    allowances: Vec<(usize, Address, u128)>,
-    /// The index of each delegated transaction, with its account and signer.
-    grants: Vec<(usize, (Address, PublicKey))>,
-}
-
-impl PartBounds {
-    fn new(state: &State, rates: &DebitRates, transactions: &[Transaction]) -> Self {
-        let (mut debits, mut overlay) =
-            (BlockDebits::for_transactions(transactions), OverlayBuilder::new(state));
-        let ledger = &mut Ledger::new(&mut overlay);
-        ledger.fee = rates.fee;
-        let (mut payers, mut payer_indexes) = (Vec::new(), HashMap::with_capacity(transactions.len() / 2));
-        let (mut allowances, mut grants) = (Vec::new(), Vec::new());
-        let compute_requirement = |(index, request): (usize, Request)| {
-            ledger.select_payer(&request, ledger.find_account(&request));
-            let payer = ledger.get_payer();
-            let payer_index = *payer_indexes.entry(payer).or_insert_with(|| {
-                payers.push(payer);
-                payers.len() as u32 - 1
-            });
-            let mut is_certain = true;
-            if let Some((address, amount)) = read_allowance(ledger) {
-                let remainder =
-                    u128::from(amount).checked_sub(debits.get_amount(&address) + u128::from(rates.fee));
-                is_certain &= remainder.is_some();
-                allowances.extend(remainder.map(|remainder| (index, address, remainder)));
-            }
-            if let Some(Delegation { account, .. }) =
-                request.payload.as_ref().ok().and_then(|it| it.delegation)
-            {
-                is_certain &= !debits.changed_grants.contains(&(account, request.signer));
-                grants.push((index, (account, request.signer)));
-            }
-            let min_balance =
-                if request.is_skip { 0 } else { debits.get_amount(&payer) + u128::from(rates.fee) };
-            add_debit(&mut debits, rates, &request);
-            is_certain.then_some((payer_index, min_balance))
+/// Returns for each transaction of `block` whether it pays its fee even if every earlier operation takes the most that
+/// it can, and nothing is credited.
+fn check_bounds(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+    let (transaction_count, mut debits) = (block.get_transactions().len(), BlockDebits::for_block(block));
+    let (rates, mut overlay) = (&read_debit_rates(state), OverlayBuilder::new(state));
+    let ledger = &mut Ledger::new(&mut overlay);
+    ledger.fee = rates.fee;
+    let (mut payers, mut payer_indexes) = (Vec::new(), HashMap::with_capacity(transaction_count / 2));
+    let sum_ancestors =
+        |address| ancestors.iter().map(|(_, debits)| debits.get_amount(&address)).sum::<u128>();
+    // Returns the index of the payer and the balance that it needs, or `None` if no balance suffices.
+    let compute_requirement = |request: Request| {
+        ledger.select_payer(&request, ledger.find_account(&request));
+        let payer = ledger.get_payer();
+        let payer_index = *payer_indexes.entry(payer).or_insert_with(|| {
+            payers.push(payer);
+            payers.len() as u32 - 1
+        });
+        let is_allowed = read_allowance(ledger).is_none_or(|(address, amount)| {
+            u128::from(amount) >= sum_ancestors(address) + debits.get_amount(&address) + u128::from(rates.fee)
+        });
+        let is_grant_changed = |Delegation { account, .. }| {
+            let mut all_debits = ancestors.iter().map(|(_, debits)| *debits).chain([&debits]);
+            all_debits.any(|debits| debits.changed_grants.contains(&(account, request.signer)))
         };
-        let requirements = Vec::from_iter(iter_requests(transactions).enumerate().map(compute_requirement));
-        Self { debits, balances: read_balances(state, &payers), requirements, allowances, grants }
-    }
-
-    /// Returns for each transaction whether it pays its fee after `earlier_debits`.
-    fn check_requirements(&self, earlier_debits: &[&BlockDebits]) -> Vec<bool> {
-        let sum_earlier =
-            |address| earlier_debits.iter().map(|debits| debits.get_amount(address)).sum::<u128>();
-        let balances =
-            Vec::from_iter(self.balances.iter().map(|(payer, free)| free.saturating_sub(sum_earlier(payer))));
-        let is_covered = |(payer_index, min_balance)| balances[payer_index as usize] >= min_balance;
-        let mut covered_flags = Vec::from_iter(self.requirements.iter().map(|it| it.is_some_and(is_covered)));
-        for (index, address, remainder) in &self.allowances {
-            covered_flags[*index] &= *remainder >= sum_earlier(address);
-        }
-        for (index, grant) in &self.grants {
-            covered_flags[*index] &=
-                !earlier_debits.iter().any(|debits| debits.changed_grants.contains(grant));
-        }
-        covered_flags
-    }
-}
-
-fn read_balances(state: &State, payers: &[Address]) -> Vec<(Address, u128)> {
+        let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
+        let min_balance = if request.is_skip { 0 } else { debits.get_amount(&payer) + u128::from(rates.fee) };
+        let is_certain = is_allowed && !delegation.is_some_and(is_grant_changed);
+        add_debit(&mut debits, rates, &request);
+        is_certain.then_some((payer_index, min_balance))
+    };
+    let requirements = Vec::from_iter(iter_requests(block).map(compute_requirement));
     let mut balances = Vec::with_capacity(payers.len());
     for batch in payers.chunks(PREFETCH_BATCH_LENGTH) {
         let keys = Vec::from_iter(batch.iter().map(|payer| build_balance_key(*payer, QUOTE_ASSET)));
         balances.extend(batch.iter().zip(state.list_values(&keys)).map(|(payer, value)| {
-            (*payer, value.map_or(0, |bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT).0.free))
+            let free = value.map_or(0, |bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT).0.free);
+            free.saturating_sub(sum_ancestors(*payer))
         }));
     }
-    balances
-}
-
-/// Returns for each transaction of `block` whether it pays its fee even if every earlier operation takes the most that
-/// it can, and nothing is credited. The next proposal waits for this, so the helper threads share a large block.
-fn check_bounds(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
-    let (rates, transactions) = (&read_debit_rates(state), block.get_transactions());
-    let chunks =
-        Vec::from_iter(transactions.chunks(transactions.len().div_ceil(MAX_PART_COUNT).max(MIN_PART_LENGTH)));
-    let parts = map_indexes(chunks.len(), |index| PartBounds::new(state, rates, chunks[index]));
-    let debits = Vec::from_iter(
-        ancestors.iter().map(|(_, debits)| *debits).chain(parts.iter().map(|part| &part.debits)),
-    );
-    map_indexes(parts.len(), |index| parts[index].check_requirements(&debits[..ancestors.len() + index]))
-        .concat()
+    let is_covered = |(payer_index, min_balance)| balances[payer_index as usize] >= min_balance;
+    requirements.into_iter().map(|requirement| requirement.is_some_and(is_covered)).collect()
 }
 
 /// Returns the address and the available amount of the allowance that pays for the current transaction.

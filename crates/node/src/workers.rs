@@ -126,7 +126,7 @@ pub(crate) fn spawn_execution(
 ) -> Result<Sender<ExecutionJob>> {
     let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
     threads.spawn_watched_thread("execution", priority, move |heartbeat| {
-        start_state_helpers()?;
+        start_execution_helpers()?;
         receive_jobs(&jobs, heartbeat).try_for_each(|job| stage.perform_job(job, &handle_event))
     })?;
     Ok(queue)
@@ -186,7 +186,6 @@ pub(crate) fn spawn_workers(
 
     let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
     threads.spawn_watched_thread("fees", Normal, move |heartbeat| {
-        start_state_helpers()?;
         run_fee_checks(workers.fees, receive_jobs(&jobs, heartbeat), &inbox)
     })?;
 
@@ -304,8 +303,8 @@ fn run_block_log(
     }
 }
 
-/// Lets the calling thread share the roots, the writes and the fee checks of large blocks among the host's cores.
-fn start_state_helpers() -> Result<()> {
+/// Lets the calling thread share the roots and the writes of large blocks among the host's cores.
+fn start_execution_helpers() -> Result<()> {
     Ok(jonquil_state::start_helper_threads((count_cores() - 1).min(MAX_EXECUTION_HELPERS))?)
 }
 

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
-use jonquil_types::{Address, PublicKey, Transaction};
+use jonquil_types::{Address, Block, PublicKey};
 
 /// Stands for a sum beyond 64 bits. It exceeds the sum of any block, and those of a branch still fit 128 bits.
 const SATURATED_AMOUNT: u128 = 1 << 120;
@@ -17,9 +17,12 @@ pub struct BlockDebits {
 }
 
 impl BlockDebits {
-    /// Returns no debits, with capacity for those of `transactions`.
-    pub fn for_transactions(transactions: &[Transaction]) -> Self {
-        Self { amounts: HashMap::with_capacity(transactions.len() / 2), changed_grants: HashSet::new() }
+    /// Returns no debits, with capacity for those of `block`.
+    pub fn for_block(block: &Block) -> Self {
+        Self {
+            amounts: HashMap::with_capacity(block.get_transactions().len() / 2),
+            changed_grants: HashSet::new(),
+        }
     }
 
     /// Returns at least what the block can take from the balance with which `address` pays fees.

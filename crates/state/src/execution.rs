@@ -71,7 +71,7 @@ pub trait Application {
 
     /// Does the part of [`Self::find_unpaid`] for one ancestor that needs no state, so that it can run early.
     fn sum_debits(block: &Block, _rates: &DebitRates) -> BlockDebits {
-        BlockDebits::for_transactions(block.get_transactions())
+        BlockDebits::for_block(block)
     }
 
     /// Returns for each transaction of the block whether it would pay its fee, if the ancestors and then the block were

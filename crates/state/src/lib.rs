@@ -39,7 +39,7 @@ pub use debits::{BlockDebits, DebitRates};
 pub use draft_verdicts::DraftVerdicts;
 pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};
-pub use parallel::{map_indexes, run_with_helpers, start_helper_threads};
+pub use parallel::{run_with_helpers, start_helper_threads};
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
 pub use range_prover::RangeProver;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};

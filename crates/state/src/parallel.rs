@@ -22,7 +22,7 @@ thread_local! {
 }
 
 /// Gives the calling thread `helper_count` threads, for the life of the process. They share the roots of the
-/// blocks that it executes, the writes of those that it applies, and its fee checks. Call it at most once on a thread.
+/// blocks that it executes and the writes of those that it applies. Call it at most once on a thread.
 pub fn start_helper_threads(helper_count: usize) -> Result<(), ThreadPoolBuildError> {
     if helper_count > 0 {
         let builder = ThreadPoolBuilder::new().num_threads(helper_count + 1).use_current_thread();
@@ -65,15 +65,6 @@ pub(crate) fn run_both<A: Send, B: Send>(
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
     if has_helpers() { rayon::join(first, second) } else { (first(), second()) }
-}
-
-/// Maps the indexes below `count`, in order. Each call of `map_index` must be long enough to be worth a helper's wake-up.
-pub fn map_indexes<R: Send>(count: usize, map_index: impl Fn(usize) -> R + Sync) -> Vec<R> {
-    if rayon::current_thread_index().is_some() {
-        (0..count).into_par_iter().with_max_len(1).map(&map_index).collect()
-    } else {
-        (0..count).map(map_index).collect()
-    }
 }
 
 pub(crate) fn sort_items<T: Ord + Send>(items: &mut [T]) {

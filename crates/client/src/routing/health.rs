@@ -5,7 +5,6 @@ use std::time::Duration;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Backoff, Height, MonotonicTime};
 
-use super::RouteId;
 use super::lag::LagMeter;
 use crate::ClientError;
 
@@ -123,13 +122,13 @@ pub(super) struct Health {
     /// When the latest probe was sent.
     pub probed_at: Option<MonotonicTime>,
     pub is_probing: bool,
-    /// The routes that have left the endpoint because the probe in flight is late.
-    pub timed_out_routes: Vec<RouteId>,
     pub answered_probe: Option<AnsweredProbe>,
     pub suspension: Option<Suspension>,
     pub lag: LagMeter,
     /// The shortest time that a probe has taken.
     pub round_trip: Option<Duration>,
+    /// For how long its submissions are unanswered, beyond `round_trip` and without the pauses of the client.
+    pub answer_delay: Duration,
     /// Whether it has recently lacked capacity.
     pub is_saturated: bool,
     penalty: Penalty,
@@ -145,11 +144,11 @@ impl Health {
             advanced_at: MonotonicTime(0),
             probed_at: None,
             is_probing: false,
-            timed_out_routes: Vec::new(),
             answered_probe: None,
             suspension: None,
             lag: LagMeter::default(),
             round_trip: None,
+            answer_delay: Duration::ZERO,
             is_saturated: false,
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),

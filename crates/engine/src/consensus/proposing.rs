@@ -184,12 +184,6 @@ impl Consensus {
             ProposalDraft::Checking(_) => return None,
             ProposalDraft::Missing => {}
         }
-        // Actions leave only when the event ends. A selection in the next event thus overlaps with the parent's
-        // prevote, execution and debit sums, instead of delaying them.
-        if self.prepare_fee_check(parts) {
-            self.current.proposal_due_at = Some(parts.context.now.monotonic);
-            return None;
-        }
         let draft = Arc::new(self.build_block(slot, parts)?);
         // The pool learns of a new fee only after the commit of its block.
         let tip = parts.pipeline.get_chain().get_tip();
@@ -205,17 +199,14 @@ impl Consensus {
     }
 
     /// Lets the fee worker of an upcoming proposer read each ancestor before a draft waits for that.
-    /// Returns whether it started a job.
-    pub(crate) fn prepare_fee_check(&mut self, parts: &mut Parts) -> bool {
+    pub(crate) fn prepare_fee_check(&mut self, parts: &mut Parts) {
         let branch = if parts.mempool.has_fee() { self.list_branch(parts) } else { Vec::new() };
         if let Some(parent) = branch.iter().rfind(|block| !block.get_transactions().is_empty())
             && self.prepared_parent_id.replace(parent.get_id()) != Some(parent.get_id())
         {
             let job = FeeJob::Preparation(list_fee_ancestors(&branch, parts.pipeline));
             parts.context.push_action(Action::CheckFees(job));
-            return true;
         }
-        false
     }
 
     /// Takes `block`, which is the draft `draft_id` without the transactions that would pay no fee.

@@ -39,8 +39,7 @@ impl Application for TestApplication {
 
     /// A transaction takes one unit for each byte of its payload.
     fn sum_debits(block: &Block, _rates: &DebitRates) -> BlockDebits {
-        let (mut debits, transactions) =
-            (BlockDebits::for_transactions(block.get_transactions()), block.get_transactions().iter());
+        let (mut debits, transactions) = (BlockDebits::for_block(block), block.get_transactions().iter());
         transactions.for_each(|item| debits.add_amount(&item.get_signer(), item.get_payload().len() as u128));
         debits
     }
