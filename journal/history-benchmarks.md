@@ -19,6 +19,20 @@ The ratio of the p99 is 1.6 against a target of 1.1, so the run must be repeated
 the node got only 0.2 to 0.6 cores; none was at a merge. The RSS rose in those tenths, probably with the pool, because the allocator keeps freed memory. Ten payments of the first seconds stayed provable.
 The index wrote 2.06 bytes per stored byte after its first level of merges. It leaves the disk only after the second, at about 6 hours. A month of index was not generated.
 
+## Writes and lookups with 40 ms blocks
+
+Release build of 227e1090, with the files on a disk, at 20,000 tx/s. Each row lasted 300 s, so it omits the idle chain's rare checkpoint and the index's later merges.
+
+| MB/s | All | Block log | Checkpoints | Vote log | Index |
+|---|---|---|---|---|---|
+| Idle | 0.30 | 0.11 | | 0.19 | 0.00 |
+| Under load | 10.63 | 7.12 | 2.86 | 0.40 | 0.25 |
+
+Both totals equal those with 80 ms blocks (0.31 and 10.7).
+
+A follower with 1,560,000 segments started in 2.6 s, and probed them for 23 s. It used 53.6 µs per submission, against 60.5 on a new chain; the difference is the noise of the shared machine.
+`getTransaction` with `validFrom` took 1.92 ms at first and 0.56 ms at the median of 200 calls, against 2.67 and 0.55. These times include the Python client's HTTP request, and the files were in the page cache.
+
 ## Kills
 
 - SeaweedFS 4.18: 56 kills, during and after each request of uploads and deletions. All 57 payments stayed provable, 24 of them only from the archive, which verified. The local writes between the requests are covered on the simulated disk.
