@@ -102,6 +102,17 @@ then removed the confirmed bid.
 Reissuing an `all_or_nothing` batch unchanged was rejected: whether it aborts depends on the cancels and fills before it. Checking a cancel-all against all orders of the process was rejected too,
 because it leaves out other processes, which need no common ID to be affected.
 
+## A cancel that names its original: reverted
+
+Commit d65e5def added rules version 6, whose reissued cancels name the `valid_from` of their original and spare later orders. That deleted the registry of order IDs. A review then found three
+cases in which the order stays open; the present reissue removes it in the first two. A released rule must be replayed forever, so the commit is reverted, with the TypeScript fixes of 0310c719 that build on it.
+
+| An order stayed open if | Untried fix |
+|---|---|
+| It executed before the cancel was signed, with a greater `valid_from`: the library backdates by 5 s, and other signers need not | Name the time of signing too, and apply it when the original has not executed |
+| It is another key's, and a later failed replacement or aborted batch has put its ID into the cancel log | Match the exact `valid_from`, which needs a log that does not merge records |
+| A later replacement of the session renames it. The present code is untested for this case | Count the old ID when deciding whether a reissue is equivalent |
+
 ## Open
 
 - A reissue can remove an order that reuses its ID in another process, or in another session once the reissue is signed. Only a cancel that names the `valid_from` of its original would exclude that, which is a change to the chain.

@@ -76,10 +76,10 @@ of two six-core validators. The host had IFMA and was overloaded, so they includ
 | **Fee check** | 11.9-14.5 | 9.8-12.3 |
 | Encoding, the vote log and hand-offs between threads | 9.4-17.4 | 13.7-16.7 |
 
-Two changes address the largest step. They are on the branch `capacity-speed`, and were measured only together.
+Two changes address the largest step. They are reverted, because the simulator has not run on them, and were measured only together.
 
-- `f97c5bfe` divides the fee check of a large draft into four parts on helper threads. Each part treats the earlier ones as ancestors.
-- `6c71b4cd` moves the selection to the next event. Actions leave only when an event ends, so a late parent's prevote, execution and debit sums otherwise wait for the selection of its child.
+- `dfc14be4` divides the fee check of a large draft into four parts on helper threads. Each part treats the earlier ones as ancestors.
+- `b5eedaf1` moves the selection to the next event. Actions leave only when an event ends, so a late parent's prevote, execution and debit sums otherwise wait for the selection of its child.
 
 On the idle host, with four validators of seven cores, in alternating runs at 250,000 tx/s:
 
