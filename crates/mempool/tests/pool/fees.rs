@@ -340,3 +340,19 @@ fn an_origin_reserves_the_balance_of_the_account_once_its_allowance_is_reserved(
     let verdicts = (0..5).map(|nonce| fixture.submit_transaction(sign_payload(2, nonce, NORMAL)));
     assert_eq!(Vec::from_iter(verdicts), [ACCEPTED, ACCEPTED, ACCEPTED, ACCEPTED, REFUSED]);
 }
+
+#[test]
+fn audit_survives_a_removal_that_gives_another_audited_skip_a_post_dated_successor() {
+    let mut fixture = FeeFixture::new(&[(1, 2 * FEE)]);
+    fixture.pool.time_ms = 100;
+    // By `valid_from`, neither skip is directly before its successor.
+    let call = vec![
+        sign_at_position(None, 20, SKIP),
+        sign_at_position(Some(20), 40_000, NORMAL),
+        sign_at_position(None, 10, SKIP),
+        sign_at_position(Some(10), 30_000, NORMAL),
+    ];
+    assert_eq!(fixture.submit_call(call.clone()), [ACCEPTED; 4]);
+    fixture.run_audits_until(2000);
+    assert_eq!(fixture.pool.select_at(30_000, 9), strip_verification(&call[2..]));
+}

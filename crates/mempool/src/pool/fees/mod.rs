@@ -159,13 +159,16 @@ impl Mempool {
                 entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
             }
         }
-        let (funded, unfunded): (Vec<_>, Vec<_>) =
-            audited.iter().map(|(id, _)| id.slot).partition(|slot| self.is_funded(*slot));
-        funded.into_iter().for_each(|slot| self.set_suspended(slot, false));
-        for slot in unfunded {
-            // Only the state that admitted an own transaction is certainly no newer than the audited one.
-            let is_local = self.own_index == Some(self.queues.entries[slot].origin);
-            self.handle_unpayable(slot, if is_local { Some(now) } else { state_time }, now);
+        // A removal changes the other entries of its session, so each entry is looked up and judged when it is visited.
+        for (id, _) in audited {
+            let Some(&Entry { origin, .. }) = id.find_entry(&self.queues.entries) else { continue };
+            if self.is_funded(id.slot) {
+                self.set_suspended(id.slot, false);
+            } else {
+                // Only the state that admitted an own transaction is certainly no newer than the audited one.
+                let is_local = self.own_index == Some(origin);
+                self.handle_unpayable(id.slot, if is_local { Some(now) } else { state_time }, now);
+            }
         }
     }
 
