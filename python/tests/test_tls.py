@@ -4,11 +4,13 @@ import json
 import os
 import re
 import socket
+import ssl
 import subprocess
 import tomllib
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -104,6 +106,32 @@ def test_errors_name_the_certificate_or_the_status(proxy: Proxy) -> None:
     for overrides, message in cases:
         with proxy.create_client(**overrides) as client, pytest.raises(jonquil.JonquilError, match=message):
             client.get_status()
+
+
+def test_no_request_without_a_token_reaches_the_node(proxy: Proxy) -> None:
+    handshake = {
+        "Connection": "Upgrade",
+        "Upgrade": "websocket",
+        "Sec-WebSocket-Version": "13",
+        "Sec-WebSocket-Key": "A" * 22 + "==",
+    }
+    preflight = {"Origin": "https://shop.example", "Access-Control-Request-Method": "POST"}
+    cases = [
+        ("OPTIONS", handshake, 401),
+        ("GET", handshake | preflight, 401),
+        ("POST", preflight, 401),
+        ("OPTIONS", handshake | preflight, 204),
+        ("OPTIONS", preflight, 204),
+    ]
+    context = ssl.create_default_context(cafile=proxy.ca_file)
+    for method, headers, expected_status in cases:
+        with closing(HTTPSConnection("localhost", proxy.rpc_port, context=context)) as connection:
+            connection.request(method, "/rpc", headers=headers)
+            response = connection.getresponse()
+            assert response.status == expected_status, (method, headers)
+            if expected_status == 204:
+                assert response.getheader("Access-Control-Allow-Origin") == "*"
+                assert response.getheader("Access-Control-Allow-Headers") == "*, authorization"
 
 
 def test_invalid_options_are_named(proxy: Proxy) -> None:

@@ -61,7 +61,7 @@ pub async fn serve_requests(
     let upgrade = Mutex::new(None);
     let handle_request = |request: HttpRequest| async {
         connection.set_options(ConnectionOptions::from_query(request.uri().query().unwrap_or_default()));
-        let result = if is_upgrade_request(&request) {
+        let result = if request.method() == Method::GET && is_upgrade_request(&request) {
             accept_websocket(request, &upgrade)
         } else if request.method() == Method::OPTIONS {
             Ok(answer_preflight(connection))

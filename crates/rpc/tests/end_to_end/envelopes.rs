@@ -152,6 +152,22 @@ async fn responses_allow_any_origin_and_name_the_allowed_methods() {
     }
 }
 
+#[tokio::test]
+async fn only_get_opens_a_websocket() {
+    let node = Chain::new(1).start_node().await;
+    for (method, expected_status) in [("GET", "101"), ("OPTIONS", "200"), ("POST", "415"), ("PUT", "405")] {
+        let mut stream = TcpStream::connect(node.get_endpoint()).await.unwrap();
+        let request = format!(
+            "{method} / HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut status_line = [0; "HTTP/1.1 200".len()];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected_status}"), "{method}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn calls_that_are_decoded_in_parallel_are_admitted_in_order() {
     let chain = Chain::new(1);
