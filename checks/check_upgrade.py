@@ -29,7 +29,7 @@ from upgrade_nodes import (
 from validator_sets import verify_change_proof
 
 ACCOUNTS = ("alice", "bob", "fees")
-LATEST_RULES_VERSION = 5
+LATEST_RULES_VERSION = 6
 # Each with the first rules version in which it removes an aliased order.
 ALIAS_CANCEL_COMMANDS = {"cancel --order-id": 3, "cancel-all --from-order-id": 4}
 FEE = 3
@@ -252,7 +252,8 @@ def check_upgrade(chain: Chain, new_binary: Path) -> None:
     for node in (chain.follower, chain.validators[1]):
         node.stop_process()
         result = chain.run_command(f"node --home {node.home.name}", allows_failure=True)
-        actual = result.returncode, "has format version" in result.stderr
+        causes = "has format version", "has execution rules version"
+        actual = result.returncode, any(cause in result.stderr for cause in causes)
         require_equal(f"the old binary refuses the data of {node.home.name}", actual, (1, True))
         start_nodes([node], new_binary, "ok")
 
@@ -261,7 +262,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path, help="a jonquil binary with earlier execution rules")
     parser.add_argument("new_binary", type=Path)
-    parser.add_argument("--old-rules-version", type=int, default=4, help="default: %(default)s")
+    parser.add_argument("--old-rules-version", type=int, default=5, help="default: %(default)s")
     parser.add_argument(
         "--old-python", type=Path, help="an interpreter with the old release's Python package"
     )

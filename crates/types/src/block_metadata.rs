@@ -70,8 +70,9 @@ impl RulesVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// The version of every new block, and the highest that this build can execute.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
 
     fn to_entry(self) -> Option<ReputationEntry> {
         let entry =

@@ -1,6 +1,6 @@
-//! Opens committed data directories: `fixture/` has earlier formats, and `current_fixture/` those that this build
-//! writes. A failure means that this build cannot run on the files of an earlier one: raise the version in
-//! `docs/versions.md` before you regenerate `current_fixture/` with
+//! Opens committed data directories: `fixture/` has earlier formats, `rules_5_fixture/` blocks of rules version 5, and
+//! `current_fixture/` the formats that this build writes. A failure means that this build cannot run on the files of an
+//! earlier one: raise the version in `docs/versions.md` before you regenerate `current_fixture/` with
 //!
 //! ```text
 //! cargo test -p jonquil --test data_directory -- --ignored
@@ -151,6 +151,11 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
 #[test]
 fn data_directory_of_earlier_formats_opens_whole_and_its_chain_continues() {
     check_fixture(&get_fixture_directory("fixture"), false);
+}
+
+#[test]
+fn data_directory_of_rules_version_5_opens_whole_and_its_chain_continues() {
+    check_fixture(&get_fixture_directory("rules_5_fixture"), true);
 }
 
 /// Fails at once on any error but that of an index that is being rebuilt.
