@@ -127,7 +127,7 @@ impl Batch {
         hash_parts(&[b"gossip-batch", &ids_hash.0, &count, previous_digest.as_slice().as_flattened()])
     }
 
-    pub(crate) fn compute_digest(&self) -> Digest {
+    pub fn compute_digest(&self) -> Digest {
         u64::from_le_bytes(*self.compute_hash().0.first_chunk().expect("a hash is longer than a digest"))
     }
 

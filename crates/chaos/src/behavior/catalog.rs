@@ -142,6 +142,10 @@ pub enum Behavior {
     HiddenGossip,
     /// Proposes a transaction that the next proposer's group lacks, and only promises repairs.
     SelectiveRepair,
+    /// Floods a chain of own empty gossip batches behind a missing one.
+    EmptyBatchChain,
+    /// Forwards old gossip batches of the other origins to its group, and pulls batches that it has.
+    ReplayedBatches,
 }
 
 impl Behavior {

@@ -67,6 +67,19 @@ pub struct FloodSizes {
     #[arg(long, env, value_name = "0|1", default_value = "1", action = ArgAction::Set)]
     #[arg(value_parser = clap::builder::BoolishValueParser::new())]
     uses_relays: bool,
+    /// empty-batch-chain: messages to each validator per 100 ms
+    #[arg(long, env, value_name = "COUNT", default_value_t = 10)]
+    pub(super) chain_message_count: usize,
+    /// empty-batch-chain: batches per message. The default is the limit
+    #[arg(long, env, value_name = "COUNT", default_value_t = 1024)]
+    pub(super) chain_batch_count: usize,
+    /// empty-batch-chain: with 1, no batch has a pending predecessor, so each is released on arrival
+    #[arg(long, env, value_name = "0|1", default_value = "0", action = ArgAction::Set)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
+    pub(super) constant_predecessor_count: bool,
+    /// replayed-batches: batches of each origin per 100 ms. It first records twice as many
+    #[arg(long, env, value_name = "COUNT", default_value_t = 256)]
+    pub(super) replayed_batch_count: usize,
 }
 
 impl FloodSizes {
@@ -81,6 +94,10 @@ impl FloodSizes {
         block_request_count: 1,
         relay_transaction_count: 1,
         uses_relays: true,
+        chain_message_count: 1,
+        chain_batch_count: 8,
+        constant_predecessor_count: false,
+        replayed_batch_count: 2,
     };
 }
 

@@ -4,6 +4,7 @@
 //! reads no clock and draws only from its seed, so the simulator and a real process run the same code.
 //! Each submodule adds the methods of one family; `docs/lying-validators.md` lists the behaviours.
 
+mod batch_floods;
 mod catalog;
 mod censoring;
 mod certificates;
@@ -35,6 +36,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::batch_floods::BatchFloodState;
 pub use self::catalog::Behavior;
 use self::exhaustion::ExhaustionState;
 pub(crate) use self::exhaustion::FloodSizes;
@@ -99,6 +101,7 @@ pub struct ByzantineEngine {
     sessions: SessionState,
     corrupter: ResponseCorrupter,
     exhaustion: ExhaustionState,
+    batch_floods: BatchFloodState,
 }
 
 impl Outgoing {
@@ -159,6 +162,7 @@ impl ByzantineEngine {
             gossip: GossipState::default(),
             sessions: SessionState::default(),
             exhaustion: ExhaustionState::default(),
+            batch_floods: BatchFloodState::default(),
             corrupter: ResponseCorrupter::new(fault_counter.clone(), seed),
             topology,
             fault_counter,
@@ -254,6 +258,9 @@ impl ByzantineEngine {
                     .iter()
                     .filter(|signed| signed.signer == from)
                     .for_each(|signed| self.observe_vote(*signed));
+            }
+            Message::Gossip(message) if self.behavior == Behavior::ReplayedBatches => {
+                self.record_batches(message)
             }
             Message::Propagation(message) => {
                 let Some(&signed) = message.get_proposal() else { return };
@@ -364,6 +371,8 @@ impl ByzantineEngine {
             Behavior::PrivateGossip => self.send_private_gossip(),
             Behavior::HiddenGossip => self.send_hidden_gossip(),
             Behavior::RelayFlood => self.flood_relays(),
+            Behavior::EmptyBatchChain => self.extend_empty_batch_chain(),
+            Behavior::ReplayedBatches => self.replay_batches(),
             _ => {}
         }
     }
