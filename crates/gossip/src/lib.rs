@@ -63,6 +63,7 @@ impl GossipConfig {
 jonquil_types::define_counters! {
     struct Statistics {
         gossip_published_batches,
+        gossip_ancestor_visits,
         gossip_backup_batches,
         gossip_duplicate_batches,
         gossip_invalid_batches,
@@ -188,7 +189,7 @@ impl Gossip {
     ) {
         let origin = delivery.batch.origin;
         let stream = &mut self.streams[origin.to_usize()];
-        stream.add_batch(delivery.digest, &delivery.batch, now, actions);
+        stream.add_batch(delivery.digest, &delivery.batch, now, actions, &mut self.statistics);
         self.stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, origin)));
     }
 

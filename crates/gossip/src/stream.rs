@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, ValidatorIndex};
+use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
 
-use crate::{Batch, Context, Digest, GossipAction, GossipMessage, Pull};
+use crate::{Batch, Context, Digest, GossipAction, GossipMessage, Pull, Statistics};
 
 /// A batch that is still held after this long is discarded. It then counts as missing.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(4);
@@ -25,6 +25,11 @@ const MAX_PULL_COUNT: u8 = (HOLD_TIMEOUT.as_millis() / PULL_DELAY.as_millis() - 
 const PULL_RELEASED_COUNT: usize = 16;
 /// Beyond this limit, the oldest held batch is discarded.
 const MAX_HELD_COUNT: usize = 1024;
+/// The inverse of the rate at which the counts of new batches may visit held ancestors. It allows two passes over
+/// `MAX_HELD_COUNT` batches per default tick, and an honest origin lowers its count once per commit.
+const ANCESTOR_VISIT_COST: Duration = Duration::from_micros(20);
+/// How far an origin may be ahead of that rate.
+const ANCESTOR_VISIT_BURST: Duration = Duration::from_secs(1);
 const MAX_GAP_COUNT: usize = 64;
 /// Ten seconds of batches at the default tick.
 const MAX_RECENT_COUNT: usize = 256;
@@ -75,6 +80,7 @@ pub(crate) struct Stream {
     held: BTreeMap<Digest, HeldBatch>,
     /// The previous digest and the digest of each held batch.
     links: BTreeSet<(Digest, Digest)>,
+    visit_limiter: TokenBucket,
     /// When each held batch is discarded, in ascending order. Entries of released batches are removed lazily.
     expiries: VecDeque<(MonotonicTime, Digest)>,
     deadline: Option<MonotonicTime>,
@@ -99,6 +105,7 @@ impl Stream {
         batch: &Batch,
         now: MonotonicTime,
         actions: &mut Vec<GossipAction>,
+        statistics: &mut Statistics,
     ) {
         let filled_gap = self.gaps.extract_if(.., |gap| gap.digest == digest).next();
         let first_digest = match batch.previous_digest.filter(|_| !self.is_next_batch(batch)) {
@@ -113,7 +120,7 @@ impl Stream {
                 self.held.insert(digest, HeldBatch { previous_digest, pending_predecessor_count: u32::MAX });
                 self.links.insert((previous_digest, digest));
                 self.expiries.push_back((now + HOLD_TIMEOUT, digest));
-                self.propagate_count(digest, batch.pending_predecessor_count)
+                self.propagate_count(digest, batch.pending_predecessor_count, now, statistics)
             }
         };
         if let Some(first_digest) = first_digest {
@@ -139,14 +146,26 @@ impl Stream {
     }
 
     /// Applies the `count` of the new held batch `digest` to its held ancestors. Returns the oldest of them if
-    /// the gap before it has no pending transaction.
-    fn propagate_count(&mut self, mut digest: Digest, count: u32) -> Option<Digest> {
+    /// the gap before it has no pending transaction. Above the visit rate a positive count is ignored, which only
+    /// leaves the release to a later batch.
+    fn propagate_count(
+        &mut self,
+        mut digest: Digest,
+        count: u32,
+        now: MonotonicTime,
+        statistics: &mut Statistics,
+    ) -> Option<Digest> {
         let successor_counts =
             self.iter_successors(digest).map(|it| self.held[&it].pending_predecessor_count);
         let mut count = successor_counts.map(|count| count.saturating_sub(1)).fold(count, u32::min);
+        if count > 0 && self.visit_limiter.get_debt(now) > ANCESTOR_VISIT_BURST {
+            return None;
+        }
         while count > 0 {
             let held = self.held.get_mut(&digest).filter(|held| held.pending_predecessor_count > count)?;
             held.pending_predecessor_count = count;
+            self.visit_limiter.add_cost(ANCESTOR_VISIT_COST, now);
+            statistics.gossip_ancestor_visits += 1;
             (digest, count) = (held.previous_digest, count - 1);
         }
         let ancestors = iter::successors(Some(digest), |it| self.held.get(it).map(|it| it.previous_digest));

@@ -57,6 +57,31 @@ fn flood_behind_gaps_leaves_no_batch_in_the_memory_of_gossip() {
 }
 
 #[test]
+fn chain_with_falling_counts_visits_a_bounded_number_of_ancestors() {
+    let mut network = Network::new(16, 40);
+    let mut batch = sign_batch(&network, BYZANTINE_INDEX, Some(0), &[]);
+    let mut send_chain = |network: &mut Network, counts: &[u32]| {
+        let extend_chain = |&pending_predecessor_count: &u32| {
+            let previous_digest = Some(batch.compute_digest());
+            batch = Batch { previous_digest, pending_predecessor_count, ..batch.clone() };
+            Arc::new(batch.clone())
+        };
+        let batches = counts.iter().map(extend_chain).collect();
+        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(batches));
+        network.run_for(Duration::from_millis(100));
+    };
+    let counts: Vec<_> = (0..10 * 1024).map(|index| u32::MAX - 1 - index).collect();
+    counts.chunks(1024).for_each(|counts| send_chain(&mut network, counts));
+    // One second of the rate, the burst, and the pass that exceeds them.
+    assert!(network.sum_counter("gossip_ancestor_visits") <= 2 * 50_000 + 1024);
+    assert_eq!(network.held_batches.len(), 1024);
+
+    network.run_for(Duration::from_millis(100));
+    send_chain(&mut network, &[1000]);
+    assert!(network.held_batches.is_empty());
+}
+
+#[test]
 fn replayed_batches_do_not_delay_an_origin() {
     for tick_ms in list_ticks_ms() {
         let (mut network, recorded_batches) = (Network::new(16, tick_ms), Rc::new(RefCell::new(Vec::new())));
