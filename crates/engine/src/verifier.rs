@@ -10,8 +10,9 @@ use jonquil_types::limits::{
     MAX_GROUP_SIZE, MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
 };
 use jonquil_types::{
-    Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
-    SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
+    Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, MAX_CHAINED_HEADERS,
+    SignatureCheck, SignedChange, SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex,
+    verify_signatures,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -329,6 +330,11 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             (chain.headers.first()?.height == *height).then_some(())?;
             check_commit(chain.get_linked_tip()?, &chain.certificate, history)?;
             certificates.push(&chain.certificate);
+        }
+        Message::SyncResponse(SyncResponse::Ancestors { headers, .. })
+            if headers.len() > MAX_CHAINED_HEADERS =>
+        {
+            return None;
         }
         Message::SyncResponse(SyncResponse::BlockProof { height, proof: Some(proof) }) => {
             is_complete_proof(*height, proof).then_some(())?;

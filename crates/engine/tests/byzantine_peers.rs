@@ -10,7 +10,7 @@ use jonquil_engine::{
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, CertifiedHeader, Decision, ExecutionResult, Hash, Height,
-    MonotonicTime, Now, Round, ValidatorIndex, Vote,
+    MAX_CHAINED_HEADERS, MonotonicTime, Now, Round, ValidatorIndex, Vote,
 };
 
 use self::fixture::Fixture;
@@ -113,4 +113,17 @@ fn equal_false_manifests_of_f_peers_do_not_start_a_restore() {
         });
         assert_eq!(restored.as_deref(), expected_index.map(|index| &manifests[index]));
     }
+}
+
+#[test]
+fn more_ancestors_than_one_response_holds_are_invalid() {
+    let verifier = Verifier::new(Fixture::new(4).committee);
+    let header = Block::new(BlockPosition::default(), Default::default(), Vec::new()).get_header().clone();
+    let is_valid = |header_count| {
+        let response =
+            SyncResponse::Ancestors { height: Height(1), headers: vec![header.clone(); header_count] };
+        let events = verifier.verify_messages(vec![(ValidatorIndex(1), Message::SyncResponse(response))]);
+        matches!(events[..], [Event::Message { .. }])
+    };
+    assert_eq!([MAX_CHAINED_HEADERS, MAX_CHAINED_HEADERS + 1].map(is_valid), [true, false]);
 }
