@@ -14,6 +14,10 @@ use jonquil_types::{
 
 use crate::ReadClaim;
 
+/// A pull has the origin search its history, which costs as much as this many batches.
+const PULL_ITEM_COUNT: usize = 32;
+const PULLED_DIGESTS_PER_ITEM: usize = 16;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// The sender's own votes, a relay's batch, or the newest vote of each validator for a peer in an
@@ -221,6 +225,18 @@ impl Message {
             Self::Votes(votes) | Self::GroupVotes(votes) => votes,
             Self::RelayVote(vote) => std::slice::from_ref(vote),
             _ => &[],
+        }
+    }
+
+    /// Returns the number of parts that the engine hashes or indexes one by one, although none has a verified signature.
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::Gossip(GossipMessage::Pull(pull)) => {
+                PULL_ITEM_COUNT + (pull.digests.len() + pull.released_digests.len()) / PULLED_DIGESTS_PER_ITEM
+            }
+            Self::Gossip(message) => message.get_batches().len(),
+            Self::SyncResponse(SyncResponse::Ancestors { headers, .. }) => headers.len(),
+            _ => 0,
         }
     }
 

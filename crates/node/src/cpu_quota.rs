@@ -11,6 +11,8 @@ use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIn
 const MESSAGE_COST: Duration = Duration::from_micros(5);
 /// Decrypting, decoding and copying.
 const BYTE_COST: Duration = Duration::from_nanos(4);
+/// Hashing and indexing one gossip batch or header, also an empty one.
+const ITEM_COST: Duration = Duration::from_micros(2);
 const CACHED_SIGNATURE_COST: Duration = Duration::from_micros(1);
 const NEW_SIGNATURE_COST: Duration = Duration::from_micros(20);
 /// A forged signature fails its whole batch, whose signatures are then verified singly.
@@ -26,6 +28,13 @@ const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(1);
 /// A peer may be ahead of its rate by this duration, and by `BURST_CERTIFICATE_COUNT` new certificates.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 const BURST_CERTIFICATE_COUNT: u32 = 4;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MessageSize {
+    pub(crate) byte_count: usize,
+    /// The result of `Message::count_items`.
+    pub(crate) item_count: usize,
+}
 
 #[derive(Clone)]
 struct Bucket {
@@ -77,14 +86,15 @@ impl CpuQuota {
         &mut self,
         peer: ValidatorIndex,
         work: VerificationWork,
-        byte_count: usize,
+        size: MessageSize,
         is_valid: bool,
         now: Instant,
     ) -> Duration {
         // The session of any other peer is being closed.
         let Some(peer) = self.table.find_index(peer) else { return Duration::ZERO };
         let cost = MESSAGE_COST
-            + BYTE_COST * byte_count as u32
+            + BYTE_COST * size.byte_count as u32
+            + ITEM_COST * size.item_count as u32
             + CACHED_SIGNATURE_COST * work.cached_signature_count
             + NEW_SIGNATURE_COST * work.new_signature_count;
         let cost = if is_valid { cost } else { cost * INVALID_MESSAGE_MULTIPLIER };
@@ -122,10 +132,22 @@ mod tests {
             let start = Instant::now();
             let (mut quota, mut now, mut signature_count) = (build_quota(100, 200, start), start, 0);
             while now - start < Duration::from_secs(100) {
-                now += quota.charge_message(ValidatorIndex(byzantine), build_work(150, 0), 0, is_valid, now);
+                now += quota.charge_message(
+                    ValidatorIndex(byzantine),
+                    build_work(150, 0),
+                    MessageSize::default(),
+                    is_valid,
+                    now,
+                );
                 signature_count += 150;
                 assert_eq!(
-                    quota.charge_message(ValidatorIndex(98), build_work(1, 0), 0, true, now),
+                    quota.charge_message(
+                        ValidatorIndex(98),
+                        build_work(1, 0),
+                        MessageSize::default(),
+                        true,
+                        now
+                    ),
                     Duration::ZERO
                 );
             }
@@ -138,9 +160,29 @@ mod tests {
         let start = Instant::now();
         let (mut quota, mut now) = (build_quota(100, 200, start), start);
         for _ in 0..100 {
-            now += quota.charge_message(ValidatorIndex(99), build_work(0, 1), 1_250_000, true, now);
+            let size = MessageSize { byte_count: 1_250_000, item_count: 0 };
+            now += quota.charge_message(ValidatorIndex(99), build_work(0, 1), size, true, now);
         }
         assert_eq!((now - start).as_secs(), 97);
+    }
+
+    #[test]
+    fn honest_gossip_is_never_throttled() {
+        for (count, interval_ms) in [(4, 40), (100, 40), (100, 400), (400, 130)] {
+            let start = Instant::now();
+            let mut quota = build_quota(count, interval_ms, start);
+            for tick in 0..1000 {
+                // A remote origin publishes 13 or 32 MB/s, and a member relays a batch of every origin in every tick.
+                let remote_messages = std::iter::repeat_n((count - 1, 1), if count > 100 { 8 } else { 20 });
+                for (peer, item_count) in remote_messages.chain([(1, count as usize)]) {
+                    let (size, now) =
+                        (MessageSize { byte_count: 0, item_count }, start + Duration::from_millis(40 * tick));
+                    let pause =
+                        quota.charge_message(ValidatorIndex(peer as u16), build_work(0, 0), size, true, now);
+                    assert_eq!(pause, Duration::ZERO, "peer {peer} of {count}, tick {tick}");
+                }
+            }
+        }
     }
 
     #[test]
@@ -156,8 +198,8 @@ mod tests {
                 let mut check_message = |peer: u32, (new_count, cached_count)| {
                     let work = build_work(new_count, cached_count);
                     let byte_count = VOTE_BYTES * (1 + new_count + cached_count) as usize;
-                    let pause =
-                        quota.charge_message(ValidatorIndex(peer as u16), work, byte_count, true, now);
+                    let size = MessageSize { byte_count, item_count: 0 };
+                    let pause = quota.charge_message(ValidatorIndex(peer as u16), work, size, true, now);
                     assert_eq!(pause, Duration::ZERO, "peer {peer} of {count}, height {height}");
                 };
                 for message in messages {

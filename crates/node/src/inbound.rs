@@ -10,7 +10,7 @@ use jonquil_network::{FrameHandler, InboundPermit};
 use jonquil_state::Application;
 use jonquil_types::{Channel, ValidatorIndex};
 
-use crate::cpu_quota::CpuQuota;
+use crate::cpu_quota::{CpuQuota, MessageSize};
 use crate::inbox::{Inbox, Input, Lane};
 
 const INVALID_MESSAGE_THROTTLE: Duration = Duration::from_millis(100);
@@ -18,6 +18,7 @@ const INVALID_MESSAGE_THROTTLE: Duration = Duration::from_millis(100);
 struct Frame {
     from: ValidatorIndex,
     byte_count: usize,
+    item_count: usize,
     /// This node has caused the work of a response to its own request, so the sender is not charged for it.
     is_requested: bool,
 }
@@ -66,7 +67,7 @@ impl MessageDecoder {
         let is_requested = self.channel == Channel::Bulk
             && matches!(message, Some(Message::SyncResponse(_)))
             && self.inbox.take_response_credit(from);
-        Frame { from, byte_count, is_requested }
+        Frame { from, byte_count, item_count: message.map_or(0, Message::count_items), is_requested }
     }
 
     /// Returns how long the sender must not be read. The bulk channel's bytes cost nothing, because the network thread
@@ -82,7 +83,8 @@ impl MessageDecoder {
             return Duration::ZERO;
         }
         let byte_count = if self.channel == Channel::Consensus { frame.byte_count } else { 0 };
-        self.cpu_quota.charge_message(frame.from, work, byte_count, is_valid, now)
+        let size = MessageSize { byte_count, item_count: frame.item_count };
+        self.cpu_quota.charge_message(frame.from, work, size, is_valid, now)
     }
 }
 
@@ -141,21 +143,42 @@ impl FrameHandler for MessageDecoder {
 #[cfg(test)]
 mod tests {
     use jonquil_engine::{PeerTable, SyncResponse};
+    use jonquil_gossip::{GossipMessage, Pull};
     use jonquil_types::testing::build_genesis;
     use jonquil_types::{Height, ValidatorHistory};
 
     use super::*;
+    use crate::inbox::tests::build_empty_batches;
 
-    #[test]
-    fn only_unrequested_bulk_messages_are_charged() {
-        let (genesis, now) =
-            (build_genesis(0, 100, Duration::from_millis(200), Default::default()), Instant::now());
+    fn build_bulk_decoder(now: Instant) -> MessageDecoder {
+        let genesis = build_genesis(0, 100, Duration::from_millis(200), Default::default());
         let history = Arc::new(ValidatorHistory::from_genesis(&genesis));
         let table = PeerTable::new(history.clone(), genesis.validators.as_slice()[0].public_key, Height(0));
         let (quota, inbox) =
             (CpuQuota::new(Arc::new(table), genesis.block_interval, now), Arc::new(Inbox::default()));
         let verifier = Arc::new(Verifier::from_history(history));
-        let mut decoder = MessageDecoder::new(Channel::Bulk, quota, verifier, inbox.clone());
+        MessageDecoder::new(Channel::Bulk, quota, verifier, inbox)
+    }
+
+    #[test]
+    fn empty_batches_and_pulls_are_charged() {
+        let pull = Pull { digests: (0..1024).collect(), ..Pull::default() };
+        for (gossip, max_message_count) in [(build_empty_batches(1024), 20), (GossipMessage::Pull(pull), 200)]
+        {
+            let (now, message) = (Instant::now(), Message::Gossip(gossip));
+            let mut decoder = build_bulk_decoder(now);
+            assert!((0..max_message_count).any(|_| {
+                let frame = decoder.describe_frame(ValidatorIndex(99), 0, Some(&message));
+                !decoder.charge_frame(frame, VerificationWork::default(), true, now).is_zero()
+            }));
+        }
+    }
+
+    #[test]
+    fn only_unrequested_bulk_messages_are_charged() {
+        let now = Instant::now();
+        let mut decoder = build_bulk_decoder(now);
+        let inbox = decoder.inbox.clone();
         let (peer, message) = (ValidatorIndex(99), Message::SyncResponse(SyncResponse::Manifest(None)));
         let mut is_throttled = || {
             let frame = decoder.describe_frame(peer, 1 << 20, Some(&message));

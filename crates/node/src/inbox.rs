@@ -13,6 +13,10 @@ use parking_lot::{Condvar, Mutex};
 
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
+/// The engine only looks up a gossiped transaction, so this many weigh one unit.
+const GOSSIP_TRANSACTIONS_PER_WEIGHT: usize = 32;
+/// The same for the items of `Message::count_items`.
+const MESSAGE_ITEMS_PER_WEIGHT: usize = 4;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
 const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 256, 512, 2048];
 /// Bounds the credits that a peer saves by leaving requests unanswered.
@@ -89,6 +93,15 @@ impl Input {
                 Event::FeesChecked(FeeReport::Submission { funding, .. } | FeeReport::Audit(funding)),
                 _,
             ) => funding.items.len().max(MIN_INPUT_WEIGHT),
+            Self::Event(Event::Message { message, .. }, _) => {
+                let message = message.as_message();
+                let batches = if let Message::Gossip(gossip) = message { gossip.get_batches() } else { &[] };
+                let transaction_count: usize = batches.iter().map(|batch| batch.transactions.len()).sum();
+                MIN_INPUT_WEIGHT.max(
+                    message.count_items() / MESSAGE_ITEMS_PER_WEIGHT
+                        + transaction_count / GOSSIP_TRANSACTIONS_PER_WEIGHT,
+                )
+            }
             Self::Event(..) => MIN_INPUT_WEIGHT,
         }
     }
@@ -181,12 +194,16 @@ impl Inbox {
 }
 
 #[cfg(test)]
-mod tests {
-    use jonquil_engine::Refusal;
+pub(crate) mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use jonquil_engine::{Refusal, Verifier};
+    use jonquil_gossip::{Batch, GossipMessage};
     use jonquil_mempool::ClientId;
     use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
-    use jonquil_types::testing::sign_transaction;
-    use jonquil_types::{ChainId, Timestamp};
+    use jonquil_types::testing::{build_genesis, sign_transaction};
+    use jonquil_types::{ChainId, Epoch, Signature, Timestamp};
     use tokio::sync::oneshot::{self, error::TryRecvError};
 
     use super::*;
@@ -199,6 +216,31 @@ mod tests {
         let call = QueuedCall::new(SubmissionSource::Client, arrival, transactions, reply);
         lanes.push_inputs([(Lane::Submission, Input::Submission(call))]);
         receiver
+    }
+
+    pub(crate) fn build_empty_batches(batch_count: usize) -> GossipMessage {
+        let batch = Batch {
+            epoch: Epoch(0),
+            origin: ValidatorIndex(1),
+            previous_digest: None,
+            pending_predecessor_count: 0,
+            transactions: Vec::new(),
+            signature: Signature([0; 64]),
+        };
+        GossipMessage::Forward(std::iter::repeat_n(Arc::new(batch), batch_count).collect())
+    }
+
+    #[test]
+    fn batch_takes_only_one_full_gossip_message() {
+        let verifier = Verifier::new(build_genesis(0, 4, Duration::ZERO, Default::default()).to_committee());
+        for (batch_count, expected_count) in [(25, 32), (1024, 1)] {
+            let message = (ValidatorIndex(1), Message::Gossip(build_empty_batches(batch_count)));
+            let (mut lanes, mut batch) = (Lanes::default(), Vec::new());
+            let events = verifier.verify_messages(vec![message; 40]);
+            lanes.push_inputs(events.into_iter().map(|event| (Lane::Gossip, Input::Event(event, None))));
+            lanes.take_batch(&mut batch);
+            assert_eq!(batch.len(), expected_count);
+        }
     }
 
     #[test]
