@@ -5,6 +5,7 @@
 
 mod archive;
 mod archiver;
+mod bucket;
 mod bundle;
 mod history;
 mod location;

@@ -8,16 +8,16 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use jonquil_types::ChainId;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use url::Url;
 
 use crate::Location;
+use crate::bucket::open_bucket;
 use crate::bundle::MANIFEST_EXTENSION;
 use crate::location::build_damage_error;
 
@@ -28,7 +28,6 @@ const CLIENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a read has timed out, further ones fail at once for this long, so that they occupy no thread.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
-const MAX_RETRY_COUNT: usize = 2;
 
 /// The threads that perform the requests of all locations.
 pub struct LocationRuntime {
@@ -73,32 +72,6 @@ impl Drop for LocationRuntime {
     }
 }
 
-fn open_bucket(address: &str) -> Result<(Box<dyn ObjectStore>, ObjectPath), Box<dyn std::error::Error>> {
-    let url = Url::parse(address)?;
-    let bucket = url
-        .host_str()
-        .filter(|_| url.scheme() == "s3")
-        .ok_or("expected a directory or s3://BUCKET/PREFIX")?;
-    // It fails if a provider is installed, which then serves as well.
-    #[expect(deprecated, reason = "the alternative is a second cryptographic library")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
-    let mut builder =
-        AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
-    for (key, value) in url.query_pairs() {
-        // A plus sign in a secret is no encoded space.
-        builder = builder.with_config(key.parse()?, value.replace(' ', "+"));
-    }
-    // Without them the library would ask the metadata service of a cloud.
-    if [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey]
-        .iter()
-        .any(|key| builder.get_config_value(key).is_none())
-    {
-        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the options access_key_id and secret_access_key".into());
-    }
-    Ok((Box::new(builder.build()?), ObjectPath::from_url_path(url.path())?))
-}
-
 impl ObjectLocation {
     /// `address` is a directory, which is relative to `base_directory`, or `s3://BUCKET/PREFIX?OPTION=VALUE`. Performs no request.
     pub fn new(
@@ -122,8 +95,13 @@ impl ObjectLocation {
                     ObjectPath::from_url_path(url.path())?,
                 ))
             };
-        let (store, prefix) =
-            directory.as_deref().map_or_else(|| open_bucket(address), open_directory).map_err(|error| {
+        let (store, prefix) = directory
+            .as_deref()
+            .map_or_else(
+                || open_bucket(address).map(|(store, prefix)| (Box::new(store) as _, prefix)),
+                open_directory,
+            )
+            .map_err(|error| {
                 io::Error::new(io::ErrorKind::InvalidInput, format!("archive {name}: {error}"))
             })?;
         Ok(Self {
