@@ -7,6 +7,7 @@ mod archive;
 mod archiver;
 mod bucket;
 mod bundle;
+mod directory;
 mod history;
 mod location;
 mod object_location;

@@ -1,7 +1,7 @@
 //! A [`Location`] in a directory or an S3-compatible bucket.
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
@@ -14,11 +14,11 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
-use url::Url;
 
 use crate::Location;
 use crate::bucket::open_bucket;
 use crate::bundle::MANIFEST_EXTENSION;
+use crate::directory::ArchiveDirectory;
 use crate::location::build_damage_error;
 
 /// Above the largest block with its receipts.
@@ -40,11 +40,15 @@ pub struct ObjectLocation {
     /// The address without its options, which may hold credentials.
     name: String,
     store: Box<dyn ObjectStore>,
-    prefix: ObjectPath,
-    /// It must exist, so that an absent mount is not mistaken for an empty archive.
-    directory: Option<PathBuf>,
+    root: Root,
     runtime: Arc<LocationRuntime>,
     last_read_failure: Mutex<Option<(Instant, String)>>,
+}
+
+/// Where the objects of the chain are in the store.
+enum Root {
+    Bucket(ObjectPath),
+    Directory(Arc<ArchiveDirectory>),
 }
 
 impl LocationRuntime {
@@ -81,57 +85,44 @@ impl ObjectLocation {
         runtime: Arc<LocationRuntime>,
     ) -> io::Result<Self> {
         let name = address.split_once('?').map_or(address, |(name, _)| name).to_owned();
-        let directory = (!address.contains("://"))
-            .then(|| std::path::absolute(base_directory.join(address)))
-            .transpose()?;
-        let open_directory =
-            |directory: &Path| -> Result<(Box<dyn ObjectStore>, _), Box<dyn std::error::Error>> {
-                // Parsing the URL resolves each `..`, which an object path must not have.
-                let url = Url::parse(
-                    Url::from_directory_path(directory).map_err(|()| "the path is not absolute")?.as_str(),
-                )?;
-                Ok((
-                    Box::new(LocalFileSystem::new().with_fsync(true)),
-                    ObjectPath::from_url_path(url.path())?,
-                ))
-            };
-        let (store, prefix) = directory
-            .as_deref()
-            .map_or_else(
-                || open_bucket(address).map(|(store, prefix)| (Box::new(store) as _, prefix)),
-                open_directory,
-            )
-            .map_err(|error| {
+        let (store, root): (Box<dyn ObjectStore>, _) = if address.contains("://") {
+            let (store, prefix) = open_bucket(address).map_err(|error| {
                 io::Error::new(io::ErrorKind::InvalidInput, format!("archive {name}: {error}"))
             })?;
-        Ok(Self {
-            name,
-            store,
-            prefix: prefix.join(chain_id.to_string()),
-            directory,
-            runtime,
-            last_read_failure: Mutex::default(),
-        })
+            (Box::new(store), Root::Bucket(prefix.join(chain_id.to_string())))
+        } else {
+            let directory = ArchiveDirectory::new(base_directory.join(address), chain_id.to_string())?;
+            (Box::new(LocalFileSystem::new().with_fsync(true)), Root::Directory(directory.into()))
+        };
+        Ok(Self { name, store, root, runtime, last_read_failure: Mutex::default() })
     }
 
-    fn resolve_path(&self, path: &str) -> ObjectPath {
-        path.split('/').fold(self.prefix.clone(), ObjectPath::join)
+    async fn resolve_path(&self, path: &str) -> io::Result<ObjectPath> {
+        let root = match &self.root {
+            Root::Bucket(prefix) => prefix.clone(),
+            Root::Directory(directory) => {
+                let directory = directory.clone();
+                let root = tokio::task::spawn_blocking(move || directory.resolve_root()).await??;
+                ObjectPath::from_absolute_path(root).map_err(io::Error::other)?
+            }
+        };
+        Ok(path.split('/').fold(root, ObjectPath::join))
     }
 
     fn build_unreachable_error(&self, reason: impl fmt::Display) -> io::Error {
         io::Error::new(io::ErrorKind::NotConnected, format!("cannot reach the archive {self}: {reason}"))
     }
 
+    /// `request` takes the store's path for `path`.
     fn run_request<T>(
         &self,
+        path: &str,
         timeout: Duration,
-        request: impl Future<Output = object_store::Result<T>>,
+        request: impl AsyncFnOnce(&ObjectPath) -> object_store::Result<T>,
     ) -> io::Result<T> {
         let request = async {
-            if let Some(directory) = &self.directory {
-                tokio::fs::metadata(directory).await.map_err(|error| self.build_unreachable_error(error))?;
-            }
-            request.await.map_err(|error| match error {
+            let path = self.resolve_path(path).await.map_err(|error| self.build_unreachable_error(error))?;
+            request(&path).await.map_err(|error| match error {
                 object_store::Error::NotFound { path, .. } => {
                     io::Error::new(io::ErrorKind::NotFound, format!("the archive {self} lacks {path}"))
                 }
@@ -158,7 +149,7 @@ impl fmt::Display for ObjectLocation {
 
 impl Location for ObjectLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
-        self.run_request(OBJECT_TIMEOUT, self.store.put(&self.resolve_path(path), bytes.into()))
+        self.run_request(path, OBJECT_TIMEOUT, async |path| self.store.put(path, bytes.into()).await)
             .map(drop)
             .map_err(|error| {
                 if crate::is_unreachable(&error) {
@@ -181,14 +172,14 @@ impl Location for ObjectLocation {
             OBJECT_TIMEOUT
         };
         let started_at = Instant::now();
-        let result = self.run_request(timeout, async {
-            let (path, end_offset) = (self.resolve_path(path), range.as_ref().map_or(0, |range| range.end));
-            match self.store.get_opts(&path, GetOptions::new().with_range(range)).await {
+        let result = self.run_request(path, timeout, async |path| {
+            let end_offset = range.as_ref().map_or(0, |range| range.end);
+            match self.store.get_opts(path, GetOptions::new().with_range(range)).await {
                 Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
                 Ok(response) => response.bytes().await.map(Some),
                 // The error for a range beyond a truncated object has no kind of its own.
                 Err(object_store::Error::Generic { .. })
-                    if end_offset > 0 && self.store.head(&path).await?.size < end_offset =>
+                    if end_offset > 0 && self.store.head(path).await?.size < end_offset =>
                 {
                     Ok(None)
                 }
@@ -204,10 +195,9 @@ impl Location for ObjectLocation {
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
-        let listing = self.run_request(
-            OBJECT_TIMEOUT,
-            self.store.list_with_delimiter(Some(&self.resolve_path(directory))),
-        )?;
+        let listing = self.run_request(directory, OBJECT_TIMEOUT, async |path| {
+            self.store.list_with_delimiter(Some(path)).await
+        })?;
         let paths =
             listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())

@@ -1,0 +1,52 @@
+//! The file system operations of an archive in a directory that `object_store` lacks. All of them block.
+
+use std::io;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Once;
+
+pub(crate) struct ArchiveDirectory {
+    /// The configured path, which is absolute. It must exist.
+    path: PathBuf,
+    /// The name of the chain's subdirectory.
+    chain_name: String,
+    legacy_warning: Once,
+}
+
+/// Resolves each `..` of `path` without following symbolic links.
+fn normalize_lexically(path: &Path) -> PathBuf {
+    let mut normalized = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::ParentDir => _ = normalized.pop(),
+            component => normalized.push(component),
+        }
+    }
+    normalized
+}
+
+impl ArchiveDirectory {
+    pub fn new(path: PathBuf, chain_name: String) -> io::Result<Self> {
+        Ok(Self { path: std::path::absolute(path)?, chain_name, legacy_warning: Once::new() })
+    }
+
+    /// Returns the directory of the chain's objects, whose parent exists. A path is resolved for each request, because its
+    /// volume may be mounted later.
+    pub fn resolve_root(&self) -> io::Result<PathBuf> {
+        let root = self.path.canonicalize()?.join(&self.chain_name);
+        if self.path.components().any(|it| it == Component::ParentDir) && !root.exists() {
+            // Earlier versions wrote here, which differs from `root` if a symbolic link precedes `..`.
+            let legacy_root = normalize_lexically(&self.path).join(&self.chain_name);
+            if legacy_root.exists() && !root.exists() {
+                self.legacy_warning.call_once(|| {
+                    tracing::warn!(
+                        "using the archive's objects in {}; move that directory to {} while the node is stopped",
+                        legacy_root.display(),
+                        root.display()
+                    )
+                });
+                return Ok(legacy_root);
+            }
+        }
+        Ok(root)
+    }
+}
