@@ -84,7 +84,7 @@ impl Archive {
             .unwrap_or_else(|| build_damage_error(format!("no archive has an intact copy of {path}"))))
     }
 
-    /// Returns once every location has returned exactly `bytes` for `path`. An intact object is never written again.
+    /// Returns once every location has returned exactly `bytes` for `path`, and has made them durable. An intact object is never written again.
     pub(crate) fn store_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         for location in &self.locations {
             let is_stored = || match location.read_object(path, None) {
@@ -99,6 +99,7 @@ impl Archive {
                     )));
                 }
             }
+            location.sync_object(path)?;
         }
         Ok(())
     }
@@ -135,7 +136,7 @@ impl Archive {
             .map(Some)
     }
 
-    /// Fails unless every location returns the blocks and the receipts of `heights` intact.
+    /// Fails unless every location returns the blocks and the receipts of `heights` intact, and has made them durable.
     pub fn verify_copies(&self, heights: Range<Height>) -> io::Result<()> {
         let missing_height = self.catalog.find_excluded_height(heights.end - 1);
         let build_error = |height| build_damage_error(format!("height {height} is not archived"));
@@ -145,9 +146,14 @@ impl Archive {
         for id in
             (BundleId::for_height(heights.start).0..=BundleId::for_height(heights.end - 1).0).map(BundleId)
         {
-            let (digest, _) = self.read_manifest(id)?.ok_or_else(|| build_error(id.get_heights().start))?;
+            let (digest, manifest) =
+                self.read_manifest(id)?.ok_or_else(|| build_error(id.get_heights().start))?;
             for location in self.locations.iter().map(|location| &**location) {
                 verify_data_objects(location, id, &read_listed_manifest(location, id, digest)?, |_| Ok(()))?;
+                manifest
+                    .list_paths(id, digest)
+                    .iter()
+                    .try_for_each(|(_, path)| location.sync_object(path))?;
             }
         }
         Ok(())

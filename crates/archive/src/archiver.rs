@@ -40,14 +40,6 @@ fn iter_heights(heights: Range<Height>) -> impl Iterator<Item = Height> {
     (heights.start.0..heights.end.0).map(Height)
 }
 
-fn list_paths(id: BundleId, digest: Hash, manifest: &Manifest) -> Vec<(Hash, String)> {
-    let objects = manifest.object_digests.iter().map(|digest| (*digest, DATA_EXTENSION));
-    objects
-        .chain([(digest, MANIFEST_EXTENSION)])
-        .map(|(digest, extension)| (digest, id.format_path(digest, extension)))
-        .collect()
-}
-
 impl Archiver {
     /// The audit starts at a height that depends on `seed`, so that a node that restarts often still covers all.
     pub fn new(archive: Arc<Archive>, blocks: BlockReader, check_headers: HeaderCheck, seed: u64) -> Self {
@@ -171,7 +163,7 @@ impl Archiver {
         let Some((digest, manifest)) = self.archive.read_manifest(id)? else {
             return Err(build_damage_error(format!("this node has no record of {}", id.format_directory())));
         };
-        for (digest, path) in list_paths(id, digest, &manifest) {
+        for (digest, path) in manifest.list_paths(id, digest) {
             let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
             let copies = self
                 .archive
@@ -209,7 +201,7 @@ impl Archiver {
 
     fn is_listed_everywhere(&self, id: BundleId) -> io::Result<bool> {
         let Some((digest, manifest)) = self.archive.read_manifest(id)? else { return Ok(false) };
-        let paths = list_paths(id, digest, &manifest);
+        let paths = manifest.list_paths(id, digest);
         self.archive.locations.iter().try_fold(true, |is_listed, location| {
             let names = location.list_names(&id.format_directory())?;
             Ok(is_listed

@@ -120,6 +120,15 @@ impl Manifest {
         self.entries.iter().map(|entry| entry.get_height()..entry.get_height() + 1).collect()
     }
 
+    /// Returns the digest and the path of each object of bundle `id`. The last is this manifest, which has `digest`.
+    pub fn list_paths(&self, id: BundleId, digest: Hash) -> Vec<(Hash, String)> {
+        let objects = self.object_digests.iter().map(|digest| (*digest, DATA_EXTENSION));
+        objects
+            .chain([(digest, MANIFEST_EXTENSION)])
+            .map(|(digest, extension)| (digest, id.format_path(digest, extension)))
+            .collect()
+    }
+
     pub fn find_entry(&self, height: Height) -> Option<&ManifestEntry> {
         self.entries
             .binary_search_by_key(&height, ManifestEntry::get_height)

@@ -1,5 +1,6 @@
 //! The file system operations of an archive in a directory that `object_store` lacks. All of them block.
 
+use std::fs::File;
 use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Once;
@@ -48,5 +49,11 @@ impl ArchiveDirectory {
             }
         }
         Ok(root)
+    }
+
+    /// Fsyncs the file at `path`, and each directory from its parent up to the archive's.
+    pub fn sync_file(&self, path: &str) -> io::Result<()> {
+        let (file_path, depth) = (self.resolve_root()?.join(path), path.split('/').count());
+        file_path.ancestors().take(depth + 2).try_for_each(|path| File::open(path)?.sync_all())
     }
 }

@@ -10,6 +10,8 @@ use bytes::Bytes;
 pub trait Location: fmt::Display + Send + Sync {
     /// The object appears atomically, and is then durable.
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()>;
+    /// Makes an existing object durable. It can be readable after a failed or interrupted write, or an operator's copy.
+    fn sync_object(&self, path: &str) -> io::Result<()>;
     /// Without `range`, reads the whole object.
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
     /// Returns the names of the objects and the directories in `directory`, which need not exist.

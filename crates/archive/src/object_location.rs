@@ -129,6 +129,14 @@ impl ObjectLocation {
                 error => self.build_unreachable_error(error),
             })
         };
+        self.wait_for_request(timeout, request)
+    }
+
+    fn wait_for_request<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
         let mut is_cancelled = self.runtime.is_cancelled.subscribe();
         self.runtime.runtime.as_ref().expect("the runtime is not dropped").handle().block_on(async {
             tokio::select! {
@@ -158,6 +166,15 @@ impl Location for ObjectLocation {
                     self.build_unreachable_error("the bucket does not exist")
                 }
             })
+    }
+
+    fn sync_object(&self, path: &str) -> io::Result<()> {
+        let Root::Directory(directory) = &self.root else { return Ok(()) };
+        let (directory, file_path) = (directory.clone(), path.to_owned());
+        self.wait_for_request(OBJECT_TIMEOUT, async {
+            let result = tokio::task::spawn_blocking(move || directory.sync_file(&file_path)).await?;
+            result.map_err(|error| self.build_unreachable_error(format!("cannot sync {path}: {error}")))
+        })
     }
 
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {

@@ -1,6 +1,6 @@
 //! The archiver on a simulated disk, with locations in memory that fail, lie or lose objects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,8 @@ struct Chain {
 #[derive(Clone, Default)]
 struct MemoryLocation {
     objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
+    /// The objects that are readable, but that a power loss would remove.
+    unsynced_paths: Arc<Mutex<BTreeSet<String>>>,
     /// Each request also counts as an operation of this disk, so that one crash point stops both.
     disk: SimulatedDisk,
     damages_writes: bool,
@@ -68,6 +70,12 @@ impl Location for MemoryLocation {
         self.objects
             .lock()
             .insert(path.into(), if self.damages_writes { flip_middle_bit(&bytes) } else { bytes });
+        Ok(())
+    }
+
+    fn sync_object(&self, path: &str) -> io::Result<()> {
+        self.count_request()?;
+        self.unsynced_paths.lock().remove(path);
         Ok(())
     }
 
@@ -367,4 +375,21 @@ fn lost_object_of_a_partly_deleted_bundle_stops_no_deletion_and_can_be_restored(
     locations[0].objects.lock().extend(backup);
     node.import_bundles();
     chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn existing_object_is_synced_before_it_counts_as_a_copy() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    let verify_copies =
+        || node.history.archive.as_ref().unwrap().verify_copies(Height(1)..Height(ARCHIVED_HEIGHT));
+    let steps: [&dyn Fn() -> io::Result<()>; 3] =
+        [&|| node.upload_bundles(), &verify_copies, &|| node.delete_segments()];
+    for step in steps {
+        let paths = [".data", ".manifest"].into_iter().flat_map(|it| locations[0].list_paths(it));
+        *locations[0].unsynced_paths.lock() = paths.collect();
+        step().unwrap();
+        assert_eq!(*locations[0].unsynced_paths.lock(), BTreeSet::new());
+    }
 }
