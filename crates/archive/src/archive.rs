@@ -25,6 +25,8 @@ pub struct Archive {
     manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
     /// The copies that were verified once, and then found missing or damaged.
     pub(crate) lost_copy_count: AtomicU64,
+    /// Held while the markers are compared.
+    pub(crate) marker_lock: Mutex<()>,
 }
 
 fn format_part_path(file_digest: Hash, part_index: u64) -> String {
@@ -33,7 +35,13 @@ fn format_part_path(file_digest: Hash, part_index: u64) -> String {
 
 impl Archive {
     pub fn new(locations: Vec<Box<dyn Location>>, catalog: BundleCatalog) -> Self {
-        Self { locations, catalog, manifests: Mutex::default(), lost_copy_count: AtomicU64::new(0) }
+        Self {
+            locations,
+            catalog,
+            manifests: Mutex::default(),
+            lost_copy_count: AtomicU64::new(0),
+            marker_lock: Mutex::default(),
+        }
     }
 
     pub fn count_lost_copies(&self) -> u64 {
@@ -86,6 +94,7 @@ impl Archive {
 
     /// Returns once every location has returned exactly `bytes` for `path`, and has made them durable. An intact object is never written again.
     pub(crate) fn store_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.bind_locations()?;
         for location in &self.locations {
             let is_stored = || match location.read_object(path, None) {
                 Err(error) if is_unreachable(&error) => Err(error),
@@ -101,7 +110,8 @@ impl Archive {
             }
             location.sync_object(path)?;
         }
-        Ok(())
+        // A volume may have been unmounted during the write.
+        self.verify_locations()
     }
 
     /// Returns `None` if this node has not recorded the bundle.
@@ -156,7 +166,7 @@ impl Archive {
                     .try_for_each(|(_, path)| location.sync_object(path))?;
             }
         }
-        Ok(())
+        self.verify_locations()
     }
 
     /// Stores a run of the transaction index, whose content `digest` identifies.

@@ -47,6 +47,11 @@ impl Archiver {
         Self { archive, blocks, check_headers, import_queue: Vec::new(), audit_height, audit_count: 0 }
     }
 
+    /// Each write repeats this check of the archives' identities.
+    pub fn bind_locations(&self) -> io::Result<()> {
+        self.archive.bind_locations()
+    }
+
     /// Uploads the lowest bundle that the block log completes. Returns whether there was one.
     pub fn upload_next_bundle(&self) -> io::Result<bool> {
         let (archived_heights, synced_height) =

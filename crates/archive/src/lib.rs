@@ -9,6 +9,7 @@ mod bucket;
 mod bundle;
 mod directory;
 mod history;
+mod identity;
 mod location;
 mod object_location;
 mod verification;

@@ -25,3 +25,7 @@ pub fn is_unreachable(error: &io::Error) -> bool {
 pub(crate) fn build_damage_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
+
+pub(crate) fn build_unreachable_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::NotConnected, message)
+}

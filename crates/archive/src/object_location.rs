@@ -19,7 +19,7 @@ use crate::Location;
 use crate::bucket::open_bucket;
 use crate::bundle::MANIFEST_EXTENSION;
 use crate::directory::ArchiveDirectory;
-use crate::location::build_damage_error;
+use crate::location::{build_damage_error, build_unreachable_error};
 
 /// Above the largest block with its receipts.
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
@@ -110,7 +110,7 @@ impl ObjectLocation {
     }
 
     fn build_unreachable_error(&self, reason: impl fmt::Display) -> io::Error {
-        io::Error::new(io::ErrorKind::NotConnected, format!("cannot reach the archive {self}: {reason}"))
+        build_unreachable_error(format!("cannot reach the archive {self}: {reason}"))
     }
 
     /// `request` takes the store's path for `path`.

@@ -58,6 +58,11 @@ impl MemoryLocation {
         self.objects.lock().keys().filter(|path| path.ends_with(extension)).cloned().collect()
     }
 
+    /// Removes the bundles, and keeps the markers.
+    fn take_bundles(&self) -> BTreeMap<String, Bytes> {
+        self.objects.lock().extract_if(.., |path, _| path.starts_with("blocks/")).collect()
+    }
+
     fn damage_object(&self, extension: &str, index: usize) {
         let path = self.list_paths(extension).remove(index);
         self.objects.lock().entry(path).and_modify(|bytes| *bytes = flip_middle_bit(bytes));
@@ -241,8 +246,8 @@ fn kill_or_power_loss_at_any_step_loses_no_block() {
             node.upload_bundles().and_then(|()| node.delete_segments()).unwrap();
             assert!(node.get_local_height() > 400 && node.count_lost_copies() == 0);
             assert_eq!(node.history.get_earliest_height(), Some(Height(1)));
-            assert_eq!(locations.map(|location| location.list_paths("").len()), [4; 2]);
             chain.assert_commits(&node, 1..=LAST_HEIGHT);
+            assert_eq!(locations.map(|location| location.take_bundles().len()), [4; 2]);
         }
     }
 }
@@ -270,7 +275,7 @@ fn deletion_and_audit_replace_lost_copies() {
     locations.iter().for_each(|location| location.damage_object(".data", 0));
     node.delete_segments().unwrap();
     assert_eq!(node.count_lost_copies(), 2);
-    locations[0].objects.lock().clear();
+    locations[0].take_bundles();
     (0..2).for_each(|_| node.archiver.audit_next_bundle().unwrap());
     assert_eq!(node.count_lost_copies(), 6);
     assert_eq!(
@@ -366,7 +371,7 @@ fn lost_object_of_a_partly_deleted_bundle_stops_no_deletion_and_can_be_restored(
     let (local_height, archive) = (node.get_local_height(), node.history.archive.clone().unwrap());
     archive.verify_copies(Height(1)..Height(257)).unwrap();
     assert!(archive.verify_copies(Height(1)..Height(258)).is_err());
-    let backup = std::mem::take(&mut *locations[0].objects.lock());
+    let backup = locations[0].take_bundles();
     assert!(archive.verify_copies(Height(1)..Height(257)).is_err());
     node.delete_segments().unwrap();
     assert!(node.get_local_height() > 400 && node.count_lost_copies() > 0);
@@ -392,4 +397,64 @@ fn existing_object_is_synced_before_it_counts_as_a_copy() {
         step().unwrap();
         assert_eq!(*locations[0].unsynced_paths.lock(), BTreeSet::new());
     }
+}
+
+#[test]
+fn empty_location_is_not_used_until_the_operator_confirms_it() {
+    let (chain, volume) = (Chain::new(1), MemoryLocation::default());
+    let recorded_disk = chain.build_disk(1);
+    chain.start_node(&recorded_disk, std::slice::from_ref(&volume)).archiver.upload_next_bundle().unwrap();
+    let (bound_disk, legacy_disk) = (chain.build_disk(1), recorded_disk.take_snapshot());
+    chain.start_node(&bound_disk, &[volume]).archiver.bind_locations().unwrap();
+    legacy_disk.remove_file("archived/marker.id").unwrap();
+    for disk in [recorded_disk, bound_disk, legacy_disk] {
+        let mount_point = [MemoryLocation::default()];
+        let node = chain.start_node(&disk, &mount_point);
+        let message = node.upload_bundles().unwrap_err().to_string();
+        assert!(node.delete_segments().is_err() && node.count_lost_copies() > 0);
+        assert!(
+            node.history
+                .archive
+                .as_ref()
+                .unwrap()
+                .store_index_run(Hash::default(), &mut &b"run"[..])
+                .is_err()
+        );
+        assert_eq!((node.get_local_height(), mount_point[0].list_paths("")), (1, vec![]));
+
+        let marker_path = message.split(' ').find_map(|word| word.strip_prefix("CHAIN_ID/")).unwrap();
+        mount_point[0].write_object(marker_path, Bytes::new()).unwrap();
+        node.delete_segments().unwrap();
+        assert_eq!(chain.verify_location(&mount_point[0]), (ARCHIVED_HEIGHT, vec![]));
+    }
+}
+
+#[test]
+fn archive_without_markers_is_adopted_by_its_bundles() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &locations).upload_bundles().unwrap();
+    disk.remove_file("archived/marker.id").unwrap();
+    locations.iter().for_each(|it| it.objects.lock().retain(|path, _| path.starts_with("blocks/")));
+    let node = chain.start_node(&disk, &locations);
+    node.delete_segments().unwrap();
+    assert!(node.get_local_height() > 400 && node.count_lost_copies() == 0);
+}
+
+#[test]
+fn two_addresses_of_one_archive_are_refused_and_a_copy_is_accepted() {
+    let (chain, [original, copy]) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, std::slice::from_ref(&original)).upload_bundles().unwrap();
+    let node = chain.start_node(&disk, &[original.clone(), original.clone()]);
+    let prune_result = node.history.archive.as_ref().unwrap().verify_copies(Height(1)..Height(2));
+    for result in [prune_result, node.delete_segments()] {
+        assert!(result.unwrap_err().to_string().contains("are the same archive"));
+    }
+    assert_eq!(node.get_local_height(), 1);
+
+    *copy.objects.lock() = original.objects.lock().clone();
+    let node = chain.start_node(&disk, &[original, copy]);
+    node.delete_segments().unwrap();
+    assert!(node.get_local_height() > 400);
 }

@@ -23,6 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between two searches for bundles to import is a tenth of the uptime, up to this.
 const MAX_IMPORT_INTERVAL: Duration = Duration::from_secs(60);
+const IDENTITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Dropping it ends the archiver's thread, also during a request.
@@ -79,7 +80,8 @@ fn run_archiver(mut archiver: Archiver, deletion_height: &Mutex<Height>, stop_si
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
     let started_at = Instant::now();
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
-    let tasks: [(&str, Task); 5] = [
+    let tasks: [(&str, Task); 6] = [
+        ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
         ("delete archived blocks", &|it| {
             let first_kept_height = *deletion_height.lock();

@@ -19,6 +19,9 @@ const DIRECTORY: &str = "archived";
 const EXTENSION: &str = ".bundles";
 /// A file has two frames: the heights of its bundles, which is all that a start reads, and then the digests.
 const FORMAT: FileFormat = FileFormat { magic: *b"JQAB", version: 1 };
+/// Has the name of this node's marker object. It exists once every archive has had that object.
+const MARKER_PATH: &str = "archived/marker.id";
+const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"JQAI", version: 1 };
 const FILE_BUNDLE_COUNT: u64 = 1024;
 
 type HeightList = Vec<Range<Height>>;
@@ -29,6 +32,8 @@ pub struct BundleCatalog {
     heights: RwLock<RangeSet<Height>>,
     /// By file. It is locked during each access to a file, and before `heights`.
     file_heights: parking_lot::Mutex<BTreeMap<u64, HeightList>>,
+    marker_id: u64,
+    has_written_markers: parking_lot::Mutex<bool>,
 }
 
 fn format_path(file_index: u64) -> String {
@@ -49,7 +54,34 @@ impl BundleCatalog {
             );
         }
         let heights = RwLock::new(file_heights.values().flatten().cloned().collect());
-        Ok(Self { disk, heights, file_heights: file_heights.into() })
+        let stored_id = discard_damage(FrameReader::read_file(&*disk, MARKER_PATH, MARKER_FORMAT))?;
+        Ok(Self {
+            marker_id: stored_id.unwrap_or_else(|| disk.generate_secret()),
+            has_written_markers: stored_id.is_some().into(),
+            disk,
+            heights,
+            file_heights: file_heights.into(),
+        })
+    }
+
+    /// Returns the name of the object that identifies the archives of this node. A restart changes it until
+    /// [`Self::record_written_markers`] has succeeded.
+    pub fn get_marker_name(&self) -> String {
+        format!("{:016x}.marker", self.marker_id)
+    }
+
+    pub fn has_written_markers(&self) -> bool {
+        *self.has_written_markers.lock()
+    }
+
+    /// Durably records that every archive has the marker object.
+    pub fn record_written_markers(&self) -> StorageResult<()> {
+        let mut has_written_markers = self.has_written_markers.lock();
+        if !*has_written_markers {
+            FrameWriter::replace_file(&*self.disk, MARKER_PATH, MARKER_FORMAT, &self.marker_id)?;
+            *has_written_markers = true;
+        }
+        Ok(())
     }
 
     pub fn get_heights(&self) -> RangeSet<Height> {
