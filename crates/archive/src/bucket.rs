@@ -2,12 +2,39 @@
 
 use std::error::Error;
 
-use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::path::Path as ObjectPath;
+use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
+use crate::secrets::{Secrets, may_contain_secret};
+
 const MAX_RETRY_COUNT: usize = 2;
+const MAX_OPTION_NAME_BYTES: usize = 32;
+
+pub(crate) struct Bucket {
+    pub store: AmazonS3,
+    pub prefix: ObjectPath,
+    pub secrets: Secrets,
+}
+
+fn is_secret(key: Key) -> bool {
+    matches!(key, Key::SecretAccessKey | Key::Token | Key::Client(ClientConfigKey::ProxyUrl))
+        || key.as_ref().ends_with("key_base64")
+}
+
+/// An unknown name is quoted only if it cannot be a part of a secret.
+fn parse_option_name(index: usize, name: &str) -> Result<Key, String> {
+    name.parse().map_err(|_| {
+        let is_word = name.len() <= MAX_OPTION_NAME_BYTES
+            && name.bytes().all(|it| it == b'_' || it.is_ascii_lowercase());
+        format!(
+            "option {} has an unknown name{}",
+            index + 1,
+            if is_word { format!(": {name}") } else { String::new() }
+        )
+    })
+}
 
 /// Returns whether `option` replaces the environment variable `variable`. The library would otherwise prefer the variable,
 /// or combine the two.
@@ -27,9 +54,9 @@ fn collect_settings(
     environment: impl Iterator<Item = (String, String)>,
 ) -> Result<Vec<(Key, String)>, Box<dyn Error>> {
     let mut options = Vec::new();
-    for (key, value) in url.query_pairs() {
+    for (index, (name, value)) in url.query_pairs().enumerate() {
         // A plus sign in a secret is no encoded space.
-        options.push((key.parse()?, value.replace(' ', "+")));
+        options.push((parse_option_name(index, &name)?, value.replace(' ', "+")));
     }
     let variables = environment
         .filter(|(name, _)| name.starts_with("AWS_"))
@@ -39,8 +66,8 @@ fn collect_settings(
     Ok([Vec::from_iter(variables), options].concat())
 }
 
-/// Returns the client and the prefix. Performs no request.
-pub(crate) fn open_bucket(address: &str) -> Result<(AmazonS3, ObjectPath), Box<dyn Error>> {
+/// Performs no request.
+pub(crate) fn open_bucket(address: &str) -> Result<Bucket, Box<dyn Error>> {
     let url = Url::parse(address)?;
     let bucket = url
         .host_str()
@@ -49,6 +76,15 @@ pub(crate) fn open_bucket(address: &str) -> Result<(AmazonS3, ObjectPath), Box<d
     let environment = std::env::vars_os()
         .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
     let settings = collect_settings(&url, environment)?;
+    if let Some((key, _)) = settings.iter().find(|(key, value)| !is_secret(*key) && may_contain_secret(value))
+    {
+        return Err(format!(
+            "the value of {} contains credentials; separate the options with &",
+            key.as_ref()
+        )
+        .into());
+    }
+    let secrets = Secrets(settings.iter().filter(|it| is_secret(it.0)).map(|it| it.1.clone()).collect());
     // Without them the library would ask the metadata service of a cloud.
     if ![Key::AccessKeyId, Key::SecretAccessKey].iter().all(|key| settings.iter().any(|it| it.0 == *key)) {
         return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the options access_key_id and secret_access_key".into());
@@ -59,7 +95,8 @@ pub(crate) fn open_bucket(address: &str) -> Result<(AmazonS3, ObjectPath), Box<d
     let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
     let builder = AmazonS3Builder::new().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
     let builder = settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-    Ok((builder.build()?, ObjectPath::from_url_path(url.path())?))
+    let store = builder.build().map_err(|error| secrets.redact_text(error.to_string()))?;
+    Ok(Bucket { store, prefix: ObjectPath::from_url_path(url.path())?, secrets })
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod history;
 mod identity;
 mod location;
 mod object_location;
+mod secrets;
 mod verification;
 
 pub use archive::Archive;
@@ -20,4 +21,5 @@ pub use bundle::{BUNDLE_BLOCK_COUNT, BundleId};
 pub use history::HistoryReader;
 pub use location::{Location, is_unreachable};
 pub use object_location::{LocationRuntime, ObjectLocation};
+pub use secrets::redact_addresses;
 pub use verification::{VerificationReport, verify_location};

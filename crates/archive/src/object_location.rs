@@ -16,10 +16,11 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::Location;
-use crate::bucket::open_bucket;
+use crate::bucket::{Bucket, open_bucket};
 use crate::bundle::MANIFEST_EXTENSION;
 use crate::directory::ArchiveDirectory;
 use crate::location::{build_damage_error, build_unreachable_error};
+use crate::secrets::{Secrets, may_contain_secret};
 
 /// Above the largest block with its receipts.
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
@@ -41,6 +42,7 @@ pub struct ObjectLocation {
     name: String,
     store: Box<dyn ObjectStore>,
     root: Root,
+    secrets: Secrets,
     runtime: Arc<LocationRuntime>,
     last_read_failure: Mutex<Option<(Instant, String)>>,
 }
@@ -85,16 +87,25 @@ impl ObjectLocation {
         runtime: Arc<LocationRuntime>,
     ) -> io::Result<Self> {
         let name = address.split_once('?').map_or(address, |(name, _)| name).to_owned();
-        let (store, root): (Box<dyn ObjectStore>, _) = if address.contains("://") {
-            let (store, prefix) = open_bucket(address).map_err(|error| {
+        if may_contain_secret(&name) {
+            let message = "an archive's address has a port or credentials before its options; expected \
+                s3://BUCKET/PREFIX?endpoint=URL&access_key_id=KEY&secret_access_key=SECRET";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let (store, root, secrets): (Box<dyn ObjectStore>, _, _) = if address.contains("://") {
+            let Bucket { store, prefix, secrets } = open_bucket(address).map_err(|error| {
                 io::Error::new(io::ErrorKind::InvalidInput, format!("archive {name}: {error}"))
             })?;
-            (Box::new(store), Root::Bucket(prefix.join(chain_id.to_string())))
+            (Box::new(store), Root::Bucket(prefix.join(chain_id.to_string())), secrets)
         } else {
             let directory = ArchiveDirectory::new(base_directory.join(address), chain_id.to_string())?;
-            (Box::new(LocalFileSystem::new().with_fsync(true)), Root::Directory(directory.into()))
+            (
+                Box::new(LocalFileSystem::new().with_fsync(true)),
+                Root::Directory(directory.into()),
+                Secrets::default(),
+            )
         };
-        Ok(Self { name, store, root, runtime, last_read_failure: Mutex::default() })
+        Ok(Self { name, store, root, secrets, runtime, last_read_failure: Mutex::default() })
     }
 
     async fn resolve_path(&self, path: &str) -> io::Result<ObjectPath> {
@@ -110,6 +121,7 @@ impl ObjectLocation {
     }
 
     fn build_unreachable_error(&self, reason: impl fmt::Display) -> io::Error {
+        let reason = self.secrets.redact_text(reason.to_string());
         build_unreachable_error(format!("cannot reach the archive {self}: {reason}"))
     }
 

@@ -1,6 +1,8 @@
 //! `ObjectLocation` on directories, and on servers on loopback.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -11,6 +13,32 @@ const CONTENT: Bytes = Bytes::from_static(b"content");
 
 fn open_location(address: &str, base_directory: &Path) -> std::io::Result<ObjectLocation> {
     ObjectLocation::new(address, base_directory, ChainId::default(), LocationRuntime::new()?)
+}
+
+fn format_address(endpoint: SocketAddr) -> String {
+    format!(
+        "s3://history?endpoint=http://{endpoint}&access_key_id=key&secret_access_key=Secret0123&token=Token0123"
+    )
+}
+
+/// Serves each connection with `respond`, which gets the head of its first request.
+fn start_server(respond: impl Fn(&str, &mut BufReader<TcpStream>) + Send + 'static) -> ObjectLocation {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let location = open_location(&format_address(listener.local_addr().unwrap()), ".".as_ref()).unwrap();
+    std::thread::spawn(move || {
+        for stream in listener.incoming() {
+            let (mut stream, mut head) = (BufReader::new(stream.unwrap()), String::new());
+            while stream.read_line(&mut head).is_ok_and(|byte_count| byte_count > 2) {}
+            respond(&head, &mut stream);
+        }
+    });
+    location
+}
+
+fn write_head(stream: &mut BufReader<TcpStream>, status: u16, body_bytes: usize) {
+    let headers = "Connection: close\r\nETag: \"0\"\r\nLast-Modified: Fri, 01 Jan 2027 00:00:00 GMT";
+    write!(stream.get_mut(), "HTTP/1.1 {status} Status\r\n{headers}\r\nContent-Length: {body_bytes}\r\n\r\n")
+        .unwrap();
 }
 
 #[test]
@@ -28,4 +56,33 @@ fn parent_directory_follows_a_symbolic_link() {
     fs::rename(&archive, &lexical_archive).unwrap();
     fs::create_dir(&archive).unwrap();
     assert_eq!(location.read_object("object", None).unwrap(), CONTENT);
+}
+
+#[test]
+fn misplaced_secret_is_refused_and_not_quoted() {
+    let options = "endpoint=http://127.0.0.1:1&access_key_id=a&secret_access_key=b";
+    for address in [
+        format!("s3://key:Secret0123@history?{options}"),
+        format!("s3://key:Secret0123/4@history?{options}"),
+        format!("s3://key:Secret0123?4@history?{options}"),
+        format!("https://key:Secret0123/4@127.0.0.1/history?{options}"),
+        format!("s3://history/jonquil&secret_access_key=Secret0123?{options}"),
+        format!("s3://history?{options}&secret_access_key:Secret0123"),
+        format!("s3://history?{options}&endpoint=http://key:Secret0123@127.0.0.1:1"),
+        format!("s3://history?{options}&endpoint=http://127.0.0.1:1?secret_access_key=Secret0123"),
+    ] {
+        let message = open_location(&address, ".".as_ref()).err().expect(&address).to_string();
+        assert!(!message.contains("Secret0123"), "{message}");
+    }
+    open_location(&format!("s3://history/a@b:c=d?{options}"), ".".as_ref()).unwrap();
+}
+
+#[test]
+fn token_that_a_server_repeats_is_redacted() {
+    let location = start_server(|head, stream| {
+        write_head(stream, 403, head.len());
+        stream.get_mut().write_all(head.as_bytes()).unwrap();
+    });
+    let message = location.read_object("object", None).unwrap_err().to_string();
+    assert!(message.contains("x-amz-security-token") && !message.contains("Token0123"), "{message}");
 }

@@ -165,7 +165,8 @@ impl NodeConfig {
     }
 
     pub fn from_toml(text: &str) -> anyhow::Result<Self> {
-        let config = Self::deserialize_text(strip_byte_order_mark(text))?;
+        let config = Self::deserialize_text(strip_byte_order_mark(text))
+            .map_err(|error| anyhow::anyhow!(jonquil_archive::redact_addresses(&error.to_string())))?;
         config
             .network
             .transport
@@ -179,5 +180,24 @@ impl NodeConfig {
             follower.check_values(&config.storage)?;
         }
         Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_toml_is_quoted_without_archive_credentials() {
+        let address = "s3://history?endpoint=http://127.0.0.1:1&access_key_id=a&secret_access_key=Secret0123";
+        for line in [
+            format!("archives = '{address}'"),
+            format!("archive = ['{address}']"),
+            format!("archives = [{address}]"),
+        ] {
+            let message =
+                format!("{:#}", NodeConfig::from_toml(&format!("[storage]\n{line}\n")).unwrap_err());
+            assert!(message.contains("line 2") && !message.contains("Secret0123"), "{message}");
+        }
     }
 }
