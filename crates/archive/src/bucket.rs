@@ -95,7 +95,7 @@ pub(crate) fn open_bucket(address: &str) -> Result<Bucket, Box<dyn Error>> {
     let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
     let builder = AmazonS3Builder::new().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
     let builder = settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-    let store = builder.build().map_err(|error| secrets.redact_text(error.to_string()))?;
+    let store = builder.build().map_err(|error| secrets.describe_error(error))?;
     Ok(Bucket { store, prefix: ObjectPath::from_url_path(url.path())?, secrets })
 }
 

@@ -121,7 +121,6 @@ impl ObjectLocation {
     }
 
     fn build_unreachable_error(&self, reason: impl fmt::Display) -> io::Error {
-        let reason = self.secrets.redact_text(reason.to_string());
         build_unreachable_error(format!("cannot reach the archive {self}: {reason}"))
     }
 
@@ -138,7 +137,7 @@ impl ObjectLocation {
                 object_store::Error::NotFound { path, .. } => {
                     io::Error::new(io::ErrorKind::NotFound, format!("the archive {self} lacks {path}"))
                 }
-                error => self.build_unreachable_error(error),
+                error => self.build_unreachable_error(self.secrets.describe_error(error)),
             })
         };
         self.wait_for_request(timeout, request)

@@ -7,7 +7,12 @@ const REDACTED: &str = "REDACTED";
 pub(crate) struct Secrets(pub Vec<String>);
 
 impl Secrets {
-    pub fn redact_text(&self, text: String) -> String {
+    /// Returns the message of `error`, followed by each cause that it does not include.
+    pub fn describe_error(&self, error: impl Into<anyhow::Error>) -> String {
+        let append_cause = |text: String, cause: String| {
+            if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+        };
+        let text = error.into().chain().map(ToString::to_string).reduce(append_cause).unwrap_or_default();
         self.0.iter().filter(|it| !it.is_empty()).fold(text, |text, secret| text.replace(secret, REDACTED))
     }
 }

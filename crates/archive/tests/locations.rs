@@ -86,3 +86,10 @@ fn token_that_a_server_repeats_is_redacted() {
     let message = location.read_object("object", None).unwrap_err().to_string();
     assert!(message.contains("x-amz-security-token") && !message.contains("Token0123"), "{message}");
 }
+
+#[test]
+fn transport_error_names_its_cause() {
+    let location = start_server(|_, stream| stream.get_mut().write_all(b"no HTTP\r\n\r\n").unwrap());
+    let message = location.read_object("object", None).unwrap_err().to_string();
+    assert!(message.contains("invalid HTTP version"), "{message}");
+}
