@@ -23,6 +23,9 @@ pub struct BootState {
     pub signing_state: Option<SigningState>,
     /// The last `MAX_HEIGHT_WINDOW` committed blocks in ascending order; fewer only below that height.
     pub recent_blocks: Vec<CertifiedBlock>,
+    /// The highest stored commit certificate above `recent_blocks`, where the replay has ended at a gap. It is verified
+    /// under `history`. No peer may know of it, and the vote log forbids a second vote up to its height.
+    pub unreplayed_certificate: Option<Certificate>,
     /// The stored bodies that `signing_state` has votes or locks for.
     pub undecided_blocks: Vec<Arc<Block>>,
     /// Empty of transactions, with the replay set of the committed chain.

@@ -49,6 +49,7 @@ impl Harness {
             history: history.clone(),
             signing_state: Some(Default::default()),
             recent_blocks,
+            unreplayed_certificate: None,
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
         };

@@ -67,6 +67,7 @@ impl Fixture {
             history,
             signing_state,
             recent_blocks,
+            unreplayed_certificate: None,
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
         };

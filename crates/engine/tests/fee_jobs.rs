@@ -24,6 +24,7 @@ fn draft_comes_with_a_whole_window_of_committed_blocks() {
         history: Arc::new(ValidatorHistory::from_genesis(&genesis)),
         signing_state: Some(SigningState::default()),
         recent_blocks: Vec::new(),
+        unreplayed_certificate: None,
         undecided_blocks: Vec::new(),
         mempool,
     };

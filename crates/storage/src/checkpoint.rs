@@ -4,7 +4,7 @@
 //! Frames: the chunks; the metadata with the chunk offsets; the offset of that frame. A file gets its
 //! name only when it is complete and durable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,8 +51,8 @@ pub struct Checkpoint {
 pub struct CheckpointStore {
     disk: Arc<dyn Disk>,
     heights: Arc<RwLock<BTreeSet<Height>>>,
-    /// The stored checkpoints that `skip_checkpoint` has removed from `heights`.
-    skipped_heights: Arc<RwLock<BTreeSet<Height>>>,
+    /// The stored checkpoints that `skip_checkpoint` has removed from `heights`, and whether each is served.
+    skipped_heights: Arc<RwLock<BTreeMap<Height, bool>>>,
 }
 
 impl CheckpointMetadata {
@@ -150,9 +150,16 @@ impl CheckpointStore {
 
     /// Hides a checkpoint that this start cannot use, so that it displaces no usable one. A later start may be able
     /// to use it, so its file stays until a checkpoint of at least its height is complete.
-    pub fn skip_checkpoint(&self, height: Height) {
+    pub fn skip_checkpoint(&self, height: Height, is_served: bool) {
         self.heights.write().remove(&height);
-        self.skipped_heights.write().insert(height);
+        self.skipped_heights.write().insert(height, is_served);
+    }
+
+    /// Like `list_heights`, with the skipped checkpoints that are served to peers.
+    pub fn list_served_heights(&self) -> Vec<Height> {
+        let mut heights = self.heights.read().clone();
+        heights.extend(self.skipped_heights.read().iter().filter(|entry| *entry.1).map(|entry| *entry.0));
+        heights.into_iter().rev().collect()
     }
 
     /// Returns the heights of the complete checkpoints that are not skipped, newest first.
@@ -188,8 +195,9 @@ impl CheckpointStore {
         writer.finish_file(metadata)?;
         let height = metadata.get_height();
         self.heights.write().insert(height);
-        let mut obsolete_heights =
-            Vec::from_iter(self.skipped_heights.write().extract_if(..=height, |_| true));
+        let mut obsolete_heights = Vec::from_iter(
+            self.skipped_heights.write().extract_if(..=height, |_, _| true).map(|entry| entry.0),
+        );
         obsolete_heights.retain(|skipped_height| *skipped_height != height);
         obsolete_heights.extend(self.list_heights().into_iter().skip(KEPT_CHECKPOINT_COUNT));
         obsolete_heights.into_iter().try_for_each(|height| self.remove_checkpoint(height))

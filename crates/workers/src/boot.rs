@@ -21,7 +21,8 @@ use jonquil_storage::{
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
+    Block, BlockId, Certificate, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState,
+    ValidatorHistory,
 };
 use parking_lot::Mutex;
 
@@ -92,6 +93,8 @@ enum LoadedCheckpoint {
     Unusable {
         /// A height of the checkpoint's history that the log lacks although it has later ones.
         gap_height: Option<Height>,
+        /// Whether a peer can restore it, with the lacking blocks from other nodes. All nodes may lack some at once.
+        is_restorable: bool,
     },
 }
 
@@ -202,7 +205,7 @@ pub fn boot_workers<A: Application>(
         load_newest_checkpoint::<A>(&parameters, &checkpoints, &block_reader, &change_proofs.get_history())?;
     let ((committed, mut cursor), gap_height) = match loaded {
         LoadedCheckpoint::Usable(loaded) => (*loaded, None),
-        LoadedCheckpoint::Unusable { gap_height } => {
+        LoadedCheckpoint::Unusable { gap_height, .. } => {
             (start_from_genesis::<A>(&parameters, load_genesis_state()?)?, gap_height)
         }
     };
@@ -238,6 +241,9 @@ pub fn boot_workers<A: Application>(
         );
     }
     let signing_state = vote_log_content.into_signing_state();
+    let committed_height = signing_state.as_ref().map_or(Height(0), |state| state.committed_height);
+    let unreplayed_certificate = find_unreplayed_certificate(&block_reader, height, committed_height)?
+        .filter(|certificate| history.verify_certificate(certificate).is_ok());
     let undecided_blocks = read_undecided_blocks(&block_log, &cursor, signing_state.as_ref())?;
     let ChainCursor { history_start, recent_blocks, mut mempool, .. } = cursor;
     let committed_state = execution.get_shared_state().clone();
@@ -288,7 +294,14 @@ pub fn boot_workers<A: Application>(
         deletion_height,
     };
     Ok((
-        BootState { history, signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool },
+        BootState {
+            history,
+            signing_state,
+            recent_blocks: recent_blocks.into(),
+            unreplayed_certificate,
+            undecided_blocks,
+            mempool,
+        },
         workers,
     ))
 }
@@ -352,15 +365,18 @@ fn load_newest_checkpoint<A: Application>(
         let result = checkpoints
             .open_checkpoint(height)
             .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks, history));
-        match skip_file_fault(result)? {
-            Some(LoadedCheckpoint::Unusable { gap_height }) => gap_heights.extend(gap_height),
+        let is_restorable = match skip_file_fault(result)? {
+            Some(LoadedCheckpoint::Unusable { gap_height, is_restorable }) => {
+                gap_heights.extend(gap_height);
+                is_restorable
+            }
             Some(usable) => return Ok(usable),
-            None => {}
-        }
+            None => false,
+        };
         tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history");
-        checkpoints.skip_checkpoint(height);
+        checkpoints.skip_checkpoint(height, is_restorable);
     }
-    Ok(LoadedCheckpoint::Unusable { gap_height: gap_heights.into_iter().min() })
+    Ok(LoadedCheckpoint::Unusable { gap_height: gap_heights.into_iter().min(), is_restorable: false })
 }
 
 /// The checkpoint is unusable if the block log lacks part of its history.
@@ -372,7 +388,7 @@ fn load_checkpoint<A: Application>(
 ) -> StorageResult<LoadedCheckpoint> {
     let metadata = checkpoint.get_metadata();
     let Some(certified) = &metadata.certified else {
-        return Ok(LoadedCheckpoint::Unusable { gap_height: None });
+        return Ok(LoadedCheckpoint::Unusable { gap_height: None, is_restorable: false });
     };
     let verdict = history.verify_header(certified);
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
@@ -388,12 +404,33 @@ fn load_checkpoint<A: Application>(
     if cursor.parent_id != Some(certified.header.compute_id()) {
         let height = cursor.next_height;
         // The read is repeated, because its failure may have been transient.
-        let is_gap = height < blocks.find_stored_height(Height(u64::MAX))
-            && !matches!(blocks.read_block(height), Ok(Some(_)));
-        return Ok(LoadedCheckpoint::Unusable { gap_height: is_gap.then_some(height) });
+        let stored_height = blocks.find_stored_height(Height(u64::MAX));
+        let is_gap = height < stored_height && !matches!(blocks.read_block(height), Ok(Some(_)));
+        return Ok(LoadedCheckpoint::Unusable {
+            gap_height: is_gap.then_some(height),
+            is_restorable: state.is_ok() && certified.header.height <= stored_height + 1,
+        });
     }
     let committed = CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) };
     Ok(LoadedCheckpoint::Usable(Box::new((committed, cursor))))
+}
+
+/// Returns the highest readable certificate above `replayed_height`. `committed_height` is that of the vote log.
+fn find_unreplayed_certificate(
+    blocks: &BlockReader,
+    replayed_height: Height,
+    committed_height: Height,
+) -> StorageResult<Option<Certificate>> {
+    let stored_height = blocks.find_stored_height(Height(u64::MAX));
+    // An index omits the last commit if its body or its receipts are damaged.
+    let mut certificate =
+        if committed_height > stored_height { blocks.scan_highest_certificate(stored_height)? } else { None };
+    let mut height = stored_height;
+    while certificate.is_none() && height > replayed_height {
+        certificate = skip_file_fault(blocks.read_commit(height))?.flatten().map(|commit| commit.certificate);
+        height = blocks.find_stored_height(height - 1);
+    }
+    Ok(certificate.filter(|certificate| certificate.vote.height > replayed_height))
 }
 
 fn read_undecided_blocks(

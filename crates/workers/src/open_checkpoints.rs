@@ -41,7 +41,10 @@ impl OpenCheckpointRegistry {
 
     /// Call it after each checkpoint, with the time of its block.
     pub(crate) fn expire_leases(&self, now: Timestamp, store: &CheckpointStore) {
-        self.0.lock().iter().for_each(|worker| worker.lock().expire_leases(now, &store.list_heights()));
+        self.0
+            .lock()
+            .iter()
+            .for_each(|worker| worker.lock().expire_leases(now, &store.list_served_heights()));
     }
 }
 
@@ -64,7 +67,7 @@ impl OpenCheckpoints {
         height: Height,
         store: &CheckpointStore,
     ) -> StorageResult<Option<&Checkpoint>> {
-        let stored_heights = store.list_heights();
+        let stored_heights = store.list_served_heights();
         self.used_at = None;
         if !self.checkpoints.contains_key(&height) && stored_heights.contains(&height) {
             self.checkpoints.insert(height, store.open_checkpoint(height)?);

@@ -98,12 +98,15 @@ impl ServingWorker {
                     SyncResponse::Block(certified)
                 }
                 None => {
-                    let earliest_height = self.blocks.get_earliest_height().unwrap_or(Height(1));
+                    // After a start at a lower height, the deleted blocks may lie above the last one.
+                    let stored_height = self.blocks.find_stored_height(Height(u64::MAX));
+                    let earliest_height =
+                        self.blocks.find_earliest_height(stored_height).unwrap_or(Height(1));
                     SyncResponse::BlockUnavailable { height, earliest_height }
                 }
             },
             SyncRequest::Manifest => {
-                let heights = self.checkpoints.list_heights();
+                let heights = self.checkpoints.list_served_heights();
                 self.damaged_heights.retain(|height| heights.contains(height));
                 SyncResponse::Manifest(
                     heights.into_iter().find_map(|height| self.build_manifest(height)).map(Arc::new),
@@ -163,7 +166,7 @@ impl ServingWorker {
         open_checkpoints.record_chunk_read(peer_id, height);
         self.needed_height.record_height(height + 1);
         if result.as_ref().is_err_and(StorageError::is_file_fault)
-            && self.checkpoints.list_heights().contains(&height)
+            && self.checkpoints.list_served_heights().contains(&height)
         {
             self.damaged_heights.insert(height);
         }

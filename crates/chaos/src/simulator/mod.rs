@@ -10,6 +10,8 @@ mod clients;
 #[cfg(test)]
 mod clock_tests;
 mod command;
+#[cfg(test)]
+mod damaged_block_tests;
 mod defects;
 mod disturbance;
 mod driver;

@@ -305,6 +305,8 @@ impl Consensus {
                 .iter_votes(key.height)
                 .next_back()
                 .is_some_and(|it| BlockKey::from_vote(&it.vote) == Some(key))
+            // After a start at a lower height, no machine has the lock yet.
+            || self.signer.get_state().get_lock(key.height).is_some_and(|lock| lock.decision.block_id == key.block_id)
             || self.proposals.iter().any(|signed| BlockKey::from_proposal(signed) == key)
     }
 

@@ -76,7 +76,12 @@ impl Engine {
         let peer_table = boot.build_peer_table(key.get_public_key());
         let mut context = Context::new(config, genesis, peer_table, seed, now);
         context.record_stored_certificates(&boot);
-        let BootState { signing_state, recent_blocks, undecided_blocks, mempool, .. } = boot;
+        let BootState {
+            signing_state, recent_blocks, unreplayed_certificate, undecided_blocks, mempool, ..
+        } = boot;
+        unreplayed_certificate
+            .iter()
+            .for_each(|certificate| _ = context.record_commit_certificate(certificate));
         // After a restart of all validators, only the stored votes can reveal a peer's rollback in its handshake.
         let locks = signing_state.iter().flat_map(|state| &state.locks).map(|lock| &lock.certificate);
         // The vote log may be from another epoch, in which the signers had other indexes.
@@ -84,7 +89,11 @@ impl Engine {
         let commits = recent_blocks
             .iter()
             .flat_map(|it| it.block.get_metadata().certificate.iter().chain([&it.certificate]));
-        for signed in commits.chain(locks).flat_map(|certificate| certificate.iter_votes()) {
+        for signed in commits
+            .chain(&unreplayed_certificate)
+            .chain(locks)
+            .flat_map(|certificate| certificate.iter_votes())
+        {
             if context.is_in_epoch(signed.vote.height) {
                 context.peers.keep_vote(signed);
             }

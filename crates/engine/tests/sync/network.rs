@@ -258,6 +258,7 @@ impl Network {
             history: history.clone(),
             signing_state: Some(Default::default()),
             recent_blocks: blocks[..height].to_vec(),
+            unreplayed_certificate: None,
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };

@@ -128,16 +128,22 @@ impl BlockReader {
 
     /// Returns the lowest height from which every block up to the last height is stored.
     pub fn get_earliest_height(&self) -> Option<Height> {
+        self.find_earliest_height(Height(0))
+    }
+
+    /// Like `get_earliest_height`, up to `min_last_height` if that is above the last height.
+    pub fn find_earliest_height(&self, min_last_height: Height) -> Option<Height> {
         let catalog = self.catalog.read();
+        let last_height = catalog.last_height.max(min_last_height);
         let active_heights = catalog.active.get_range().and_then(SegmentRange::to_heights);
         let find_run = |height| {
             active_heights.as_ref().filter(|it| it.contains(&height)).or(catalog.sealed.heights.get(&height))
         };
-        let mut earliest_height = catalog.last_height + 1;
+        let mut earliest_height = last_height + 1;
         while let Some(heights) = find_run(earliest_height - 1).filter(|it| it.start < earliest_height) {
             earliest_height = heights.start;
         }
-        Some(earliest_height).filter(|height| *height <= catalog.last_height)
+        Some(earliest_height).filter(|height| *height <= last_height)
     }
 
     /// Returns the lowest stored height, which may precede a gap.

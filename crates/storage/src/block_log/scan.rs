@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::BorshDeserialize;
-use jonquil_types::Header;
+use jonquil_types::{Certificate, Header, Height};
 
+use super::BlockReader;
 use super::record::{RecordKind, RecordPrefix, SegmentTag};
-use super::segment::{StoredCommit, UndecidedBody, UnsealedSegment, is_backfilled};
-use crate::error::{StorageError, StorageResult};
+use super::segment::{StoredCommit, UndecidedBody, UnsealedSegment, is_backfilled, open_log};
+use crate::error::{StorageError, StorageResult, skip_file_fault};
 use crate::frame::{FrameReader, HEADER_BYTES};
 
 struct Scan {
     segment: UnsealedSegment,
     /// The offsets of the intact bodies and receipts.
     intact_offsets: BTreeSet<u64>,
+    highest_certificate: Option<Certificate>,
     has_damage: bool,
     /// `None` in a segment of version 1 or 2, and if the beginning of the file is lost.
     tag: Option<SegmentTag>,
@@ -22,6 +24,24 @@ struct Scan {
 
 /// Indexes each commit whose three records are intact. The other heights between them get `LOST_COMMIT_OFFSET`.
 pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<UnsealedSegment> {
+    Ok(scan_records(sequence, log)?.segment)
+}
+
+impl BlockReader {
+    /// Returns the highest certificate in the segments that hold `height`. Unlike an index, a scan also finds that of a
+    /// commit whose body or receipts are damaged.
+    pub fn scan_highest_certificate(&self, height: Height) -> StorageResult<Option<Certificate>> {
+        let mut certificates = Vec::new();
+        for (range, _) in self.locate_copies(height)? {
+            let scan =
+                open_log(&*self.disk, range.sequence).and_then(|log| scan_records(range.sequence, &log));
+            certificates.extend(skip_file_fault(scan)?.and_then(|scan| scan.highest_certificate));
+        }
+        Ok(certificates.into_iter().max_by_key(|certificate| certificate.vote.height))
+    }
+}
+
+fn scan_records(sequence: u64, log: &FrameReader) -> StorageResult<Scan> {
     // No user chooses the first bytes of the first record, so its tag counts even if its frame is invalid.
     let tag = match RecordPrefix::read_unchecked(log, HEADER_BYTES) {
         Err(StorageError::Damaged { .. }) => None,
@@ -30,6 +50,7 @@ pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Unseal
     let mut scan = Scan {
         segment: UnsealedSegment::new(sequence),
         intact_offsets: BTreeSet::new(),
+        highest_certificate: None,
         has_damage: false,
         tag,
     };
@@ -46,7 +67,7 @@ pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Unseal
             Err(error) => return Err(error),
         }
     }
-    Ok(scan.segment)
+    Ok(scan)
 }
 
 impl Scan {
@@ -80,6 +101,9 @@ impl Scan {
 
     fn add_commit(&mut self, offset: u64, commit: &StoredCommit) -> io::Result<()> {
         let height = commit.header.height;
+        if self.highest_certificate.as_ref().is_none_or(|certificate| certificate.vote.height < height) {
+            self.highest_certificate = Some(commit.certificate.clone());
+        }
         let is_complete = commit
             .receipts_offset
             .into_iter()
