@@ -102,11 +102,16 @@ fn format_change(
     }
     text.extend(change.parameters.as_ref().map(|it| describe_settings(it, current)).transpose()?);
     if let Some(committee) = committee {
+        let next = change.build_next_set(committee)?;
         for index in change.list_required_approvers(committee)? {
             let validator = &committee.validators.as_slice()[index.to_usize()];
             let (name, key) = (&validator.name, validator.get_approval_key());
+            let effect = match next.as_slice().iter().find(|it| it.get_approval_key() == key) {
+                Some(holder) => format!("for {} ({:?})", holder.public_key, holder.name),
+                None => "no more".to_owned(),
+            };
             text +=
-                &format!("{name:?} must approve with its current key {key}, which then approves no more\n");
+                &format!("{name:?} must approve with its current key {key}, which then approves {effect}\n");
         }
     }
     Ok(text)
@@ -154,6 +159,7 @@ fn assemble_change(
     let signed = SignedChange { change, approvals: approvals.into_iter().collect() };
     signed.verify_approvals(committee)?;
     // No rule of the chain. Only the new key can undo its assignment, so its operator must be able to sign with it.
+    // A current governance key that passes to another name is a required approver.
     signing_keys.extend(committee.validators.as_slice().iter().filter_map(|it| it.governance_key));
     for key in signed.change.get_assignments().iter().map(|it| it.governance_key) {
         ensure!(

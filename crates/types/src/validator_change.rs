@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_CHANGED_VALIDATORS, MAX_EPOCH};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, ChainId, Committee, Epoch, Hash, Header, Height,
-    ParameterChange, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator,
-    ValidatorIndex, ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes, check_label,
-    check_peer_address, encode_value, hash_value, verify_signatures,
+    ParameterChange, PublicKey, RulesVersion, Signature, SignatureCheck, SignatureDomain, SigningKey,
+    Validator, ValidatorIndex, ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes,
+    check_label, check_peer_address, encode_value, hash_value, verify_signatures,
 };
 
 /// Begins a change of version 2. Version 1 begins with the epoch, which is below `MAX_EPOCH`.
@@ -101,7 +101,7 @@ pub enum ChangeError {
     )]
     InvalidApproval,
     #[error(
-        "the change replaces the approval key {approval_key} of validator {name:?}, so that key must approve it"
+        "the change replaces or reassigns the approval key {approval_key} of validator {name:?}, so that key must approve it"
     )]
     MissingConsent { name: String, approval_key: PublicKey },
     #[error("governance_keys lists {0} twice, or it is not a validator of the next set")]
@@ -288,8 +288,25 @@ impl ValidatorChange {
     /// Returns the validators whose approval key this change replaces. It is valid only with the approval of each.
     ///
     /// A change that adds a validator may pose as a rotation under any name, so it needs each governance key that it drops.
+    /// A governance key also stays with its name: it must approve if either passes to a validator without the other.
     pub fn list_required_approvers(&self, committee: &Committee) -> Result<Vec<ValidatorIndex>, ChangeError> {
+        self.list_versioned_approvers(committee, RulesVersion::LATEST)
+    }
+
+    fn list_versioned_approvers(
+        &self,
+        committee: &Committee,
+        rules_version: RulesVersion,
+    ) -> Result<Vec<ValidatorIndex>, ChangeError> {
         let (current, next) = (&committee.validators, self.build_next_set(committee)?);
+        let added = &next.as_slice()[next.get_count() - self.added.len()..];
+        let separates_name_and_key = |old: &Validator| {
+            let has_key = |new: &Validator| new.governance_key == old.governance_key;
+            rules_version >= RulesVersion::V6
+                && old.governance_key.is_some()
+                && (next.as_slice().iter().any(|new| has_key(new) && new.name != old.name)
+                    || added.iter().any(|new| !has_key(new) && new.name == old.name))
+        };
         let is_replaced = |old: &Validator| match next.find_index(old.public_key) {
             Some(index) => next.as_slice()[index.to_usize()].governance_key != old.governance_key,
             None => {
@@ -298,10 +315,9 @@ impl ValidatorChange {
                     && next.as_slice().iter().all(|new| new.governance_key != old.governance_key)
             }
         };
-        Ok(current
-            .iter_indexes()
-            .filter(|index| is_replaced(&current.as_slice()[index.to_usize()]))
-            .collect())
+        let validators = current.iter_indexes().zip(current.as_slice());
+        let approvers = validators.filter(|(_, old)| is_replaced(old) || separates_name_and_key(old));
+        Ok(approvers.map(|(index, _)| index).collect())
     }
 
     /// Checks that the change applies to `committee`, and that more than 2/3 of it and every required approver signed it.
@@ -309,9 +325,10 @@ impl ValidatorChange {
         &self,
         approvals: &[(ValidatorIndex, Signature)],
         committee: &Committee,
+        rules_version: RulesVersion,
     ) -> Result<(), ChangeError> {
         let (required_approvers, validators) =
-            (self.list_required_approvers(committee)?, &committee.validators);
+            (self.list_versioned_approvers(committee, rules_version)?, &committee.validators);
         let (signer_count, quorum) = (approvals.len(), validators.get_quorum());
         if signer_count < quorum {
             return Err(ChangeError::NoQuorum { signer_count, quorum });
@@ -358,7 +375,16 @@ impl ValidatorChange {
 impl SignedChange {
     /// Checks that the change applies to `committee`, and that more than 2/3 of it and every required approver signed it.
     pub fn verify_approvals(&self, committee: &Committee) -> Result<(), ChangeError> {
-        self.change.verify_approvals(&self.approvals, committee)
+        self.verify_versioned_approvals(committee, RulesVersion::LATEST)
+    }
+
+    /// [`Self::verify_approvals`] for the change of a block with `rules_version`.
+    pub fn verify_versioned_approvals(
+        &self,
+        committee: &Committee,
+        rules_version: RulesVersion,
+    ) -> Result<(), ChangeError> {
+        self.change.verify_approvals(&self.approvals, committee, rules_version)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::limits::{MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
-    Decision, Epoch, Genesis, Hash, Header, Height, PublicKey, SignedVote, hash_value,
+    Decision, Epoch, Genesis, Hash, Header, Height, PublicKey, RulesVersion, SignedVote, hash_value,
 };
 
 /// The committees from a trusted one on. The latest applies to all later heights until a proof ends it.
@@ -182,7 +182,8 @@ impl ValidatorHistory {
             return Ok(false);
         }
         if proof.change.is_version_2() {
-            proof.change.verify_approvals(&proof.approvals, latest)?;
+            // A proof does not state the rules version of its block, which may be the first with governance keys.
+            proof.change.verify_approvals(&proof.approvals, latest, RulesVersion::V5)?;
         }
         let mut next = proof.change.build_next_committee(latest, proof.header.height)?;
         next.proofs_hash = (latest.epoch == Epoch(0) || latest.proofs_hash.is_some())

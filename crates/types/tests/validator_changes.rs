@@ -199,3 +199,65 @@ fn checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch() {
     assert!(!follow_proofs(Timestamp(1), Hash([1; 32])).matches_checkpoint(&trusted));
     assert!(trusted.matches_checkpoint(&Committee { proofs_hash: None, ..trusted.clone() }));
 }
+
+#[test]
+fn governance_key_and_its_name_part_only_with_its_approval() {
+    let get_key = |index| derive_validator_key(0, ValidatorIndex(index));
+    let mut committee = build_committee();
+    let mut validators = committee.validators.as_slice().to_vec();
+    validators[3].governance_key = Some(get_key(10).get_public_key());
+    let name = validators[3].name.clone();
+    committee.validators = validators.try_into().unwrap();
+    // The removed keys, the added keys with their names, and the assigned governance keys.
+    type Case<'a> = (&'a [u16], &'a [(u16, &'a str)], &'a [(u16, u16)]);
+    let build_case = |(removed, added, assignments): Case| {
+        let mut change = build_change(&committee, removed, &Vec::from_iter(added.iter().map(|it| it.0)));
+        change
+            .added
+            .iter_mut()
+            .zip(added)
+            .for_each(|(validator, (_, name))| validator.name = name.to_string());
+        for &(voting_index, governance_index) in assignments {
+            change.assign_governance_key(
+                get_key(voting_index).get_public_key(),
+                get_key(governance_index).get_public_key(),
+            );
+        }
+        let sign_as = |index| (ValidatorIndex(index), change.sign_approval(&get_key(index)));
+        SignedChange { approvals: (0..3).map(sign_as).collect(), change }
+    };
+    let rotation = build_case((&[3], &[(4, &name)], &[(4, 10)]));
+    assert_eq!(rotation.verify_approvals(&committee), Ok(()));
+
+    let cases: [Case; 7] = [
+        (&[3], &[(4, &name), (5, "other")], &[(4, 11), (5, 10)]),
+        (&[3], &[(4, &name), (5, &name)], &[(4, 11), (5, 10)]),
+        (&[3], &[(4, &name), (5, "other")], &[(5, 10)]),
+        (&[3], &[(4, &name), (3, "other")], &[(4, 11), (3, 10)]),
+        (&[3], &[(4, &name)], &[(4, 11), (0, 10)]),
+        (&[3], &[], &[(0, 10)]),
+        (&[], &[(4, &name)], &[(4, 11)]),
+    ];
+    for case in cases {
+        let mut signed = build_case(case);
+        let error =
+            ChangeError::MissingConsent { name: name.clone(), approval_key: get_key(10).get_public_key() };
+        assert_eq!(signed.verify_approvals(&committee), Err(error), "{case:?}");
+
+        // A chain may have committed it under rules version 5.
+        assert_eq!(signed.verify_versioned_approvals(&committee, RulesVersion::V5), Ok(()), "{case:?}");
+        let certified = certify_empty_block(0, &committee, Height(5), Some(signed.change.clone()));
+        let proof = ChangeProof {
+            approvals: signed.approvals.clone(),
+            ..ChangeProof::from_block(&certified).unwrap()
+        };
+        assert_eq!(
+            ValidatorHistory::from_committee(committee.clone()).add_proof(&proof),
+            Ok(true),
+            "{case:?}"
+        );
+
+        signed.approvals.push((ValidatorIndex(3), signed.change.sign_approval(&get_key(10))));
+        assert_eq!(signed.verify_approvals(&committee), Ok(()), "{case:?}");
+    }
+}

@@ -74,10 +74,9 @@ impl BlockPipeline {
             self.chain.is_fresh_child(block, parent, arrival_time).then_some(block.get_header().round);
         // A change is rare and costs at most one batch of signatures, so it needs no other thread.
         let is_valid = self.chain.is_valid_child(block, parent, schedule)
-            && metadata
-                .validator_change
-                .as_ref()
-                .is_none_or(|signed| signed.verify_approvals(context.get_committee()).is_ok());
+            && metadata.validator_change.as_ref().is_none_or(|signed| {
+                signed.verify_versioned_approvals(context.get_committee(), metadata.rules_version).is_ok()
+            });
         let checked =
             is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };

@@ -3,7 +3,7 @@
 use jonquil_consensus::Rotation;
 use jonquil_engine::Message;
 use jonquil_propagation::{AnnouncedIds, Announcement, ErasureCode, PropagationMessage, ShardSet};
-use jonquil_types::testing::derive_validator_key;
+use jonquil_types::testing::{build_added_validator, derive_validator_key};
 use jonquil_types::*;
 
 use crate::node::{Disk, Node};
@@ -13,6 +13,10 @@ use crate::{build_prevote, finish_handshake};
 fn propose_child(parent_version: RulesVersion, rules_version: RulesVersion) -> (Node, BlockId) {
     let mut node = Node::start_validator(Disk::for_new_key());
     node.rules_version = parent_version;
+    deliver_child(node, BlockMetadata { rules_version, ..Default::default() })
+}
+
+fn deliver_child(mut node: Node, metadata: BlockMetadata) -> (Node, BlockId) {
     finish_handshake(&mut node, 0);
     node.sync_chain(1);
     let (height, round, parent_id) = (Height(2), Round(0), node.disk.blocks[0].block.get_id());
@@ -20,7 +24,6 @@ fn propose_child(parent_version: RulesVersion, rules_version: RulesVersion) -> (
         .build_schedule(height, &[])
         .get_proposer(round);
     let position = BlockPosition { height, round, proposer, parent_id, time: Timestamp(2) };
-    let metadata = BlockMetadata { rules_version, ..Default::default() };
     let block = Block::new(position, metadata.clone(), Vec::new());
     let (header, block_id) = (block.get_header().clone(), block.get_id());
     let ids = AnnouncedIds::Full(Vec::new());
@@ -53,5 +56,28 @@ fn a_prevote_quorum_from_before_an_upgrade_counts_unless_the_version_decreases()
         let has_precommit =
             node.sent_votes.iter().any(|vote| matches!(vote.ballot, Ballot::Precommit(Some(_))));
         assert_eq!(has_precommit, is_precommit_expected, "parent version {parent_version}");
+    }
+}
+
+#[test]
+fn a_moved_governance_key_must_approve_from_version_6_on() {
+    let get_key = |index| derive_validator_key(0, ValidatorIndex(index));
+    for (rules_version, is_valid) in [(RulesVersion::V5, true), (RulesVersion::V6, false)] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        let mut validators = node.genesis.validators.as_slice().to_vec();
+        validators[3].governance_key = Some(get_key(10).get_public_key());
+        (node.genesis.validators, node.rules_version) = (validators.try_into().unwrap(), RulesVersion::V5);
+        node.restart_process();
+        let (removed, added) = (get_key(3).get_public_key(), build_added_validator(0, 4, "a:1".into()));
+        let mut change = ValidatorChange::new(&node.genesis.to_committee(), vec![removed], vec![added]);
+        change.assign_governance_key(get_key(4).get_public_key(), get_key(10).get_public_key());
+        let sign_as = |index| (ValidatorIndex(index), change.sign_approval(&get_key(index)));
+        let validator_change = Some(SignedChange { approvals: (0..3).map(sign_as).collect(), change }.into());
+        let (mut node, block_id) =
+            deliver_child(node, BlockMetadata { rules_version, validator_change, ..Default::default() });
+        node.deliver_certificate(build_prevote(2, 0, Some(block_id)));
+        let has_precommit =
+            node.sent_votes.iter().any(|vote| matches!(vote.ballot, Ballot::Precommit(Some(_))));
+        assert_eq!(has_precommit, is_valid, "version {rules_version}");
     }
 }
