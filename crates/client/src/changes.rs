@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use jonquil_api::Encoded;
 use jonquil_exchange::{ChainParameters, QUOTE_ASSET, Setting, decode_settings};
 use jonquil_types::{
     Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, Validator,
@@ -67,12 +68,16 @@ fn find_validator(committee: &Committee, public_key: PublicKey) -> Option<&Valid
     committee.validators.get_validator(committee.validators.find_index(public_key)?)
 }
 
-/// The file may come from anyone, so its text is escaped.
+/// The file may come from anyone, so its text is escaped, and it must equal the decoding of the bytes that are signed.
 fn format_change(
     change: &ValidatorChange,
     committee: Option<&Committee>,
     current: Option<&ChainParameters>,
 ) -> Result<String> {
+    ensure!(
+        Encoded::from_value(change).decode_value().is_ok_and(|decoded| decoded == *change),
+        "the change differs from the bytes that an approval signs: expected either keys or parameters, and a valid epoch"
+    );
     let find_current = |public_key| find_validator(committee?, public_key);
     let format_validator = |public_key| {
         let added_name = change.added.iter().find(|it| it.public_key == public_key).map(|it| &it.name);
@@ -239,5 +244,38 @@ impl Client {
             self.check_applied_change(parameters, &next).await?;
         }
         Ok(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jonquil_types::Epoch;
+    use jonquil_types::testing::{build_genesis, derive_validator_key};
+
+    use super::*;
+
+    #[test]
+    fn change_that_differs_from_its_signed_bytes_is_neither_described_nor_approved() {
+        let committee = build_genesis(0, 4, Duration::ZERO, Hash::default()).to_committee();
+        let key = derive_validator_key(0, ValidatorIndex(0));
+        let removal = ValidatorChange::new(&committee, vec![key.get_public_key()], Vec::new());
+        review_and_approve_change(&removal, &key, None).unwrap();
+        let parameters = Some(ParameterChange { block_interval_us: Some(1), settings: Vec::new() });
+        // The encoding omits `parameters`, or begins with the marker of version 2.
+        for change in [
+            ValidatorChange { parameters, ..removal.clone() },
+            ValidatorChange { epoch: Epoch(u32::MAX), ..removal },
+        ] {
+            let errors = [
+                describe_change(&change).unwrap_err(),
+                review_and_approve_change(&change, &key, None).unwrap_err(),
+            ];
+            assert!(
+                errors.iter().all(|error| error.to_string().contains("differs from the bytes")),
+                "{errors:?}"
+            );
+        }
     }
 }
