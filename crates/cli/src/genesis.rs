@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use jonquil_client::record_checks::{check_new_records, check_region_list};
+use jonquil_client::record_checks::{check_new_records, check_region_list, check_vote_logs};
 use jonquil_client::units::Units;
 use jonquil_exchange::{ChainParameters, QUOTE_ASSET, compute_asset_totals};
 use jonquil_node::{
@@ -99,6 +99,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     }
     let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
     check_new_records(&records, &[])?;
+    check_vote_logs(&records, &validators)?;
     let allocations = read_allocations(&arguments.allocations, &Units::new(&chain.parameters))?;
     let allocation_count = allocations.len();
     let state = chain.build_state(allocations)?;

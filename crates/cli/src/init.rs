@@ -57,7 +57,7 @@ pub struct InitArguments {
     #[arg(long, value_name = "IP:PORT")]
     feed_listen: Option<SocketAddr>,
     /// Copy this key instead of generating one. The node then starts as after a lost disk, so use a new
-    /// key for a new chain
+    /// key for a new chain or a new validator
     #[arg(long, value_name = "FILE")]
     import_key: Option<PathBuf>,
     /// Local address for peers [default: every interface, on the port of --peer-address]
@@ -75,14 +75,15 @@ pub struct InitArguments {
 }
 
 impl RecordArguments {
-    pub fn sign_record(&self, key: &SigningKey) -> Result<ValidatorRecord> {
+    pub fn sign_record(&self, key: &SigningKey, lacks_vote_log: bool) -> Result<ValidatorRecord> {
         let record = ValidatorRecord::sign_fields(
             key,
             self.name.clone(),
             self.region.clone(),
             self.peer_address.clone(),
         )?;
-        Ok(ValidatorRecord { governance_key: self.governance_key, ..record }.sign_record(key)?)
+        Ok(ValidatorRecord { governance_key: self.governance_key, lacks_vote_log, ..record }
+            .sign_record(key)?)
     }
 }
 
@@ -129,7 +130,7 @@ fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) ->
     let home = &arguments.home;
     let imported_key = arguments.import_key.as_deref().map(read_private_key_file).transpose()?;
     let key = imported_key.unwrap_or_else(SigningKey::generate_random);
-    let record = record.sign_record(&key)?;
+    let record = record.sign_record(&key, arguments.import_key.is_some())?;
     let peer_listen =
         arguments.peer_listen.map_or_else(|| derive_listen_address(&record.peer_address), Ok)?;
     create_configured_home(arguments, Some(peer_listen))?;

@@ -1,6 +1,6 @@
 //! The `keys` commands. A secret is written only to a new file with mode 0600, and is never printed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::init::RecordArguments;
 use crate::output::{print_output, warn_about_test_keys};
+use crate::recover::has_complete_log;
 
 pub const GENERATE_EXAMPLE: &str = "Example:\n  jonquil keys generate alice.key";
 
@@ -26,7 +27,7 @@ pub enum KeysCommand {
     #[command(after_help = "Example:\n  \
         jonquil keys record validator.key --name alpha --region europe --peer-address 192.0.2.7:26600")]
     Record {
-        /// Key file of the validator
+        /// Key file of the validator, in its home. Elsewhere, the record states that the key has no vote log
         #[arg(value_name = "FILE")]
         key_file: PathBuf,
         #[command(flatten)]
@@ -69,7 +70,9 @@ pub fn run_keys(command: KeysCommand) -> Result<()> {
         }
         KeysCommand::Show(arguments) => print_address(&arguments),
         KeysCommand::Record { key_file, record } => {
-            print_output(true, &record.sign_record(&read_private_key_file(&key_file)?)?, "")
+            let (key, home) = (read_private_key_file(&key_file)?, key_file.parent().unwrap_or(Path::new("")));
+            let lacks_vote_log = !has_complete_log(home, key.get_public_key());
+            print_output(true, &record.sign_record(&key, lacks_vote_log)?, "")
         }
     }
 }

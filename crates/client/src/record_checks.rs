@@ -32,6 +32,23 @@ pub fn check_new_records(records: &[ValidatorRecord], validators: &[Validator]) 
     Ok(())
 }
 
+/// Requires that the validators of `next` can form a quorum without the `new_records` that lack a vote log, which vote
+/// only after such a quorum has committed blocks.
+pub fn check_vote_logs<'a>(
+    new_records: impl IntoIterator<Item = &'a ValidatorRecord>,
+    next: &ValidatorSet,
+) -> Result<()> {
+    let names = Vec::from_iter(new_records.into_iter().filter(|it| it.lacks_vote_log).map(|it| &it.name));
+    let (validator_count, max_count) = (next.get_count(), next.get_fault_tolerance());
+    ensure!(
+        names.len() <= max_count,
+        "the chain would stall: the records of {names:?} state that their keys have no vote log, and a set of \
+         {validator_count} tolerates {max_count} such validators. Let `jonquil init` generate the keys, and pass \
+         HOME/validator.key to `jonquil keys record`"
+    );
+    Ok(())
+}
+
 /// Requires that `regions` lists each region of `records` exactly once, and no other.
 pub fn check_region_list(regions: &[String], records: &[ValidatorRecord]) -> Result<()> {
     for (index, region) in regions.iter().enumerate() {

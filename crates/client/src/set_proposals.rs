@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use jonquil_types::{Committee, PublicKey, ValidatorChange, ValidatorRecord, ValidatorSet};
 
 use crate::Client;
-use crate::record_checks::{check_new_records, is_equal_ignoring_case, list_common_regions};
+use crate::record_checks::{check_new_records, check_vote_logs, is_equal_ignoring_case, list_common_regions};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SetProposal {
@@ -53,6 +53,7 @@ impl SetProposal {
         }
         let next = change.build_next_set(committee)?;
         check_new_records(&self.added, &next.as_slice()[..next.get_count() - self.added.len()])?;
+        check_vote_logs(self.added.iter().filter(|it| current.find_index(it.public_key).is_none()), &next)?;
         Ok(change)
     }
 }

@@ -26,6 +26,9 @@ pub struct ValidatorRecord {
     pub peer_address: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub governance_key: Option<PublicKey>,
+    /// The key had no intact vote log when it signed this record, so its node starts as after a lost disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_vote_log: bool,
     /// The signature of the other fields by `public_key`. It proves possession of the secret key.
     #[serde(with = "hex")]
     pub proof: [u8; 64],
@@ -74,7 +77,16 @@ impl ValidatorRecord {
         peer_address: String,
     ) -> Result<Self, RecordError> {
         let public_key = key.get_public_key();
-        Self { name, public_key, region, peer_address, governance_key: None, proof: [0; 64] }.sign_record(key)
+        Self {
+            name,
+            public_key,
+            region,
+            peer_address,
+            governance_key: None,
+            lacks_vote_log: false,
+            proof: [0; 64],
+        }
+        .sign_record(key)
     }
 
     /// Replaces `proof`. `key` is the secret of `public_key`.
@@ -124,6 +136,7 @@ impl ValidatorRecord {
     fn encode_fields(&self) -> Vec<u8> {
         let mut bytes = encode_value(&(self.to_validator(), &self.peer_address));
         bytes.extend(self.governance_key.iter().flat_map(|key| key.0));
+        bytes.extend(self.lacks_vote_log.then_some(1));
         bytes
     }
 }
@@ -136,7 +149,8 @@ mod tests {
     fn proof_covers_every_field() {
         let key = SigningKey::from_bytes([1; 32]);
         let record = ValidatorRecord::sign_fields(&key, "Zürich A".into(), "europe".into(), "[::1]:1".into());
-        let edits: [fn(&mut ValidatorRecord); 6] = [
+        let edits: [fn(&mut ValidatorRecord); 7] = [
+            |record| record.lacks_vote_log = true,
             |record| record.governance_key = Some(SigningKey::from_bytes([2; 32]).get_public_key()),
             |record| record.name.push('x'),
             |record| record.region.push('x'),

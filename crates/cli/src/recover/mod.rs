@@ -3,6 +3,7 @@
 mod blocks;
 mod prune;
 mod rebuild;
+mod unused_key;
 mod vote_export;
 mod vote_log;
 
@@ -14,6 +15,8 @@ use clap::Subcommand;
 use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME};
 use jonquil_storage::{ChangeProofStore, Disk, FileSystemDisk, bind_chain};
 use jonquil_types::Genesis;
+
+pub use self::vote_log::has_complete_log;
 
 pub const PRUNE_EXAMPLE: &str =
     "Example:\n  jonquil recover prune --home /var/lib/jonquil --keep-blocks 100000";
@@ -94,6 +97,10 @@ pub enum RecoverCommand {
         /// The exports of the intact validators, each made after every validator had stopped
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         from: Vec<PathBuf>,
+        /// State that this key has never voted in the current set, which has stalled since the change that added
+        /// it. Fewer exports then suffice. Pass every intact one: each can refute the statement
+        #[arg(long)]
+        unused_key: bool,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -124,6 +131,8 @@ pub fn run_recover(command: RecoverCommand) -> Result<()> {
         RecoverCommand::AdoptVoteLog { home, json } => vote_log::adopt_vote_log(&home, json),
         RecoverCommand::RequestVotes { home } => vote_export::request_votes(&home),
         RecoverCommand::ExportVotes { home, requests } => vote_export::export_votes(&home, &requests),
-        RecoverCommand::VoteLog { home, from, json } => rebuild::rebuild_vote_log(&home, &from, json),
+        RecoverCommand::VoteLog { home, from, unused_key, json } => {
+            rebuild::rebuild_vote_log(&home, &from, unused_key, json)
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_storage::read_export_nonce;
+use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, read_export_nonce};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Ballot, Committee, Height, Lock, ProposalRoundBound, Round, SigningKey, SigningState, ValidatorHistory,
@@ -18,6 +18,7 @@ use jonquil_types::{
 use serde_json::json;
 
 use super::StoppedNode;
+use super::unused_key::check_unused_key;
 use super::vote_export::{VerifiedExport, read_exports};
 use super::vote_log::open_lost_log;
 use crate::output::print_output;
@@ -69,13 +70,23 @@ fn derive_state(
 ) -> Result<(SigningState, Vote)> {
     let committed_height =
         exports.iter().map(|export| export.state.committed_height).max().unwrap_or_default();
-    let (first_height, votes) = (committed_height + 1, exports.iter().flat_map(|export| &export.state.votes));
-    let last_height = votes.clone().map(|signed| signed.vote.height).fold(first_height, Height::max);
     let committee =
-        history.get_committee(first_height).context("the validator history has no such height")?;
+        history.get_committee(committed_height + 1).context("the validator history has no such height")?;
     for later in history.get_committees().iter().filter(|later| later.epoch >= committee.epoch) {
         check_coverage(exports, later)?;
     }
+    build_state(exports, committee, committed_height, key)
+}
+
+/// [`derive_state`] above `committed_height`, for `exports` that account for all that `key` may have signed there.
+fn build_state(
+    exports: &[VerifiedExport],
+    committee: &Committee,
+    committed_height: Height,
+    key: &SigningKey,
+) -> Result<(SigningState, Vote)> {
+    let (first_height, votes) = (committed_height + 1, exports.iter().flat_map(|export| &export.state.votes));
+    let last_height = votes.clone().map(|signed| signed.vote.height).fold(first_height, Height::max);
     // The signer refuses every position of a height before its newest vote there.
     let build_vote = |height| {
         let rounds =
@@ -123,7 +134,12 @@ fn derive_state(
     Ok((state, build_vote(first_height)))
 }
 
-pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
+pub fn rebuild_vote_log(
+    home: &Path,
+    export_paths: &[PathBuf],
+    is_unused_key: bool,
+    is_json: bool,
+) -> Result<()> {
     let node = StoppedNode::open_home(home)?;
     let (mut log, content, key) = open_lost_log(home, &node)?;
     let nonce = read_export_nonce(&*node.disk)?.context(
@@ -136,7 +152,21 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
         !exports.iter().any(is_own),
         "an export has the key of this validator, so another home holds its vote log"
     );
-    let (mut state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
+    let (mut state, Vote { height, round, .. }) = match derive_state(&exports, &history, &key) {
+        Err(_) if is_unused_key => {
+            let block_height =
+                BlockLog::open_log(node.disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().get_last_height();
+            check_unused_key(
+                key.get_public_key(),
+                &content,
+                block_height.unwrap_or_default(),
+                &exports,
+                &history,
+            )?;
+            build_state(&exports, history.get_latest(), history.get_decided_height(), &key)?
+        }
+        result => result?,
+    };
     let mut own_state = content.into_signing_state().unwrap_or_default();
     own_state.locks.retain(|lock| history.verify_certificate(&lock.certificate).is_ok());
     adopt_locks(&mut state, &own_state);
@@ -188,6 +218,7 @@ mod tests {
                 state,
                 locked_change: None,
                 lacks_locked_block: false,
+                block_height: Height(0),
             }
         };
         let exports = [build_export(0, 9, 4, 1), build_export(1, 9, 2, 2), build_export(2, 8, 7, 7)];
@@ -229,6 +260,7 @@ mod tests {
                 state,
                 locked_change: None,
                 lacks_locked_block: false,
+                block_height: Height(0),
             }
         });
         let (state, _) = derive_state(&exports, &history, &get_key(4)).unwrap();

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_api::Encoded;
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, create_export_nonce};
 use jonquil_types::{
-    Block, ChainId, ChangeProof, Hash, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningState,
-    ValidatorChange, ValidatorHistory, build_signed_bytes, encode_value, read_json_file,
+    Block, ChainId, ChangeProof, Hash, Height, PublicKey, Signature, SignatureCheck, SignatureDomain,
+    SigningState, ValidatorChange, ValidatorHistory, build_signed_bytes, encode_value, read_json_file,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ struct VoteExport {
     locked_change: Option<ValidatorChange>,
     /// The exporter cannot tell whether that block has a change, as after a rebuild that adopted the lock.
     lacks_locked_block: bool,
+    /// The last height in the block log, or 0.
+    block_height: Height,
     nonces: Vec<Hash>,
 }
 
@@ -50,6 +52,7 @@ pub struct VerifiedExport {
     pub state: SigningState,
     pub locked_change: Option<ValidatorChange>,
     pub lacks_locked_block: bool,
+    pub block_height: Height,
 }
 
 pub fn request_votes(home: &Path) -> Result<()> {
@@ -102,6 +105,7 @@ pub fn export_votes(home: &Path, request_paths: &[PathBuf]) -> Result<()> {
             .and_then(|block| block.get_metadata().validator_change.as_ref())
             .map(|signed| signed.change.clone()),
         lacks_locked_block,
+        block_height: block_log.get_reader().get_last_height().unwrap_or_default(),
         nonces,
     };
     let signature = key.sign_message(SignatureDomain::VoteExport, chain_id, &encode_value(&export));
@@ -141,6 +145,7 @@ fn verify_export(export: &VoteExport, history: &ValidatorHistory) -> Result<Veri
         state,
         locked_change: export.locked_change.clone().filter(|_| has_first_lock),
         lacks_locked_block: export.lacks_locked_block && has_first_lock,
+        block_height: export.block_height,
     })
 }
 

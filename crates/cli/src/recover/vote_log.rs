@@ -1,11 +1,12 @@
 //! Opens the vote log of a stopped validator, and adopts a moved one.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use jonquil_node::{KEY_FILE_NAME, find_vote_log_key, read_key_file};
-use jonquil_storage::{VoteLog, VoteLogContent};
-use jonquil_types::{Height, SigningKey, SigningState};
+use jonquil_node::{DATA_DIRECTORY_NAME, KEY_FILE_NAME, find_vote_log_key, read_key_file};
+use jonquil_storage::{FileSystemDisk, VoteLog, VoteLogContent};
+use jonquil_types::{Height, PublicKey, SigningKey, SigningState};
 use serde_json::json;
 
 use super::StoppedNode;
@@ -32,6 +33,14 @@ pub fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
     let VoteLogContent::Intact(state) = content else { return None };
     let has_passed_bound = state.vote_bound == Height(0) || state.committed_height >= state.vote_bound;
     (!state.is_rolled_back && has_passed_bound).then_some(state)
+}
+
+/// Whether `home` has a vote log of `public_key` that needs no recovery. It changes no file, so the node may run.
+pub fn has_complete_log(home: &Path, public_key: PublicKey) -> bool {
+    let log = VoteLog::read_log(Arc::new(FileSystemDisk::new(home.join(DATA_DIRECTORY_NAME))));
+    let state = log.ok().and_then(|(_, content)| get_complete_state(content));
+    // A log of version 1 or 2 names no key.
+    state.is_some_and(|state| state.public_key.is_none_or(|owner| owner == public_key))
 }
 
 /// Like [`open_own_log`], but fails if the log needs no rebuild.

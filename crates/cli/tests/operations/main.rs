@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod governance_keys;
 mod health;
+mod imported_keys;
 mod monitoring;
 mod network;
 mod offline_recovery;
