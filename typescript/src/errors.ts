@@ -5,6 +5,8 @@ export class JonquilError extends Error {
   endpoint?: string;
 }
 
+const MAX_QUOTED_LENGTH = 1024;
+
 export type RetryHint = "never" | "otherNode" | "later";
 
 export interface RpcErrorObject {
@@ -23,9 +25,9 @@ export class RpcError extends JonquilError {
   readonly retryAfterMs: number;
 
   constructor({ code, message, data }: RpcErrorObject) {
-    const kind = typeof data?.name === "string" && /^\w+$/.test(data.name) ? data.name : "Unknown";
-    super(`${kind}: ${JSON.stringify(message)}`);
-    this.code = code;
+    const kind = typeof data?.name === "string" && /^\w{1,64}$/.test(data.name) ? data.name : "Unknown";
+    super(`${kind}: ${JSON.stringify(typeof message === "string" ? truncateText(message) : "")}`);
+    this.code = typeof code === "number" ? code : 0;
     this.kind = kind;
     this.retry = data?.retry === "never" || data?.retry === "otherNode" ? data.retry : "later";
     this.retryAfterMs = typeof data?.retryAfterMs === "number" ? data.retryAfterMs : 0;
@@ -62,18 +64,23 @@ export class ClientClosedError extends JonquilError {
   override message = "the client is closed";
 }
 
+/** Returns a copy, because a slice would keep the whole of `text` in memory. */
+function truncateText(text: string): string {
+  return [...text.slice(0, MAX_QUOTED_LENGTH)].join("");
+}
+
 /** Whether no other endpoint can remedy `error`. */
 export function isFatalError(error: unknown): boolean {
   return error instanceof ConflictingCertificatesError || error instanceof ClientClosedError;
 }
 
 export function assertVerified(condition: unknown, message: string): asserts condition {
-  if (!condition) throw new VerificationError(message);
+  if (!condition) throw new VerificationError(truncateText(message));
 }
 
 /** Converts an exception from the processing of an untrusted answer. */
 export function toJonquilError(error: unknown): JonquilError {
   return error instanceof JonquilError
     ? error
-    : new VerificationError(`malformed answer: ${error}`, { cause: error });
+    : new VerificationError(truncateText(`malformed answer: ${error}`), { cause: error });
 }

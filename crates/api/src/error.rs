@@ -1,8 +1,13 @@
 //! Errors with a stable code, a name and a retry hint.
 
+use std::fmt::Display;
+use std::io::Write;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+/// An error is copied for each transaction of a call, and its message can quote a whole answer.
+const MAX_MESSAGE_BYTES: usize = 4096;
 
 /// The variant is the name. Neither that nor the JSON-RPC error code may change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +77,15 @@ struct ErrorObject {
     data: ErrorData,
 }
 
+/// Formats a text that a node controls, up to `MAX_MESSAGE_BYTES`.
+pub fn format_truncated(text: impl Display) -> String {
+    let mut buffer = [0; MAX_MESSAGE_BYTES];
+    let mut remainder = &mut buffer[..];
+    _ = write!(remainder, "{text}");
+    let length = MAX_MESSAGE_BYTES - remainder.len();
+    String::from_utf8_lossy(&buffer[..length]).into_owned()
+}
+
 impl ErrorKind {
     pub fn get_code(self) -> i32 {
         match self {
@@ -109,12 +123,13 @@ impl ErrorKind {
 }
 
 impl RpcError {
-    pub fn from_data(code: i32, data: ErrorData, message: String) -> Self {
+    pub fn from_data(code: i32, data: ErrorData, message: &str) -> Self {
         let (kind, message) = match data.name {
-            ErrorName::Known(kind) => (kind, message),
-            ErrorName::Unknown(name) => {
-                (ErrorKind::Unknown { code, retry: data.retry }, format!("{name}: {message}"))
-            }
+            ErrorName::Known(kind) => (kind, format_truncated(message)),
+            ErrorName::Unknown(name) => (
+                ErrorKind::Unknown { code, retry: data.retry },
+                format_truncated(format_args!("{name}: {message}")),
+            ),
         };
         Self { kind, message, retry_after: data.retry_after_ms.map(Duration::from_millis) }
     }
@@ -147,6 +162,6 @@ impl From<RpcError> for ErrorObject {
 
 impl From<ErrorObject> for RpcError {
     fn from(object: ErrorObject) -> Self {
-        Self::from_data(object.code, object.data, object.message)
+        Self::from_data(object.code, object.data, &object.message)
     }
 }

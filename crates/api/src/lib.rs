@@ -19,7 +19,7 @@ mod validators;
 pub use accounts::*;
 pub use block_proofs::*;
 pub use encoding::{Base64, DecodeError, Encoded};
-pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
+pub use error::{ErrorData, ErrorKind, RetryHint, RpcError, format_truncated};
 pub use history_range::*;
 pub use options::ConnectionOptions;
 pub use parameters::*;

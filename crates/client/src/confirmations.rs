@@ -8,11 +8,11 @@ use std::sync::{Arc, Weak};
 
 use jonquil_api::ConfirmationBatch;
 use jonquil_types::Height;
-use jsonrpsee::core::client::Subscription;
 use tokio::time::Instant;
 
 use crate::client::Context;
 use crate::connection::Connection;
+use crate::connector::Confirmations;
 use crate::endpoint::Endpoint;
 use crate::routing::{EndpointIndex, Event};
 use crate::verification::{UnprovenReceipts, prove_batch};
@@ -111,10 +111,10 @@ pub(crate) async fn receive_confirmations(
     context: Weak<Context>,
     index: EndpointIndex,
     connection: Weak<Connection>,
-    mut subscription: Subscription<ConfirmationBatch>,
+    mut subscription: Confirmations,
 ) {
     let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
-    while let Some(Ok(batch)) = subscription.next().await {
+    while let Ok(Ok(batch)) = subscription.receive_notification().await {
         let Some(endpoint) = get_endpoint() else { return };
         if let Err(error) = endpoint.handle_notification(&batch).await {
             tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");

@@ -8,11 +8,9 @@ use std::time::Duration;
 use jonquil_api::coalescing::{CoalescingWriter, FlushHandle};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, RpcError};
+use jonquil_api::{ErrorData, ErrorKind, RpcError, format_truncated};
 use jsonrpsee::client_transport::ws::{WsHandshakeError, WsTransportClientBuilder};
-use jsonrpsee::core::client::{
-    self as json_rpc, ClientT, Subscription, SubscriptionClientT, TransportSenderT,
-};
+use jsonrpsee::core::client::{self as json_rpc, ClientT, SubscriptionClientT, TransportSenderT};
 use jsonrpsee::core::traits::ToRpcParams;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::TOO_MANY_SUBSCRIPTIONS_CODE;
@@ -23,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
+use crate::message_limits::LimitedReceiver;
 use crate::notification_queue::NotificationQueue;
 use crate::{ClientConfig, ClientError, EndpointAddress};
 
@@ -105,7 +104,7 @@ impl Connection {
         address: &EndpointAddress,
         purpose: Purpose,
         config: &ClientConfig,
-    ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
+    ) -> Result<(Arc<Self>, NotificationQueue), ConnectError> {
         let (reader, writer) = address.secure_stream(stream).await?;
         let received_bytes = Arc::new(AtomicU64::new(0));
         // The transport reports only the status code of a refusal.
@@ -138,7 +137,7 @@ impl Connection {
             .request_timeout(TRANSPORT_TIMEOUT)
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
-            .build_with_tokio(FlushingSender { sender, flush_handle }, receiver);
+            .build_with_tokio(FlushingSender { sender, flush_handle }, LimitedReceiver(receiver));
         let names = methods::CONFIRMATIONS;
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await;
         let subscription = subscription.map_err(|error| GatewayError(error.into()))?;
@@ -151,7 +150,7 @@ impl Connection {
             received_bytes,
             is_replaced: false.into(),
         };
-        Ok((Arc::new(connection), subscription))
+        Ok((Arc::new(connection), NotificationQueue::new(subscription)))
     }
 
     /// Whether its endpoint has changed to a connection with a better backend.
@@ -220,10 +219,7 @@ impl Connection {
             let result = timeout(connection.request_timeout, answer)
                 .await
                 .unwrap_or(Err(json_rpc::Error::RequestTimeout));
-            let subscription = result.map_err(|error| connection.convert_error(error))?;
-            let (writer, queue) = NotificationQueue::new();
-            tokio::spawn(writer.forward_notifications(subscription));
-            Ok(queue)
+            result.map(NotificationQueue::new).map_err(|error| connection.convert_error(error))
         });
         task.await.unwrap_or_else(|_| Err(self.build_timeout_error()))
     }
@@ -234,7 +230,7 @@ impl Connection {
             json_rpc::Error::Call(object) => {
                 ClientError::Rpc { endpoint, error: convert_error_object(&object) }
             }
-            error => ClientError::NoResponse { endpoint, reason: error.to_string() },
+            error => ClientError::NoResponse { endpoint, reason: format_truncated(error) },
         }
     }
 }
@@ -253,11 +249,11 @@ fn parse_refusal(response: &[u8]) -> RpcError {
 
 fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
     match object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok()) {
-        Some(data) => RpcError::from_data(object.code(), data, object.message().to_owned()),
+        Some(data) => RpcError::from_data(object.code(), data, object.message()),
         None if object.code() == TOO_MANY_SUBSCRIPTIONS_CODE => {
-            ErrorKind::RateLimited.with_message(object.message())
+            ErrorKind::RateLimited.with_message(format_truncated(object.message()))
         }
-        None => ErrorKind::InternalError.with_message(object.message()),
+        None => ErrorKind::InternalError.with_message(format_truncated(object.message())),
     }
 }
 

@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use jonquil_api::locks::Mutex;
-use jonquil_api::{ConfirmationBatch, RpcError};
+use jonquil_api::{RpcError, format_truncated};
 use jonquil_dial::HostDialer;
 use jonquil_types::Backoff;
-use jsonrpsee::core::client::Subscription;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{ConnectError, Connection, GatewayError, Purpose};
 use crate::endpoint::Endpoint;
+use crate::notification_queue::NotificationQueue;
 use crate::{ClientError, EndpointAddress};
 
 /// The pause before a handshake is repeated.
@@ -22,7 +22,7 @@ const HANDSHAKE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Durat
 /// The first handshake runs alone for this long. The delay then doubles, so that a slow node gets few more.
 const SLOW_HANDSHAKE_DELAY: Duration = Duration::from_millis(250);
 
-pub(crate) type Confirmations = Subscription<ConfirmationBatch>;
+pub(crate) type Confirmations = NotificationQueue;
 
 pub(crate) struct Connector {
     address: EndpointAddress,
@@ -135,7 +135,7 @@ impl Connector {
                 }
                 Err(reason) => ClientError::Unreachable {
                     endpoint: self.address.name.clone(),
-                    reason: reason.to_string(),
+                    reason: format_truncated(reason),
                 },
             }
         })

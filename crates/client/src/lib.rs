@@ -24,6 +24,7 @@ mod id_lists;
 mod linking;
 mod links;
 mod markets;
+mod message_limits;
 mod method_pauses;
 mod notification_queue;
 mod order_status;

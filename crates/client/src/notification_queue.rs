@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use jonquil_api::Notification;
 use jsonrpsee::core::client::{Subscription, SubscriptionCloseReason};
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -16,7 +16,7 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Dropping it unsubscribes.
 pub(crate) struct NotificationQueue(mpsc::UnboundedReceiver<Item>);
 
-pub(crate) struct QueueWriter(mpsc::UnboundedSender<Item>);
+struct QueueWriter(mpsc::UnboundedSender<Item>);
 
 /// Why no further notification follows.
 pub(crate) enum SubscriptionEnd {
@@ -28,14 +28,15 @@ pub(crate) enum SubscriptionEnd {
 type Item = Result<(Box<RawValue>, OwnedSemaphorePermit), SubscriptionEnd>;
 
 impl NotificationQueue {
-    pub fn new() -> (QueueWriter, Self) {
+    pub fn new(subscription: Subscription<Box<RawValue>>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (QueueWriter(sender), Self(receiver))
+        tokio::spawn(QueueWriter(sender).forward_notifications(subscription));
+        Self(receiver)
     }
 
-    pub async fn receive_notification(
+    pub async fn receive_notification<T: DeserializeOwned>(
         &mut self,
-    ) -> Result<serde_json::Result<Notification>, SubscriptionEnd> {
+    ) -> Result<serde_json::Result<T>, SubscriptionEnd> {
         let (text, _permit) = self.0.recv().await.unwrap_or(Err(SubscriptionEnd::Disconnection))?;
         Ok(serde_json::from_str(text.get()))
     }
@@ -43,7 +44,7 @@ impl NotificationQueue {
 
 impl QueueWriter {
     /// Runs until the queue overflows or is dropped, or the connection ends.
-    pub async fn forward_notifications(self, mut subscription: Subscription<Box<RawValue>>) {
+    async fn forward_notifications(self, mut subscription: Subscription<Box<RawValue>>) {
         let (capacity, mut count_since_lag) = (Arc::new(Semaphore::new(MAX_QUEUED_BYTES)), 0);
         loop {
             let text = tokio::select! {

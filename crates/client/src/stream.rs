@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use jonquil_api::limits::MAX_RESPONSE_BYTES;
-use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint};
+use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint, format_truncated};
 use jonquil_types::{Backoff, Height, Timestamp};
 use serde_json::json;
 use tokio::sync::watch;
@@ -347,7 +347,7 @@ impl<T> Stream<T> {
                 return Err(ClientError::Rpc { endpoint: endpoint.get_name(), error });
             }
             Ok(Ok(notification)) => notification,
-            Ok(Err(error)) => return Err(build_error(error.to_string())),
+            Ok(Err(error)) => return Err(build_error(format_truncated(error))),
             Err(Interruption::Failover | Interruption::End(SubscriptionEnd::Overflow)) => {
                 self.source = None;
                 return Ok(None);

@@ -48,8 +48,18 @@ export function defineDecoder<T>(decodeStream: (reader: P.Reader) => T): P.Coder
   return P.wrap({ encodeStream, decodeStream });
 }
 
-export function defineList<T>(item: P.CoderType<T>): P.CoderType<T[]> {
-  return P.array(P.U32LE, item);
+/** The length is limited, because a decoded item takes many times its bytes. */
+export function defineList<T>(item: P.CoderType<T>, maxLength = 1 << 16): P.CoderType<T[]> {
+  const checkLength = (length: number) => {
+    if (length > maxLength) throw new RangeError(`expected at most ${maxLength} items, found ${length}`);
+    return length;
+  };
+  return P.array(P.validate(P.U32LE, checkLength), item);
+}
+
+/** Defines a list of any length, for bytes that are verified before they are decoded. */
+export function defineVerifiedList<T>(item: P.CoderType<T>): P.CoderType<T[]> {
+  return defineList(item, Infinity);
 }
 
 export function defineOption<T>(inner: P.CoderType<T>): P.CoderType<T | null> {

@@ -6,9 +6,9 @@ import {
   addressCoder,
   amountCoder,
   defineDecoder,
-  defineList,
   defineReasons,
   defineStruct,
+  defineVerifiedList,
 } from "./borsh.js";
 import { type Side, sideCoder } from "./payload.js";
 import { defineFill, type Fill, linkCoder } from "./receipt.js";
@@ -59,16 +59,16 @@ const CHARGES_PER_TOPIC = 256;
 const takerCoder = defineStruct({ transactionIndex: P.U32LE, taker: addressCoder, takerOrderId: P.U64LE });
 const makerCoder = defineFill(defineStruct({ makerRemainingQuantity: P.U64LE }));
 const marketEventsCoder = defineStruct({
-  trades: defineList(
+  trades: defineVerifiedList(
     defineDecoder<Trade>((reader) => ({
       ...takerCoder.decodeStream(reader),
       ...makerCoder.decodeStream(reader),
     })),
   ),
-  levelChanges: defineList(
+  levelChanges: defineVerifiedList(
     defineStruct<LevelChange>({ side: sideCoder, price: P.U64LE, quantity: P.U128LE, orderCount: P.U32LE }),
   ),
-  traders: defineList(defineStruct({ address: addressCoder, link: linkCoder })),
+  traders: defineVerifiedList(defineStruct({ address: addressCoder, link: linkCoder })),
 });
 const endReasonCoder = defineReasons([
   "filled",
@@ -79,7 +79,7 @@ const endReasonCoder = defineReasons([
   "market_closed",
   "dropped",
 ]);
-const orderEndsCoder = defineList(
+const orderEndsCoder = defineVerifiedList(
   defineStruct<OrderEnd>({
     owner: addressCoder,
     orderId: P.U64LE,
@@ -87,7 +87,7 @@ const orderEndsCoder = defineList(
     reason: endReasonCoder,
   }),
 );
-const feeIncomeCoder = defineList(
+const feeIncomeCoder = defineVerifiedList(
   defineStruct<FeeIncome>({ account: addressCoder, asset: P.U16LE, amount: P.U128LE }),
 );
 const chargeRecordsCoder = P.array(null, P.bytes(P.U8));

@@ -5,11 +5,11 @@ import {
   type Address,
   addressCoder,
   defineDecoder,
-  defineList,
   defineOption,
   defineReasons,
   defineStruct,
   defineUnion,
+  defineVerifiedList,
   safeU64Coder,
 } from "./borsh.js";
 import { type Side, sideCoder } from "./payload.js";
@@ -110,15 +110,15 @@ export function defineFill<T extends object>(extension: P.CoderType<T>): P.Coder
 }
 
 const matchFields = {
-  fills: defineList(defineFill(defineStruct({}))),
-  selfTradeOrderIds: defineList(P.U64LE),
+  fills: defineVerifiedList(defineFill(defineStruct({}))),
+  selfTradeOrderIds: defineVerifiedList(P.U64LE),
 };
 const receiptCoder: P.CoderType<Receipt> = defineUnion<Receipt, "result">("result", {
   success: { ...matchFields, restingQuantity: P.U64LE },
   failure: { reason: reasonCoder },
   truncated: matchFields,
   cancelled_all: { orderCount: P.U32LE, nextOrderId: defineOption(P.U64LE) },
-  batch: { results: defineList(P.lazy(() => receiptCoder)) },
+  batch: { results: defineVerifiedList(P.lazy(() => receiptCoder)) },
   batch_aborted: { itemIndex: P.U32LE, reason: reasonCoder },
   key_granted: { grantId: P.U64LE },
 });

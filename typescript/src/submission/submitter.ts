@@ -14,6 +14,7 @@ import type { Transaction } from "../formats/transaction.js";
 import type { Reader, TransactionResult } from "../reader.js";
 import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
+import { MAX_MESSAGE_BYTES } from "../transport/message-size.js";
 import { splitIntoChunks } from "../utilities.js";
 import { type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
 import { ExpiryScanner } from "./expiry.js";
@@ -130,13 +131,13 @@ export class Submitter {
       send.transactions.map((transaction) => transaction.toBase64()),
     );
     let isSent = false;
-    let results: SendResult[];
+    let refusals: (RpcError | undefined)[];
     try {
       const connection = endpoint.getConnection();
       await this.#subscribeConfirmations(connection, endpoint);
       isSent = !connection.closeError;
       const params = { transactions, sequence: connection.nextSequence++ };
-      results = await connection.callMethod(
+      const results = await connection.callMethod<SendResult[]>(
         "sendTransactions",
         params,
         this.#reader.settings.requestTimeoutMs,
@@ -145,6 +146,7 @@ export class Submitter {
         results.length === transactions.length,
         `expected ${transactions.length} results, found ${results.length}`,
       );
+      refusals = results.map(({ error }) => (error ? new RpcError(error) : undefined));
       await this.#handleConfirmations(
         results.flatMap(({ result }) => result?.confirmation ?? []),
         endpoint,
@@ -158,8 +160,8 @@ export class Submitter {
     for (const send of sends) {
       // The result of a skip does not count.
       resultCount += send.transactions.length;
-      const object = results[resultCount - 1]?.error;
-      const error = object && endpoint.reportError(new RpcError(object));
+      const refusal = refusals[resultCount - 1];
+      const error = refusal && endpoint.reportError(refusal);
       if (error) send.onError(error, isRefusal(error));
       else send.onAccepted();
     }
@@ -168,15 +170,24 @@ export class Submitter {
   #subscribeConfirmations(connection: Connection, endpoint: Endpoint): Promise<unknown> {
     const known = this.#subscriptions.get(connection);
     if (known) return known;
+    let unverifiedBytes = 0;
+    const handleBatch = async (batch: ConfirmationBatch, byteCount: number) => {
+      try {
+        unverifiedBytes += byteCount;
+        if (unverifiedBytes > MAX_MESSAGE_BYTES)
+          throw new NoResponseError(`over ${MAX_MESSAGE_BYTES} bytes of confirmations await verification`);
+        await this.#handleConfirmations([batch], endpoint);
+        unverifiedBytes -= byteCount;
+      } catch (cause) {
+        connection.close(this.#reportError(cause, endpoint));
+      }
+    };
     const subscription = connection.openSubscription<ConfirmationBatch>(
       "Confirmations",
       {},
       this.#reader.settings.requestTimeoutMs,
       {
-        onNotification: (batch) =>
-          void this.#handleConfirmations([batch], endpoint).catch((cause) =>
-            connection.close(this.#reportError(cause, endpoint)),
-          ),
+        onNotification: (batch, byteCount) => void handleBatch(batch, byteCount),
         onClose: () => {
           for (const queue of this.#queues.values()) queue.handleDisconnection(endpoint);
         },

@@ -1,6 +1,7 @@
 /** JSON-RPC on one WebSocket. */
 
 import { type JonquilError, NoResponseError, RpcError, toJonquilError, UnreachableError } from "../errors.js";
+import { MAX_MESSAGE_BYTES, measureMessage } from "./message-size.js";
 import type { Socket } from "./socket.js";
 
 export interface Subscriber<T> {
@@ -12,6 +13,8 @@ interface PendingCall {
   onResult(result: unknown): void;
   onError(error: JonquilError): void;
   timer: ReturnType<typeof setTimeout>;
+  /** What the connection had parsed when the call began. */
+  parsedBytes: number;
 }
 
 export class Connection {
@@ -25,6 +28,7 @@ export class Connection {
   /** The requests that wait for the handshake. It is `undefined` afterwards. */
   #unsentRequests?: string[] = [];
   #nextId = 0;
+  #parsedBytes = 0;
   #isDraining = false;
 
   constructor(
@@ -73,6 +77,7 @@ export class Connection {
           resolve(result as T);
         },
         onError: reject,
+        parsedBytes: this.#parsedBytes,
         timer: setTimeout(() => this.#failConnection(`${method} timed out after ${delayMs} ms`), delayMs),
       });
       if (this.#unsentRequests) this.#unsentRequests.push(request);
@@ -123,8 +128,15 @@ export class Connection {
   }
 
   #handleMessage(text: string): void {
+    if (this.closeError) return;
+    // Earlier messages stay in memory while their verification waits for a call, which the node can withhold.
+    const [oldestCall] = this.#calls.values();
+    if (oldestCall && this.#parsedBytes - oldestCall.parsedBytes > MAX_MESSAGE_BYTES)
+      throw new NoResponseError(`over ${MAX_MESSAGE_BYTES} bytes of other messages precede a response`);
+    const byteCount = measureMessage(text);
+    this.#parsedBytes += byteCount;
     const { id, result, error, params } = JSON.parse(text);
-    if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, text.length);
+    if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, byteCount);
     const call = this.#calls.get(id);
     if (!call) return;
     if (error) call.onError(new RpcError(error));

@@ -1,7 +1,6 @@
 import WebSocket from "ws";
+import { MAX_MESSAGE_BYTES } from "./message-size.js";
 import type { Socket, SocketOptions } from "./socket.js";
-
-const MAX_MESSAGE_BYTES = 512 << 20;
 
 export function openSocket(url: URL, { authorization, ca }: SocketOptions): Socket {
   const headers = authorization ? { authorization } : undefined;

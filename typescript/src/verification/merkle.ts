@@ -19,8 +19,10 @@ export interface ProvenTopic {
 }
 
 const IDS_PER_FRAGMENT = 64;
+/** A range proof has up to 3 siblings on each of 15 levels, for each of about 10,000 leaves. */
+const MAX_SIBLING_COUNT = 1 << 19;
 
-export const hashListCoder = defineList(P.bytes(32));
+export const hashListCoder = defineList(P.bytes(32), MAX_SIBLING_COUNT);
 const topicRangeCoder = defineStruct({ firstTopic: P.U32LE, lastTopic: P.U32LE, eventsHash: P.bytes(32) });
 const eventProofCoder = defineStruct({
   range: topicRangeCoder,

@@ -2,7 +2,15 @@
 
 import * as P from "micro-packed";
 import { assertVerified } from "../errors.js";
-import { bytesCoder, defineList, defineStruct, type Hash, hashBytes, hashValue } from "../formats/borsh.js";
+import {
+  bytesCoder,
+  defineDecoder,
+  defineList,
+  defineStruct,
+  type Hash,
+  hashBytes,
+  hashValue,
+} from "../formats/borsh.js";
 import { computeTop, hashListCoder, type TreeShape } from "./merkle.js";
 
 /** The first `limit` entries from `start` up to but excluding `end`. Keys are in hex, which sorts like the bytes. */
@@ -42,7 +50,6 @@ export const rangeProofCoder = defineStruct({
   leaves: defineList(defineStruct({ index: P.U32LE, records: bytesCoder })),
   siblings: hashListCoder,
 });
-const rangeProofsCoder = defineList(rangeProofCoder);
 const recordsCoder = P.array(
   null,
   defineStruct({
@@ -105,26 +112,28 @@ export function verifyRange(
   return { entries, hasMore: false };
 }
 
-/** `encodedProofs` has one proof for each `MAX_PROOF_ENTRIES` of each range. */
+/** `encodedProofs` has one proof for each `MAX_PROOF_ENTRIES` of each range. Each is verified before the next is decoded. */
 export function verifyRanges(
   stateRoot: Hash,
   ranges: readonly KeyRange[],
   encodedProofs: Uint8Array,
 ): ProvenRange[] {
-  const proofs = rangeProofsCoder.decode(encodedProofs);
-  const verifyParts = (range: KeyRange): ProvenRange => {
-    const proof = proofs.shift();
-    assertVerified(proof, "the answer lacks a range proof");
-    const { entries, hasMore } = verifyRange(stateRoot, range, proof);
-    if (!hasMore || entries.length === range.limit) return { entries, hasMore };
-    const rest = verifyParts({
-      start: `${entries.at(-1)?.key}00`,
-      end: range.end,
-      limit: range.limit - entries.length,
-    });
-    return { entries: entries.concat(rest.entries), hasMore: rest.hasMore };
+  const verifyProofs = (reader: P.Reader) => {
+    let remainingCount = P.U32LE.decodeStream(reader);
+    const verifyParts = (range: KeyRange): ProvenRange => {
+      assertVerified(remainingCount-- > 0, "the answer lacks a range proof");
+      const { entries, hasMore } = verifyRange(stateRoot, range, rangeProofCoder.decodeStream(reader));
+      if (!hasMore || entries.length === range.limit) return { entries, hasMore };
+      const rest = verifyParts({
+        start: `${entries.at(-1)?.key}00`,
+        end: range.end,
+        limit: range.limit - entries.length,
+      });
+      return { entries: entries.concat(rest.entries), hasMore: rest.hasMore };
+    };
+    const provenRanges = ranges.map(verifyParts);
+    assertVerified(remainingCount === 0, "the answer has a surplus range proof");
+    return provenRanges;
   };
-  const provenRanges = ranges.map(verifyParts);
-  assertVerified(proofs.length === 0, "the answer has a surplus range proof");
-  return provenRanges;
+  return defineDecoder(verifyProofs).decode(encodedProofs);
 }

@@ -26,7 +26,7 @@ class MockNode {
     this.calls.push({ method, params });
     try {
       const handler = this.overrides[method] ?? this[method];
-      const result = await handler?.call(this, params, { socket, sendNotification });
+      const result = await handler?.call(this, params, { socket, id, sendNotification });
       sendMessage({ id, result: result === undefined ? id : result });
     } catch (error) {
       if (error instanceof Error) throw error;
@@ -104,7 +104,7 @@ export async function startNode(chain, overrides = {}) {
   const node = new MockNode(chain, overrides);
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   server.on("connection", (socket) =>
-    socket.on("message", (text) => node.handleCall(socket, JSON.parse(text))),
+    socket.on("message", (text) => node.handleCall(socket, JSON.parse(text))).on("error", () => {}),
   );
   onTestFinished(() => server.close());
   await once(server, "listening");

@@ -23,6 +23,7 @@ mod load_balancers;
 mod lost_replies;
 mod markets;
 mod memory_limits;
+mod message_limits;
 mod mock_chain;
 mod negative_answers;
 mod negative_outcomes;
