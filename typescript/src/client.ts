@@ -3,7 +3,7 @@ import { type Address, type Hash, normalizeAddress } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
 import type { FeeIncome } from "./formats/events.js";
 import type { Signer } from "./formats/keys.js";
-import type { Transaction } from "./formats/transaction.js";
+import { Transaction } from "./formats/transaction.js";
 import type { Validator } from "./formats/validators.js";
 import { type HistoryOptions, iterateList } from "./history.js";
 import { type ClientOptions, resolveOptions } from "./options.js";
@@ -39,6 +39,12 @@ export interface NodeStatus extends Record<string, unknown> {
   chainId: Hash;
 }
 
+/** Background tasks use the transaction, and the caller could not catch their errors. */
+function checkTransaction(transaction: Transaction): Transaction {
+  if (transaction instanceof Transaction) return transaction;
+  throw new TypeError("transaction must be a Transaction; restore a stored one with Transaction.fromBase64");
+}
+
 /** Submits transactions and reads the chain through nodes that it does not trust. It connects on first use. */
 export class Client {
   readonly chainId: Hash;
@@ -65,12 +71,12 @@ export class Client {
 
   /** Sends and resends `transaction` until it has an outcome. The promise never rejects. */
   submitTransaction(transaction: Transaction): Promise<Outcome> {
-    return this.#submitter.submitTransaction(transaction);
+    return this.#submitter.submitTransaction(checkTransaction(transaction));
   }
 
   /** Waits for the end of the window of `transaction`, and verifies whether it has executed. Sends it nowhere. */
   resolveTransaction(transaction: Transaction): Promise<Outcome> {
-    return this.#submitter.resolveTransaction(transaction);
+    return this.#submitter.resolveTransaction(checkTransaction(transaction));
   }
 
   /** No later read of the latest state is below this height. */

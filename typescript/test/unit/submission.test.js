@@ -485,3 +485,12 @@ test("closing the client makes pending and later outcomes unknown", async () => 
   expect(await outcome).toMatchObject(expected);
   expect(await client.submitTransaction(await signTransfer())).toMatchObject(expected);
 });
+
+test.each(["submitTransaction", "resolveTransaction"])(
+  "%s throws for a copy of a transaction",
+  async (name) => {
+    const [client, transaction] = [createClient([await startNode(chain)]), await signTransfer()];
+    for (const argument of [structuredClone(transaction), transaction.toBase64(), undefined])
+      expect(() => client[name](argument)).toThrow(/^transaction must be a Transaction/);
+  },
+);
