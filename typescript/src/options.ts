@@ -41,5 +41,8 @@ export function resolveOptions(options: ClientOptions): Settings {
   if (!Array.isArray(options.endpoints) || options.endpoints.length === 0) {
     throw new TypeError("endpoints must be an array with at least one endpoint");
   }
+  // Node.js takes an empty `ca` for an absent one, and then trusts its default authorities.
+  if (options.ca !== undefined && !String(options.ca).includes("CERTIFICATE-----"))
+    throw new TypeError("ca must have at least one PEM certificate");
   return { ...options, ...DEFAULT_DURATIONS, ...Object.fromEntries(entries) };
 }

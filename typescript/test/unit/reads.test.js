@@ -22,6 +22,11 @@ beforeEach(() => {
   chain = new MockChain();
 });
 
+test.each(["", "\n", null])("a ca of %j does not select the default authorities", async (ca) => {
+  const node = await startNode(chain);
+  expect(() => createClient([node], { ca })).toThrow("ca must have at least one PEM certificate");
+});
+
 describe("a read", () => {
   test("is never below a height that the client has verified", async () => {
     const lagging = await startNode(chain.createFork());
