@@ -68,3 +68,13 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}
+  - name: an archive keeps failing while no block is pending
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_archive_failures_total{job="jonquil", instance="a"}', values: 0+3x80}
+      - {series: 'jonquil_archive_failures_total{job="jonquil", instance="b"}', values: 0 5+0x80}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ArchiveFailing", alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}

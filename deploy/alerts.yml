@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: Uploads fail or are too slow, so the node deletes no block. Its log names the cause.
           runbook: docs/operations.md#archive-faults
+      - alert: ArchiveFailing
+        expr: increase(jonquil_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An archive keeps failing, so the node may delete no block. Its log names the cause.
+          runbook: docs/operations.md#archive-faults
       - alert: ArchiveCopyLost
         expr: increase(jonquil_archive_lost_copies_total[1h]) > 0
         labels: {severity: critical}

@@ -12,7 +12,7 @@ use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Heig
 use parking_lot::Mutex;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
-use crate::location::build_damage_error;
+use crate::location::{build_damage_error, build_unreachable_error};
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
 
@@ -25,6 +25,8 @@ pub struct Archive {
     manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
     /// The copies that were verified once, and then found missing or damaged.
     pub(crate) lost_copy_count: AtomicU64,
+    /// The steps of the archiver that have failed.
+    failure_count: AtomicU64,
     /// Held while the markers are compared.
     pub(crate) marker_lock: Mutex<()>,
 }
@@ -40,12 +42,21 @@ impl Archive {
             catalog,
             manifests: Mutex::default(),
             lost_copy_count: AtomicU64::new(0),
+            failure_count: AtomicU64::new(0),
             marker_lock: Mutex::default(),
         }
     }
 
     pub fn count_lost_copies(&self) -> u64 {
         self.lost_copy_count.load(Relaxed)
+    }
+
+    pub fn count_failures(&self) -> u64 {
+        self.failure_count.load(Relaxed)
+    }
+
+    pub fn record_failure(&self) {
+        self.failure_count.fetch_add(1, Relaxed);
     }
 
     /// Returns what `decode` makes of an object that should exist, or `None` if the copy is missing or damaged.
@@ -56,24 +67,34 @@ impl Archive {
         range: Option<Range<u64>>,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> io::Result<Option<T>> {
-        self.check_copy(location, path, location.read_object(path, range).map(decode))
+        self.check_copy(location, path, || location.read_object(path, range.clone()).map(&decode))
     }
 
+    /// A failed `read` is a lost copy only if `location` then returns this node's marker, and `read` fails again.
     fn check_copy<T>(
         &self,
         location: &dyn Location,
         path: &str,
-        result: io::Result<Option<T>>,
+        read: impl Fn() -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
-        match result {
-            Ok(Some(value)) => Ok(Some(value)),
-            Err(error) if is_unreachable(&error) => Err(error),
-            _ => {
-                tracing::warn!("{path} is missing or damaged in the archive {location}");
-                self.lost_copy_count.fetch_add(1, Relaxed);
-                Ok(None)
-            }
+        let mut result = read();
+        if let Err(error) = &result
+            && !is_unreachable(error)
+        {
+            location.read_object(&self.format_marker_path(), None).map_err(|marker_error| {
+                build_unreachable_error(format!("{error}; the marker is unreadable too: {marker_error}"))
+            })?;
+            result = read();
         }
+        let reason = match result {
+            Ok(Some(value)) => return Ok(Some(value)),
+            Err(error) if is_unreachable(&error) => return Err(error),
+            Err(error) => error.to_string(),
+            Ok(None) => "its content has changed".to_owned(),
+        };
+        tracing::warn!("{path} is missing or damaged in the archive {location}: {reason}");
+        self.lost_copy_count.fetch_add(1, Relaxed);
+        Ok(None)
     }
 
     fn find_copy<T>(
@@ -201,6 +222,6 @@ impl Archive {
             Ok(Some(bytes).filter(|bytes| is_intact(bytes)))
         };
         let path = format_part_path(digest, range.start / part_bytes);
-        self.find_copy(&path, |location| self.check_copy(location, &path, read_parts(location)))
+        self.find_copy(&path, |location| self.check_copy(location, &path, || read_parts(location)))
     }
 }

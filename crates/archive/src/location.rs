@@ -6,7 +6,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 
 /// The objects of one chain. Paths are separated by `/`. A missing object is `ErrorKind::NotFound`, and a failure that
-/// says nothing about the object is `ErrorKind::NotConnected`.
+/// says nothing about the object is `ErrorKind::NotConnected`. Any other error of a read may concern only its object.
 pub trait Location: fmt::Display + Send + Sync {
     /// The object appears atomically, and is then durable.
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()>;

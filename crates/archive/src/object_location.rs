@@ -8,6 +8,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use jonquil_types::ChainId;
+use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
@@ -78,6 +79,15 @@ impl Drop for LocationRuntime {
     }
 }
 
+fn is_transport_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    error.is::<HttpError>() || error.source().is_some_and(is_transport_error)
+}
+
+/// For the requests whose failure says nothing about a stored object.
+fn mark_unreachable(error: io::Error) -> io::Error {
+    build_unreachable_error(error.to_string())
+}
+
 impl ObjectLocation {
     /// `address` is a directory, which is relative to `base_directory`, or `s3://BUCKET/PREFIX?OPTION=VALUE`. Performs no request.
     pub fn new(
@@ -137,7 +147,13 @@ impl ObjectLocation {
                 object_store::Error::NotFound { path, .. } => {
                     io::Error::new(io::ErrorKind::NotFound, format!("the archive {self} lacks {path}"))
                 }
-                error => self.build_unreachable_error(self.secrets.describe_error(error)),
+                error if is_transport_error(&error) => {
+                    self.build_unreachable_error(self.secrets.describe_error(error))
+                }
+                error => io::Error::other(format!(
+                    "the archive {self} failed: {}",
+                    self.secrets.describe_error(error)
+                )),
             })
         };
         self.wait_for_request(timeout, request)
@@ -170,12 +186,9 @@ impl Location for ObjectLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.run_request(path, OBJECT_TIMEOUT, async |path| self.store.put(path, bytes.into()).await)
             .map(drop)
-            .map_err(|error| {
-                if crate::is_unreachable(&error) {
-                    error
-                } else {
-                    self.build_unreachable_error("the bucket does not exist")
-                }
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => self.build_unreachable_error("the bucket does not exist"),
+                _ => mark_unreachable(error),
             })
     }
 
@@ -223,9 +236,11 @@ impl Location for ObjectLocation {
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
-        let listing = self.run_request(directory, OBJECT_TIMEOUT, async |path| {
-            self.store.list_with_delimiter(Some(path)).await
-        })?;
+        let listing = self
+            .run_request(directory, OBJECT_TIMEOUT, async |path| {
+                self.store.list_with_delimiter(Some(path)).await
+            })
+            .map_err(mark_unreachable)?;
         let paths =
             listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())

@@ -29,6 +29,8 @@ struct MemoryLocation {
     objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
     /// The objects that are readable, but that a power loss would remove.
     unsynced_paths: Arc<Mutex<BTreeSet<String>>>,
+    /// The objects with a bad sector, until they are written again.
+    unreadable_paths: Arc<Mutex<BTreeSet<String>>>,
     /// Each request also counts as an operation of this disk, so that one crash point stops both.
     disk: SimulatedDisk,
     damages_writes: bool,
@@ -72,6 +74,7 @@ impl MemoryLocation {
 impl Location for MemoryLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.count_request()?;
+        self.unreadable_paths.lock().remove(path);
         self.objects
             .lock()
             .insert(path.into(), if self.damages_writes { flip_middle_bit(&bytes) } else { bytes });
@@ -86,6 +89,9 @@ impl Location for MemoryLocation {
 
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.count_request()?;
+        if self.unreadable_paths.lock().contains(path) {
+            return Err(io::Error::other("bad sector"));
+        }
         let bytes = self.objects.lock().get(path).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok(range.map_or(bytes.clone(), |range| bytes.slice(range.start as usize..range.end as usize)))
     }
@@ -457,4 +463,19 @@ fn two_addresses_of_one_archive_are_refused_and_a_copy_is_accepted() {
     let node = chain.start_node(&disk, &[original, copy]);
     node.delete_segments().unwrap();
     assert!(node.get_local_height() > 400);
+}
+
+#[test]
+fn unreadable_object_is_a_lost_copy_only_if_the_marker_is_readable() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    node.upload_bundles().unwrap();
+    *locations[0].unreadable_paths.lock() = locations[0].list_paths("").into_iter().collect();
+    assert!(is_unreachable(&node.history.archive.as_ref().unwrap().read_commit(Height(1)).unwrap_err()));
+    assert_eq!(node.count_lost_copies(), 0);
+
+    *locations[0].unreadable_paths.lock() = locations[0].list_paths(".data").into_iter().collect();
+    node.delete_segments().unwrap();
+    assert_eq!(node.count_lost_copies(), 2);
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
 }

@@ -93,3 +93,12 @@ fn transport_error_names_its_cause() {
     let message = location.read_object("object", None).unwrap_err().to_string();
     assert!(message.contains("invalid HTTP version"), "{message}");
 }
+
+#[test]
+fn refused_read_is_no_unreachable_archive() {
+    let location = start_server(|_, stream| write_head(stream, 403, 0));
+    assert!(!is_unreachable(&location.read_object("object", None).unwrap_err()));
+    assert!(is_unreachable(&location.list_names("blocks").unwrap_err()));
+    let closing_location = start_server(|_, _| ());
+    assert!(is_unreachable(&closing_location.read_object("object", None).unwrap_err()));
+}

@@ -62,8 +62,9 @@ impl ArchiveService {
         let archiver =
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
+        let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(archiver, &deletion_height, &stop_signal);
+            run_archiver(archiver, &archive, &deletion_height, &stop_signal);
             Ok(())
         })
     }
@@ -76,7 +77,12 @@ impl Drop for ArchiveService {
 }
 
 /// The tasks take turns, and each has its own delay, so that a failing one holds up no other.
-fn run_archiver(mut archiver: Archiver, deletion_height: &Mutex<Height>, stop_signal: &Receiver<()>) {
+fn run_archiver(
+    mut archiver: Archiver,
+    archive: &Archive,
+    deletion_height: &Mutex<Height>,
+    stop_signal: &Receiver<()>,
+) {
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
     let started_at = Instant::now();
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
@@ -100,7 +106,10 @@ fn run_archiver(mut archiver: Archiver, deletion_height: &Mutex<Height>, stop_si
         if stop_signal.recv_deadline(*due_at) != Err(RecvTimeoutError::Timeout) {
             return;
         }
-        let result = task(&mut archiver).inspect_err(|error| tracing::warn!("cannot {description}: {error}"));
+        let result = task(&mut archiver).inspect_err(|error| {
+            archive.record_failure();
+            tracing::warn!("cannot {description}: {error}");
+        });
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
     }
 }

@@ -146,6 +146,7 @@ impl Backend for NodeBackend {
         let archive_lost_copies =
             self.history.archive.as_ref().map_or(0, |archive| archive.count_lost_copies());
         ArchiveMetrics {
+            archive_failures: self.history.archive.as_ref().map_or(0, |archive| archive.count_failures()),
             archive_lost_copies,
             archive_pending_blocks: self.history.count_unarchived_heights(),
         }

@@ -83,6 +83,8 @@ define_metrics! {
         backfill_pending: Gauge,
     }
     ArchiveMetrics {
+        /// Failed attempts to upload, delete, import, audit or repair archived blocks.
+        archive_failures: Counter,
         /// Reads that found an archived copy missing or damaged.
         archive_lost_copies: Counter,
         /// Stored blocks that the archives do not have yet.
