@@ -12,6 +12,7 @@ use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Heig
 use parking_lot::Mutex;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
+use crate::damage::{Damage, DamageQueue, IndexDamage};
 use crate::location::{build_damage_error, build_unreachable_error};
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
@@ -25,6 +26,7 @@ pub struct Archive {
     manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
     /// The copies that were verified once, and then found missing or damaged.
     pub(crate) lost_copy_count: AtomicU64,
+    pub(crate) damage_queue: DamageQueue,
     /// The steps of the archiver that have failed.
     failure_count: AtomicU64,
     /// Held while the markers are compared.
@@ -42,6 +44,7 @@ impl Archive {
             catalog,
             manifests: Mutex::default(),
             lost_copy_count: AtomicU64::new(0),
+            damage_queue: DamageQueue::default(),
             failure_count: AtomicU64::new(0),
             marker_lock: Mutex::default(),
         }
@@ -59,19 +62,9 @@ impl Archive {
         self.failure_count.fetch_add(1, Relaxed);
     }
 
-    /// Returns what `decode` makes of an object that should exist, or `None` if the copy is missing or damaged.
-    pub(crate) fn read_copy<T>(
-        &self,
-        location: &dyn Location,
-        path: &str,
-        range: Option<Range<u64>>,
-        decode: impl Fn(Bytes) -> Option<T>,
-    ) -> io::Result<Option<T>> {
-        self.check_copy(location, path, || location.read_object(path, range.clone()).map(&decode))
-    }
-
-    /// A failed `read` is a lost copy only if `location` then returns this node's marker, and `read` fails again.
-    fn check_copy<T>(
+    /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only
+    /// if `location` returns this node's marker, and `read` fails again.
+    pub(crate) fn check_copy<T>(
         &self,
         location: &dyn Location,
         path: &str,
@@ -97,26 +90,57 @@ impl Archive {
         Ok(None)
     }
 
+    /// Returns the first copy that `read` accepts. `report_loss` takes the index of each location whose copy is lost, and
+    /// that of the location with the returned one.
     fn find_copy<T>(
         &self,
         path: &str,
         read: impl Fn(&dyn Location) -> io::Result<Option<T>>,
+        report_loss: impl Fn(usize, Option<usize>),
     ) -> io::Result<T> {
-        let mut last_error = None;
-        for location in &self.locations {
-            match read(&**location) {
-                Ok(Some(value)) => return Ok(value),
-                result => last_error = result.err().or(last_error),
+        let (mut last_error, mut lost_indexes, mut found) = (None, Vec::new(), None);
+        for (index, location) in self.locations.iter().map(|location| &**location).enumerate() {
+            match self.check_copy(location, path, || read(location)) {
+                Ok(Some(value)) => {
+                    found = Some((index, value));
+                    break;
+                }
+                Ok(None) => lost_indexes.push(index),
+                Err(error) => last_error = Some(error),
             }
         }
-        Err(last_error
-            .unwrap_or_else(|| build_damage_error(format!("no archive has an intact copy of {path}"))))
+        lost_indexes.into_iter().for_each(|index| report_loss(index, found.as_ref().map(|it| it.0)));
+        found.map(|(_, value)| value).ok_or_else(|| {
+            last_error
+                .unwrap_or_else(|| build_damage_error(format!("no archive has an intact copy of {path}")))
+        })
+    }
+
+    /// Reads an object of bundle `id`, and queues its repair if a copy is lost.
+    fn read_bundle_object<T>(
+        &self,
+        id: BundleId,
+        path: &str,
+        range: Option<Range<u64>>,
+        decode: impl Fn(Bytes) -> Option<T>,
+    ) -> io::Result<T> {
+        let read = |location: &dyn Location| location.read_object(path, range.clone()).map(&decode);
+        self.find_copy(path, read, |_, _| self.damage_queue.insert_damage(Damage::Bundle(id)))
     }
 
     /// Returns once every location has returned exactly `bytes` for `path`, and has made them durable. An intact object is never written again.
     pub(crate) fn store_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.store_copies(self.locations.iter().map(|location| &**location), path, bytes)
+    }
+
+    pub(crate) fn store_copies<'a>(
+        &self,
+        locations: impl IntoIterator<Item = &'a dyn Location>,
+        path: &str,
+        bytes: Bytes,
+    ) -> io::Result<()> {
         self.bind_locations()?;
-        for location in &self.locations {
+        for location in locations {
             let is_stored = || match location.read_object(path, None) {
                 Err(error) if is_unreachable(&error) => Err(error),
                 result => Ok(result.is_ok_and(|stored| stored == bytes)),
@@ -143,7 +167,7 @@ impl Archive {
         }
         let path = id.format_path(digest, MANIFEST_EXTENSION);
         let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
-        let bytes = self.find_copy(&path, |location| self.read_copy(location, &path, None, check_digest))?;
+        let bytes = self.read_bundle_object(id, &path, None, check_digest)?;
         let (entry, mut manifests) =
             ((digest, Arc::new(Manifest::from_bytes(id, &bytes)?)), self.manifests.lock());
         manifests.retain(|cached| cached.0 != digest);
@@ -163,8 +187,7 @@ impl Archive {
         let Some(entry) = manifest.find_entry(height) else { return Ok(None) };
         let path = id.format_path(manifest.object_digests[entry.object_index as usize], DATA_EXTENSION);
         let decode = |bytes: Bytes| entry.decode_commit(&bytes);
-        self.find_copy(&path, |location| self.read_copy(location, &path, Some(entry.range.clone()), decode))
-            .map(Some)
+        self.read_bundle_object(id, &path, Some(entry.range.clone()), decode).map(Some)
     }
 
     /// Fails unless every location returns the blocks and the receipts of `heights` intact, and has made them durable.
@@ -210,18 +233,26 @@ impl Archive {
         is_intact: &dyn Fn(&[u8]) -> bool,
     ) -> io::Result<Vec<u8>> {
         let part_bytes = FULL_OBJECT_BYTES as u64;
-        let read_parts = |location: &dyn Location| {
-            let mut bytes = Vec::new();
-            for part_index in range.start / part_bytes..range.end.div_ceil(part_bytes) {
+        let parts =
+            Vec::from_iter((range.start / part_bytes..range.end.div_ceil(part_bytes)).map(|part_index| {
                 let [start, end] = [range.start, range.end]
                     .map(|it| it.saturating_sub(part_index * part_bytes).min(part_bytes));
-                bytes.extend_from_slice(
-                    &location.read_object(&format_part_path(digest, part_index), Some(start..end))?,
-                );
+                (format_part_path(digest, part_index), start..end)
+            }));
+        let read_parts = |location: &dyn Location| {
+            let mut bytes = Vec::new();
+            for (path, range) in &parts {
+                bytes.extend_from_slice(&location.read_object(path, Some(range.clone()))?);
             }
             Ok(Some(bytes).filter(|bytes| is_intact(bytes)))
         };
-        let path = format_part_path(digest, range.start / part_bytes);
-        self.find_copy(&path, |location| self.check_copy(location, &path, || read_parts(location)))
+        let report_loss = |damaged_location_index, intact_index: Option<usize>| {
+            let Some(intact_location_index) = intact_index else { return };
+            for (path, range) in parts.iter().cloned() {
+                let damage = IndexDamage { path, range, intact_location_index, damaged_location_index };
+                self.damage_queue.insert_damage(Damage::IndexPart(damage));
+            }
+        };
+        self.find_copy(&format_part_path(digest, range.start / part_bytes), read_parts, report_loss)
     }
 }

@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 use crate::bundle::{
     DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry, list_bundles,
 };
+use crate::damage::Damage;
 use crate::location::build_damage_error;
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{Archive, BundleId, is_unreachable};
@@ -156,6 +157,22 @@ impl Archiver {
         Ok(true)
     }
 
+    /// Repairs the oldest damage that a read has found. Returns whether there was any.
+    pub fn repair_next_damage(&self) -> io::Result<bool> {
+        let queue = &self.archive.damage_queue;
+        let Some(damage) = queue.get_first() else { return Ok(false) };
+        let result = match &damage {
+            Damage::Bundle(id) => self.repair_bundle(*id),
+            Damage::IndexPart(damage) => self.archive.repair_index_part(damage),
+        };
+        // The reads of the repair must not queue it again, so it is removed only now.
+        queue.remove_damage(&damage);
+        if result.as_ref().is_err_and(is_unreachable) {
+            queue.insert_damage(damage);
+        }
+        result.map(|()| true)
+    }
+
     /// Reads every copy of the bundle, and replaces each lost one from another location or from the block log.
     fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
         match self.repair_copies(id) {
@@ -170,11 +187,10 @@ impl Archiver {
         };
         for (digest, path) in manifest.list_paths(id, digest) {
             let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
-            let copies = self
-                .archive
-                .locations
-                .iter()
-                .map(|location| self.archive.read_copy(&**location, &path, None, check_digest));
+            let copies = self.archive.locations.iter().map(|location| {
+                self.archive
+                    .check_copy(&**location, &path, || location.read_object(&path, None).map(check_digest))
+            });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
             if copies.contains(&None) {
                 let intact = copies.into_iter().flatten().next();

@@ -7,6 +7,7 @@ mod archive;
 mod archiver;
 mod bucket;
 mod bundle;
+mod damage;
 mod directory;
 mod history;
 mod identity;

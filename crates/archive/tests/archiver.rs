@@ -218,6 +218,10 @@ impl Node {
         while self.archiver.import_next_bundle().unwrap() {}
     }
 
+    fn repair_damage(&self) {
+        while self.archiver.repair_next_damage().unwrap() {}
+    }
+
     fn get_local_height(&self) -> u64 {
         self.history.blocks.get_earliest_height().unwrap().0
     }
@@ -478,4 +482,26 @@ fn unreadable_object_is_a_lost_copy_only_if_the_marker_is_readable() {
     node.delete_segments().unwrap();
     assert_eq!(node.count_lost_copies(), 2);
     chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn damage_that_a_read_finds_is_repaired() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    let node = chain.start_node(&disk, &locations);
+    let (archive, run) = (node.history.archive.clone().unwrap(), vec![7; 100]);
+    archive.store_index_run(Hash::default(), &mut &run[..]).unwrap();
+    let intact_objects = locations[0].objects.lock().clone();
+    locations[0].damage_object(".data", 0);
+    locations[0].damage_object(".manifest", 1);
+    locations[0].damage_object("/0", 0);
+    // The damage outside the range that is read must not spread to the first location.
+    let run_path = locations[1].list_paths("/0").remove(0);
+    locations[1].objects.lock().insert(run_path, [&[0], &run[1..]].concat().into());
+
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
+    archive.read_index_run(Hash::default(), 40..60, &|bytes| *bytes == run[40..60]).unwrap();
+    node.repair_damage();
+    assert!(*locations[0].objects.lock() == intact_objects);
 }

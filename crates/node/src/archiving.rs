@@ -86,7 +86,7 @@ fn run_archiver(
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
     let started_at = Instant::now();
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
-    let tasks: [(&str, Task); 6] = [
+    let tasks: [(&str, Task); 7] = [
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
         ("delete archived blocks", &|it| {
@@ -97,6 +97,7 @@ fn run_archiver(
             it.start_import().map(|()| (started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
         }),
         ("import blocks", &|it| Ok(select_delay(it.import_next_bundle()?, POLL_INTERVAL))),
+        ("repair the archive", &|it| Ok(select_delay(it.repair_next_damage()?, POLL_INTERVAL))),
         ("audit the archive", &|it| it.audit_next_bundle().map(|()| AUDIT_INTERVAL)),
     ];
     let mut due_times = tasks.map(|_| started_at);
