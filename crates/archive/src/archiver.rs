@@ -74,8 +74,13 @@ impl Archiver {
     /// Stores each height of the bundle that the block log or the archive has with its receipts. An archived height without any
     /// intact copy is an error, unless `omits_lost_heights`. An import finds it again if its objects are restored.
     fn upload_bundle(&self, id: BundleId, omits_lost_heights: bool) -> io::Result<()> {
-        let (mut manifest, mut object, archived_heights) =
+        let (mut manifest, mut object, mut archived_heights) =
             (Manifest::default(), Vec::new(), self.archive.catalog.get_heights());
+        let was_archived = archived_heights.overlaps(&id.get_heights());
+        let is_lost = |error: &io::Error| omits_lost_heights && error.kind() == io::ErrorKind::InvalidData;
+        if was_archived && omits_lost_heights && self.archive.read_manifest(id).as_ref().is_err_and(is_lost) {
+            archived_heights.clear();
+        }
         let store_object = |bytes: Vec<u8>, extension| {
             let digest = hash_parts(&[&bytes]);
             self.archive.store_object(&id.format_path(digest, extension), bytes.into()).map(|()| digest)
@@ -84,9 +89,7 @@ impl Archiver {
             let commit = match self.blocks.read_encoded_commit(height) {
                 Ok(None) | Err(_) if archived_heights.contains(&height) => {
                     match self.read_archived_commit(height) {
-                        Err(error) if omits_lost_heights && error.kind() == io::ErrorKind::InvalidData => {
-                            None
-                        }
+                        Err(error) if is_lost(&error) => None,
                         result => result?,
                     }
                 }
@@ -110,7 +113,11 @@ impl Archiver {
             manifest.object_digests.push(store_object(object, DATA_EXTENSION)?);
         }
         if manifest.entries.is_empty() {
-            return Ok(());
+            // The digest stays, so that the import reads the data before it records this bundle again.
+            let digest = self.archive.catalog.read_digest(id.0).map_err(io::Error::other)?;
+            return digest
+                .filter(|_| was_archived)
+                .map_or(Ok(()), |digest| self.record_bundle(id, digest, &manifest));
         }
         self.record_bundle(id, store_object(manifest.to_bytes(), MANIFEST_EXTENSION)?, &manifest)
     }
@@ -124,9 +131,17 @@ impl Archiver {
     }
 
     fn record_bundle(&self, id: BundleId, digest: Hash, manifest: &Manifest) -> io::Result<()> {
+        let (archived_heights, heights) = (self.archive.catalog.get_heights(), manifest.get_heights());
+        for lost in &archived_heights & &heights.gaps(&id.get_heights()).collect() {
+            tracing::warn!(
+                "no archive has this node's copy of the heights {} to {}",
+                lost.start,
+                lost.end - 1
+            );
+        }
         self.archive
             .catalog
-            .insert_bundle((id.0, id.get_heights()), digest, manifest.get_heights())
+            .insert_bundle((id.0, id.get_heights()), digest, heights)
             .map_err(io::Error::other)
     }
 
@@ -173,12 +188,17 @@ impl Archiver {
         result.map(|()| true)
     }
 
-    /// Reads every copy of the bundle, and replaces each lost one from another location or from the block log.
+    /// Reads every copy of the bundle, and replaces each lost one from another location, from the block log or from the
+    /// objects of another node. A height without any intact copy then no longer counts as archived.
     fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
-        match self.repair_copies(id) {
-            Err(error) if !is_unreachable(&error) => self.upload_bundle(id, false),
-            result => result,
+        if !self.archive.catalog.get_heights().overlaps(&id.get_heights()) {
+            return Ok(());
         }
+        match self.repair_copies(id) {
+            Err(error) if !is_unreachable(&error) => self.upload_bundle(id, true)?,
+            result => return result,
+        }
+        self.archive.locations.iter().try_for_each(|location| self.import_bundle(id, &**location))
     }
 
     fn repair_copies(&self, id: BundleId) -> io::Result<()> {
@@ -258,7 +278,10 @@ impl Archiver {
     /// executed: each read verifies the data against the certified headers. Returns whether the import had a bundle left.
     pub fn import_next_bundle(&mut self) -> io::Result<bool> {
         let Some((id, location_index)) = self.import_queue.pop() else { return Ok(false) };
-        let location = &*self.archive.locations[location_index];
+        self.import_bundle(id, &*self.archive.locations[location_index]).map(|()| true)
+    }
+
+    fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
         for digest in id.list_manifests(location)? {
             let known_heights =
                 &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
@@ -272,8 +295,9 @@ impl Archiver {
                     && (self.check_headers)(&Vec::from_iter(
                         manifest.entries.iter().map(|entry| &entry.certified),
                     ));
-                // It must not replace a readable manifest with one whose data is lost.
-                if is_accepted && !known_heights.is_empty() {
+                // A manifest whose data is lost must neither replace a readable one nor undo a repair.
+                if is_accepted && self.archive.catalog.read_digest(id.0).map_err(io::Error::other)?.is_some()
+                {
                     verify_data_objects(location, id, &manifest, |_| Ok(()))?;
                 }
                 Ok(is_accepted.then_some(manifest))
@@ -286,6 +310,6 @@ impl Archiver {
                 Err(error) => tracing::warn!("skipping a manifest of the archive {location}: {error}"),
             }
         }
-        Ok(true)
+        Ok(())
     }
 }

@@ -505,3 +505,39 @@ fn damage_that_a_read_finds_is_repaired() {
     node.repair_damage();
     assert!(*locations[0].objects.lock() == intact_objects);
 }
+
+#[test]
+fn lost_manifest_is_replaced_by_that_of_another_node() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    let own_path = locations[0].list_paths(".manifest").remove(0);
+    locations[0].objects.lock().remove(&own_path);
+    let mut other_chain = Chain { genesis: chain.genesis.clone(), commits: chain.commits.clone() };
+    let certificate = &mut other_chain.commits[0].0.certificate;
+    let vote = Vote { round: Round(1), ..certificate.vote };
+    *certificate = sign_certificate(0, chain.genesis.compute_chain_id(), vote, [ValidatorIndex(0)]);
+    let other_chain = Arc::new(other_chain);
+    other_chain.start_node(&other_chain.build_disk(1), &locations).upload_bundles().unwrap();
+
+    let node = chain.start_node(&disk, &locations);
+    assert!(node.history.read_commit(Height(1)).is_err());
+    node.repair_damage();
+    other_chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn height_without_an_intact_copy_is_missing_until_its_object_returns() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let mut node = chain.start_node(&chain.build_disk(1), &locations);
+    node.delete_segments().unwrap();
+    let path = locations[0].list_paths(".data").remove(0);
+    let backup = locations[0].objects.lock().remove(&path).unwrap();
+    assert!(node.history.read_commit(Height(1)).is_err());
+    node.repair_damage();
+    node.import_bundles();
+    assert_eq!(node.history.find_missing_height(Height(LAST_HEIGHT)), Height(BUNDLE_BLOCK_COUNT));
+    locations[0].objects.lock().insert(path, backup);
+    node.import_bundles();
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
