@@ -16,15 +16,17 @@ use crate::bundle::{
     DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry, list_bundles,
 };
 use crate::damage::Damage;
+use crate::links::verify_links;
 use crate::location::build_damage_error;
 use crate::verification::{read_listed_manifest, verify_data_objects};
-use crate::{Archive, BundleId, is_unreachable};
+use crate::{Archive, BundleId, HistoryReader, Location, is_unreachable};
 
 /// One audit in this many reads the objects. The others only list them.
 const FULL_AUDIT_INTERVAL: u64 = 64;
 
-/// Whether a header, its result and its certificate are those of this node's chain.
-type HeaderCheck = Box<dyn Fn(&[&CertifiedHeader]) -> bool + Send>;
+/// Returns `None` unless each header, its result and its certificate can be those of this node's chain. Otherwise returns
+/// the heights that later blocks must still prove.
+type HeaderCheck = Box<dyn Fn(&[&CertifiedHeader]) -> Option<Vec<Height>> + Send>;
 
 pub struct Archiver {
     archive: Arc<Archive>,
@@ -282,6 +284,7 @@ impl Archiver {
     }
 
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
+        let history = HistoryReader { blocks: self.blocks.clone(), archive: Some(self.archive.clone()) };
         for digest in id.list_manifests(location)? {
             let known_heights =
                 &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
@@ -290,11 +293,14 @@ impl Archiver {
             }
             let verify_manifest = |manifest: Manifest| {
                 let heights = manifest.get_heights();
-                let is_accepted = heights != known_heights
-                    && &heights & &known_heights == known_heights
-                    && (self.check_headers)(&Vec::from_iter(
-                        manifest.entries.iter().map(|entry| &entry.certified),
-                    ));
+                let adds_heights = heights != known_heights && &heights & &known_heights == known_heights;
+                let headers = Vec::from_iter(manifest.entries.iter().map(|entry| &entry.certified));
+                let is_accepted = match adds_heights.then(|| (self.check_headers)(&headers)).flatten() {
+                    Some(unproven_heights) => {
+                        verify_links(&history, location, id, &manifest, &unproven_heights)?
+                    }
+                    None => false,
+                };
                 // A manifest whose data is lost must neither replace a readable one nor undo a repair.
                 if is_accepted && self.archive.catalog.read_digest(id.0).map_err(io::Error::other)?.is_some()
                 {

@@ -11,6 +11,7 @@ mod damage;
 mod directory;
 mod history;
 mod identity;
+mod links;
 mod location;
 mod object_location;
 mod secrets;

@@ -18,9 +18,12 @@ const ARCHIVED_HEIGHT: u64 = 2 * BUNDLE_BLOCK_COUNT;
 /// Holds about 100 blocks.
 const SEGMENT_BYTES: u64 = 90_000;
 
+#[derive(Clone)]
 struct Chain {
     genesis: Genesis,
     commits: Vec<(CertifiedBlock, ExecutionOutput)>,
+    /// Up to this height, the header check of a node proves nothing.
+    retired_height: Height,
 }
 
 /// Clones share the objects.
@@ -110,6 +113,12 @@ impl Location for MemoryLocation {
 impl Chain {
     /// The chains of all `receipt` values have the same genesis and the same blocks.
     fn new(receipt: u8) -> Arc<Self> {
+        Self::with_metadata(receipt, |_| BlockMetadata::default())
+    }
+
+    /// `build_metadata` takes the earlier certificates.
+    fn with_metadata(receipt: u8, build_metadata: impl Fn(&[Certificate]) -> BlockMetadata) -> Arc<Self> {
+        let mut certificates = Vec::new();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
         let chain_id = genesis.compute_chain_id();
         let build_commit = |parent_id: &mut BlockId, height| {
@@ -121,7 +130,7 @@ impl Chain {
             };
             let block = Block::new(
                 position,
-                BlockMetadata::default(),
+                build_metadata(&certificates),
                 vec![sign_transaction(chain_id, 0, height, position.time, b"payload")],
             );
             let mut receipts = Receipts::default();
@@ -140,11 +149,13 @@ impl Chain {
                 [ValidatorIndex(0)],
             );
             *parent_id = block.get_id();
+            certificates.push(certificate.clone());
             Some((CertifiedBlock { block: block.into(), certificate }, ExecutionOutput { result, receipts }))
         };
         Arc::new(Self {
             commits: (1..=LAST_HEIGHT).scan(chain_id.to_genesis_block_id(), build_commit).collect(),
             genesis,
+            retired_height: Height(0),
         })
     }
 
@@ -175,7 +186,11 @@ impl Chain {
             Arc::new(Archive::new(locations, BundleCatalog::open_catalog(disk.to_shared()).unwrap()));
         let (blocks, chain) = (log.get_reader().clone(), self.clone());
         let check_headers = move |headers: &[&CertifiedHeader]| {
-            headers.iter().all(|it| it.result == chain.commits[it.header.height.0 as usize - 1].1.result)
+            let (retired, proven) =
+                headers.split_at(headers.partition_point(|it| it.header.height <= chain.retired_height));
+            let is_valid =
+                proven.iter().all(|it| it.result == chain.commits[it.header.height.0 as usize - 1].1.result);
+            is_valid.then(|| retired.iter().map(|it| it.header.height).collect())
         };
         let archiver = Archiver::new(archive.clone(), blocks.clone(), Box::new(check_headers), 0);
         Node { history: HistoryReader { blocks, archive: Some(archive) }, archiver }
@@ -513,7 +528,7 @@ fn lost_manifest_is_replaced_by_that_of_another_node() {
     chain.start_node(&disk, &locations).delete_segments().unwrap();
     let own_path = locations[0].list_paths(".manifest").remove(0);
     locations[0].objects.lock().remove(&own_path);
-    let mut other_chain = Chain { genesis: chain.genesis.clone(), commits: chain.commits.clone() };
+    let mut other_chain = Chain::clone(&chain);
     let certificate = &mut other_chain.commits[0].0.certificate;
     let vote = Vote { round: Round(1), ..certificate.vote };
     *certificate = sign_certificate(0, chain.genesis.compute_chain_id(), vote, [ValidatorIndex(0)]);
@@ -540,4 +555,42 @@ fn height_without_an_intact_copy_is_missing_until_its_object_returns() {
     locations[0].objects.lock().insert(path, backup);
     node.import_bundles();
     chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn retired_blocks_are_imported_by_their_links() {
+    let include_certificate = |certificates: &[Certificate]| BlockMetadata {
+        certificate: certificates.iter().nth_back(3).cloned(),
+        ..BlockMetadata::default()
+    };
+    let chain = Chain::with_metadata(1, include_certificate);
+    let chain = Arc::new(Chain { retired_height: Height(400), ..Chain::clone(&chain) });
+    let other_blocks = Chain::with_metadata(2, include_certificate);
+    let other_receipts = Chain::with_metadata(2, |certificates| {
+        chain.commits[certificates.len()].0.block.get_metadata().clone()
+    });
+    for (source, forged_height, expected_height) in [
+        (&chain, 1, 1),
+        (&other_blocks, 100, 257),
+        (&other_blocks, 256, 257),
+        (&other_receipts, 100, 257),
+        (&other_receipts, 256, 257),
+    ] {
+        let (mut archived_chain, locations) = (Chain::clone(&chain), [MemoryLocation::default()]);
+        archived_chain.commits[forged_height - 1] = source.commits[forged_height - 1].clone();
+        // The forged block has the true result, so that only its ID reveals it.
+        let (certified, output) = &mut archived_chain.commits[forged_height - 1];
+        if Arc::ptr_eq(source, &other_blocks) {
+            *output = chain.commits[forged_height - 1].1.clone();
+            let decision =
+                Decision { block_id: certified.block.get_id(), result_hash: output.result.compute_hash() };
+            certified.certificate.vote.ballot = Ballot::Precommit(Some(decision));
+        }
+        let archived_chain = Arc::new(archived_chain);
+        archived_chain.start_node(&archived_chain.build_disk(1), &locations).upload_bundles().unwrap();
+        let mut node = chain.start_node(&chain.build_disk(500), &locations);
+        node.import_bundles();
+        assert_eq!(node.history.get_lowest_height(), Some(Height(expected_height)), "{forged_height}");
+        chain.assert_commits(&node, expected_height..=LAST_HEIGHT);
+    }
 }

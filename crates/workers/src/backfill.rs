@@ -122,19 +122,30 @@ impl BackfillWorker {
     }
 
     /// Returns a test of whether untrusted headers are of this chain. Each needs a valid certificate, and its leaf in the
-    /// accumulator. Only before the accumulator does the certificate of a set that is not retired suffice.
-    pub fn create_header_check(&self) -> impl Fn(&[&CertifiedHeader]) -> bool + use<> {
+    /// accumulator. Before the accumulator, the certificate suffices if its set is not retired or if it ends an epoch. The
+    /// test returns the other heights there, which the caller must link to later blocks.
+    pub fn create_header_check(&self) -> impl Fn(&[&CertifiedHeader]) -> Option<Vec<Height>> + use<> {
         let (accumulator, change_proofs, trusted_height) =
             (self.accumulator.clone(), self.change_proofs.clone(), self.trusted_height);
         move |headers| {
             let (mut leaves, history) = (accumulator.create_reader(), change_proofs.get_history());
-            let unproven_heights = (history.find_retired_height() + 1).max(trusted_height)
-                ..leaves.get_accumulator().first_height;
-            headers.iter().all(|certified| {
-                let (height, leaf) = (certified.header.height, certified.compute_decision().compute_leaf());
-                (unproven_heights.contains(&height) || leaves.read_leaf(height) == Some(leaf))
-                    && history.verify_header(certified).is_ok()
-            })
+            let (retired_height, first_leaf_height) =
+                (history.find_retired_height(), leaves.get_accumulator().first_height);
+            let mut unproven_heights = Vec::new();
+            for certified in headers {
+                let height = certified.header.height;
+                if height >= first_leaf_height {
+                    leaves
+                        .read_leaf(height)
+                        .filter(|leaf| *leaf == certified.compute_decision().compute_leaf())?;
+                } else if height < trusted_height
+                    || height <= retired_height && history.find_last_decision(height).is_none()
+                {
+                    unproven_heights.push(height);
+                }
+                history.verify_header(certified).ok()?;
+            }
+            Some(unproven_heights)
         }
     }
 
