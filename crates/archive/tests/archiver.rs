@@ -9,7 +9,9 @@ use std::{fmt, io};
 use bytes::Bytes;
 use jonquil_archive::*;
 use jonquil_storage::{BlockLog, BundleCatalog, Disk, SimulatedDisk};
-use jonquil_types::testing::{build_genesis, sign_certificate, sign_transaction};
+use jonquil_types::testing::{
+    approve_change, build_added_validator, build_genesis, certify_vote, sign_certificate, sign_transaction,
+};
 use jonquil_types::*;
 use parking_lot::Mutex;
 
@@ -120,7 +122,7 @@ impl Chain {
     fn with_metadata(receipt: u8, build_metadata: impl Fn(&[Certificate]) -> BlockMetadata) -> Arc<Self> {
         let mut certificates = Vec::new();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
-        let chain_id = genesis.compute_chain_id();
+        let (chain_id, mut history) = (genesis.compute_chain_id(), ValidatorHistory::from_genesis(&genesis));
         let build_commit = |parent_id: &mut BlockId, height| {
             let position = BlockPosition {
                 height: Height(height),
@@ -142,15 +144,16 @@ impl Chain {
                 block_id: block.get_id(),
                 result_hash: result.compute_hash(),
             }));
-            let certificate = sign_certificate(
+            let certificate = certify_vote(
                 0,
-                chain_id,
+                history.get_latest(),
                 Vote { height: position.height, round: Round(0), ballot },
-                [ValidatorIndex(0)],
             );
             *parent_id = block.get_id();
             certificates.push(certificate.clone());
-            Some((CertifiedBlock { block: block.into(), certificate }, ExecutionOutput { result, receipts }))
+            let certified = CertifiedBlock { block: block.into(), certificate };
+            history.add_block(&certified).unwrap();
+            Some((certified, ExecutionOutput { result, receipts }))
         };
         Arc::new(Self {
             commits: (1..=LAST_HEIGHT).scan(chain_id.to_genesis_block_id(), build_commit).collect(),
@@ -593,4 +596,26 @@ fn retired_blocks_are_imported_by_their_links() {
         assert_eq!(node.history.get_lowest_height(), Some(Height(expected_height)), "{forged_height}");
         chain.assert_commits(&node, expected_height..=LAST_HEIGHT);
     }
+}
+
+#[test]
+fn verification_names_a_missing_change_and_accepts_a_partial_manifest() {
+    let committee = Chain::new(1).genesis.to_committee();
+    let change =
+        ValidatorChange::new(&committee, Vec::new(), vec![build_added_validator(0, 1, "a:1".into())]);
+    let change = Arc::new(approve_change(0, &committee, change));
+    let chain = Chain::with_metadata(1, |certificates| BlockMetadata {
+        validator_change: (certificates.len() == 99).then(|| change.clone()),
+        ..BlockMetadata::default()
+    });
+    let locations = [MemoryLocation::default()];
+    for first_height in [200, 190, 180, 170, 160] {
+        chain.start_node(&chain.build_disk(first_height), &locations).delete_segments().unwrap();
+    }
+    let faults = chain.verify_location(&locations[0]).1;
+    assert_eq!((faults.len(), faults[0].as_str()), (2, "the heights 1 to 159 are missing"), "{faults:?}");
+    assert!(faults[1].starts_with("the heights 160 to 512 cannot be verified"), "{faults:?}");
+
+    chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
+    assert_eq!(chain.verify_location(&locations[0]), (ARCHIVED_HEIGHT, vec![]));
 }
