@@ -1,6 +1,6 @@
 //! The part of a history that a caller asks for, and the height at a time.
 
-use jonquil_types::{Height, Timestamp};
+use jonquil_types::{Header, Height, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::BlockResult;
@@ -35,21 +35,35 @@ pub struct HeightAtTimeResult {
 }
 
 impl HistoryRange {
-    /// Returns the first and the last height. `find_height` returns the height at a time, or `None` if no later
-    /// block exists yet.
-    pub async fn resolve_heights<E, F: Future<Output = Result<Option<Height>, E>>>(
+    /// Returns a first and a last height that enclose the range. `find_height` returns the height at a time, and whether
+    /// a later block exists. If none does, a block that commits afterwards can be between them and outside the range.
+    pub async fn resolve_heights<E, F: Future<Output = Result<(Height, bool), E>>>(
         self,
         find_height: impl Fn(Timestamp) -> F,
     ) -> Result<(Option<Height>, Option<Height>), E> {
         let Self { mut from_height, mut to_height, from_time, to_time } = self;
         if let Some(earlier_micros) = from_time.and_then(|time| time.0.checked_sub(1)) {
-            from_height = from_height.max(Some(
-                find_height(Timestamp(earlier_micros)).await?.map_or(Height(u64::MAX), |it| it + 1),
-            ));
+            from_height = from_height.max(Some(find_height(Timestamp(earlier_micros)).await?.0 + 1));
         }
         if let Some(time) = to_time {
-            to_height = find_height(time).await?.into_iter().chain(to_height).min();
+            let (height, is_final) = find_height(time).await?;
+            to_height = is_final.then_some(height).into_iter().chain(to_height).min();
         }
         Ok((from_height, to_height))
+    }
+
+    pub fn starts_after(&self, block: &Header) -> bool {
+        Some(block.height) < self.from_height || Some(block.time) < self.from_time
+    }
+
+    pub fn ends_before(&self, block: &Header) -> bool {
+        self.to_height.is_some_and(|height| height < block.height)
+            || self.to_time.is_some_and(|time| time < block.time)
+    }
+
+    /// Whether no block after `block` is in the range.
+    pub fn is_complete_at(&self, block: &Header) -> bool {
+        self.to_height.is_some_and(|height| height <= block.height)
+            || self.to_time.is_some_and(|time| time <= block.time)
     }
 }

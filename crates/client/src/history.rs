@@ -133,7 +133,7 @@ impl Verifier {
     }
 
     /// Checks that the answer to `request` has consecutive entries from its cursor, or else from the newest of its
-    /// heights. It takes no bounds by time: convert those with [`Client::get_height_at_time`].
+    /// heights. It takes no bounds by time, which [`Client::get_account_history_in_range`] verifies.
     pub fn verify_history(
         &self,
         request: &GetAccountHistoryParameters,
@@ -280,7 +280,30 @@ impl Client {
         Ok(answer)
     }
 
+    /// The certified block time of each entry decides whether it is in `range`, so no node or later commit can.
     pub(crate) async fn read_page<E: ListEntry>(
+        &self,
+        address: Address,
+        range: HistoryRange,
+        cursor: Option<Position>,
+        limit: u32,
+    ) -> Result<Verified<HistoryPage<E>>, ClientError> {
+        let is_before = |entry: &E| range.starts_after(&entry.get_header().header);
+        let is_after = |entry: &E| range.ends_before(&entry.get_header().header);
+        let mut page = self.read_enclosing_page(address, range, cursor, limit).await?;
+        if cursor.is_none() && page.value.entries.first().is_some_and(is_after) {
+            // The block of that entry makes the conversion of `to_time` final.
+            let client = self.with_required_height(page.get_height());
+            page = Box::pin(client.read_enclosing_page(address, range, cursor, limit)).await?;
+        }
+        let HistoryPage { entries, next_cursor } = &mut page.value;
+        next_cursor.take_if(|_| entries.last().is_some_and(is_before));
+        entries.retain(|entry| !is_before(entry) && !is_after(entry));
+        Ok(page)
+    }
+
+    /// Reads a page of the heights that [`HistoryRange::resolve_heights`] returns.
+    async fn read_enclosing_page<E: ListEntry>(
         &self,
         address: Address,
         range: HistoryRange,
@@ -290,7 +313,7 @@ impl Client {
         let find_height = |time| async move {
             self.get_height_at_time(time)
                 .await
-                .map(|answer| Some(answer.value).filter(|height| *height < answer.get_height()))
+                .map(|answer| (answer.value, answer.value < answer.get_height()))
         };
         let range = HistoryRange { to_time: range.to_time.filter(|_| cursor.is_none()), ..range };
         let (from_height, to_height) = range.resolve_heights(find_height).await?;

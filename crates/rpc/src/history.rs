@@ -218,7 +218,7 @@ pub async fn get_history<B: HistoryBatch>(
     let find_height = |time| {
         let blocks = &service.blocks;
         let read = move |blocks: &BlockStore| {
-            Ok(Some(blocks.find_height_at_time(time, height)?).filter(|it| *it < height))
+            blocks.find_height_at_time(time, height).map(|found| (found, found < height))
         };
         wait_for_block_log(move || blocks.read_disk(read))
     };

@@ -1,13 +1,14 @@
 //! The height at a time, and histories with bounds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use jonquil_client::{Client, ClientError, HistoryRange};
 use jonquil_types::{Height, Timestamp};
 use serde_json::json;
 
 use crate::mock_chain::*;
-use crate::proxy::RawConnection;
+use crate::proxy::{RawConnection, start_proxy};
 
 const ENTRY_HEIGHTS: [u64; 7] = [19, 12, 11, 11, 4, 3, 3];
 
@@ -68,6 +69,48 @@ async fn range_by_height_or_time_has_exactly_its_entries() {
             expected.first().copied()
         );
         assert_eq!(result.next_cursor.map(|cursor| cursor.height.0), expected.get(1).copied());
+    }
+}
+
+#[tokio::test]
+async fn range_by_time_is_exact_if_blocks_commit_after_its_conversion() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let old_block = connection.call_until_admitted("getBlock", json!({"height": 2})).await["result"].take();
+    for (first, last) in
+        [(3, 30), (4, 30), (5, 30), (12, 30), (20, 30), (0, 2), (0, 3), (0, 18), (4, 11), (5, 10), (12, 4)]
+    {
+        // The node is at height 2 until it serves a page.
+        let (old_block, has_served_page) = (old_block.clone(), AtomicBool::new(false));
+        let delay_blocks = move |result: &mut serde_json::Value| {
+            has_served_page.fetch_or(result.get("batches").is_some(), Ordering::Relaxed);
+            if result.get("nextBlock").is_some() && !has_served_page.load(Ordering::Relaxed) {
+                *result = json!({"height": 2, "block": old_block, "nextBlock": null});
+            }
+        };
+        let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| {}, delay_blocks).await]);
+        let (from_time, to_time) = (Some(Timestamp(100 * first)), Some(Timestamp(100 * last)));
+        let range = HistoryRange { from_time, to_time, ..Default::default() };
+        let expected =
+            Vec::from_iter(ENTRY_HEIGHTS.into_iter().filter(|height| (first..=last).contains(height)));
+        assert_eq!(list_heights(&client, range).await.unwrap(), expected, "{range:?}");
+    }
+}
+
+#[tokio::test]
+async fn cursor_above_the_range_gives_no_entry_outside_it() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let cursor = client.get_account_history(get_address(1), None, 1).await.unwrap().value.next_cursor;
+    for range in [
+        HistoryRange { to_height: Some(Height(4)), ..Default::default() },
+        HistoryRange { to_time: Some(Timestamp(400)), ..Default::default() },
+    ] {
+        let page =
+            client.get_account_history_in_range(get_address(1), range, cursor, 10).await.unwrap().value;
+        assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.get_position().height.0)), [4, 3, 3]);
     }
 }
 
