@@ -7,6 +7,7 @@ import subprocess
 from base64 import b64decode, b64encode
 from collections.abc import Iterator
 from contextlib import ExitStack
+from datetime import timedelta
 from typing import Any
 from urllib.request import Request, urlopen
 
@@ -144,3 +145,14 @@ def test_csv_has_every_page_of_a_time_range_and_no_formula(exchange: Exchange) -
         f"batch per_item [cancel order 1 in market {place.market}; "
         f"place order 1 in market {place.market}: buy 0.5 BTC at 10.5 USDC gtc]"
     )
+
+
+@pytest.mark.parametrize("bound_name", ["time", "height"])
+def test_csv_waits_for_the_end_of_its_range(exchange: Exchange, bound_name: str) -> None:
+    block = exchange.client.get_block()
+    to_time, to_height = block.time + timedelta(seconds=2), block.height + 25
+    bound = f"{to_time:%Y-%m-%dT%H:%M:%S.%f}Z" if bound_name == "time" else to_height
+    run_command(exchange, "query", "history", exchange.issuer.address, "--csv", f"--to-{bound_name}={bound}")
+    end = json.loads(run_command(exchange, "query", "block", "--json"))
+    # A slow chain ends the wait for a height by its time.
+    assert end["time"] >= block.time_us + 2_000_000 or (bound_name == "height" and end["height"] >= to_height)

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
 use jonquil_client::{
-    BlockDetail, ClientError, ErrorKind, HistoryRange, TransactionLookup, Verified, VerifiedHeader,
+    BlockDetail, Client, ClientError, ErrorKind, HistoryRange, TransactionLookup, Verified, VerifiedHeader,
 };
-use jonquil_exchange::{MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel, QUOTE_ASSET};
+use jonquil_exchange::{
+    CLOCK_SKEW_ALLOWANCE, MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel, QUOTE_ASSET,
+};
 use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -25,6 +27,7 @@ pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis
 /// A node that was killed rebuilds the newest part of its transaction index after it has become active.
 const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RANGE_END_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Subcommand)]
 pub enum QueryCommand {
@@ -290,10 +293,33 @@ async fn show_history(
     print_page(session, &header, cursor, page.next_cursor, value, text)
 }
 
+/// Waits for the last block of `range`, unless that is in the future. A CSV file has no height that would show that its
+/// node was behind.
+async fn wait_for_range_end(client: &Client, range: HistoryRange) -> Result<()> {
+    let future_time = Timestamp::read_system_clock() + CLOCK_SKEW_ALLOWANCE;
+    if range.to_height.is_none() && range.to_time.is_none_or(|time| time > future_time) {
+        return Ok(());
+    }
+    let mut header = client.get_block(None, BlockDetail::Header).await?.header;
+    let mut blocks = client.subscribe_blocks(Some(header.get_height() + 1)).await?;
+    let deadline = tokio::time::Instant::now() + RANGE_END_TIMEOUT;
+    while !range.is_complete_at(&header.header) && header.header.time < future_time {
+        let Header { height, time, .. } = header.header;
+        let describe_failure =
+            || format!("the range ends after block {height} of {}, the last known one", time.to_rfc3339());
+        let update = tokio::time::timeout_at(deadline, blocks.receive_update()).await;
+        header = update.with_context(describe_failure)?.with_context(describe_failure)?.header;
+    }
+    Ok(())
+}
+
 /// Writes each page on another thread while it reads the next. A failure leaves the rows of the earlier pages, and names
 /// the cursor that continues them.
 async fn export_history(session: &Session, arguments: &PageArguments) -> Result<()> {
     let (address, range) = (session.resolve_address(arguments.account)?, arguments.get_range());
+    if arguments.cursor.is_none() {
+        wait_for_range_end(&session.client, range).await?;
+    }
     let read_page =
         |cursor| session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT);
     let Verified { header, value: mut page } = read_page(arguments.cursor).await?;
