@@ -5,7 +5,7 @@ import type { FeeIncome } from "./formats/events.js";
 import type { Signer } from "./formats/keys.js";
 import { Transaction } from "./formats/transaction.js";
 import type { Validator } from "./formats/validators.js";
-import { type HistoryOptions, iterateList } from "./history.js";
+import { type History, type HistoryOptions, iterateList } from "./history.js";
 import { type ClientOptions, resolveOptions } from "./options.js";
 import { type ChainParameters, queryParameters } from "./parameters.js";
 import * as queries from "./queries.js";
@@ -187,12 +187,12 @@ export class Client {
   }
 
   /** Yields the transactions of the account, newest first, with a proof that none is missing. */
-  getAccountHistory(address: Address, options: HistoryOptions = {}): AsyncGenerator<AccountEntry, void> {
+  getAccountHistory(address: Address, options: HistoryOptions = {}): History<AccountEntry> {
     return iterateList(this.#reader, "getAccountHistory", HISTORY_LIST, normalizeAddress(address), options);
   }
 
   /** Yields the trades and order ends of the account by block and market, newest first, with the same proof. */
-  getOrderHistory(address: Address, options: HistoryOptions = {}): AsyncGenerator<OrderUpdate, void> {
+  getOrderHistory(address: Address, options: HistoryOptions = {}): History<OrderUpdate> {
     return iterateList(this.#reader, "getOrderHistory", FILLS_LIST, normalizeAddress(address), options);
   }
 

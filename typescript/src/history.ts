@@ -2,6 +2,7 @@
 
 import { assertVerified } from "./errors.js";
 import type { Address } from "./formats/borsh.js";
+import type { BlockHeader } from "./formats/consensus.js";
 import type { Position } from "./formats/receipt.js";
 import { viewListHeads } from "./queries.js";
 import type { Reader, StateResult } from "./reader.js";
@@ -17,9 +18,15 @@ import {
 export interface HistoryOptions {
   /** Both heights are inclusive. `getHeightAtTime` converts a time. */
   fromHeight?: number;
+  /** The history throws unless an endpoint has this height. */
   toHeight?: number;
   /** The entries per call, at most 1,000. */
   pageSize?: number;
+}
+
+export interface History<T> extends AsyncGenerator<T, void> {
+  /** The block up to which no entry is missing. It is set before the first entry, or the end. */
+  header?: BlockHeader;
 }
 
 interface HistoryResult<B> {
@@ -42,12 +49,26 @@ export async function verifyEntries<B, T>(
 }
 
 /** Yields the entries newest first. */
-export async function* iterateList<B, T>(
+export function iterateList<B, T>(
+  reader: Reader,
+  method: string,
+  list: AccountList<B, T>,
+  address: Address,
+  options: HistoryOptions,
+): History<T> {
+  const history: History<T> = iteratePages(reader, method, list, address, options, (header) => {
+    history.header = header;
+  });
+  return history;
+}
+
+async function* iteratePages<B, T>(
   reader: Reader,
   method: string,
   list: AccountList<B, T>,
   address: Address,
   { fromHeight = 1, toHeight, pageSize = 100, ...otherOptions }: HistoryOptions,
+  onHeader: (header: BlockHeader) => void,
 ): AsyncGenerator<T, void> {
   rejectUnknownOptions(otherOptions);
   checkInteger("fromHeight", fromHeight, 0);
@@ -79,7 +100,8 @@ export async function* iterateList<B, T>(
     return entry.link.previous;
   };
 
-  let { value: page } = await reader.readLatest(async (endpoint, minHeight) => {
+  const firstPage = await reader.readLatest(async (endpoint, highestHeight) => {
+    const minHeight = Math.max(highestHeight, toHeight ?? 0);
     const result = await fetchPage(endpoint, { toHeight, minHeight });
     assertVerified(result.heads, "the answer lacks heads");
     const { header, value: heads } = await reader.verifyState(
@@ -93,7 +115,8 @@ export async function* iterateList<B, T>(
       value: await verifyPage(await findStart(heads[list.name], result, endpoint), result, endpoint),
     };
   });
-  for (;;) {
+  onHeader(firstPage.header);
+  for (let page = firstPage.value; ;) {
     const { entries, cursor } = page;
     yield* entries.filter(({ position }) => isInRange(position)).map(({ value }) => value);
     if (!isInRange(cursor)) return;

@@ -18,7 +18,7 @@ export type { Delegation, Operation, OrderOperation, Payload, Side, TimeInForce 
 export type { FailureReason, Fill, Receipt } from "./formats/receipt.js";
 export { Transaction } from "./formats/transaction.js";
 export type { Validator } from "./formats/validators.js";
-export type { HistoryOptions } from "./history.js";
+export type { History, HistoryOptions } from "./history.js";
 export type { ClientOptions } from "./options.js";
 export type { Asset, ChainParameters, Market } from "./parameters.js";
 export type { Allowance, Balance, OpenOrder, OrderBook, TradeKey } from "./queries.js";

@@ -10,7 +10,7 @@ import {
   VerificationError,
 } from "../../dist/index.js";
 import { advanceClock, freezeClock } from "../support/clock.js";
-import { collectUpdates, waitUntil } from "../support/helpers.js";
+import { collectItems, collectUpdates, waitUntil } from "../support/helpers.js";
 import { generateValidator, MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 
@@ -91,6 +91,30 @@ describe("a read", () => {
     ]);
     await client.getBlock();
     await expect(client.getBalance(address)).rejects.toThrow(ConflictingCertificatesError);
+  });
+});
+
+describe.each(["getAccountHistory", "getOrderHistory"])("%s", (method) => {
+  const startHistoryNode = (nodeChain) =>
+    startNode(nodeChain, { [method]: () => ({ heads: nodeChain.proveState(), batches: [] }) });
+
+  test("takes no answer from below toHeight", async () => {
+    const lagging = await startHistoryNode(chain.createFork());
+    const toHeight = chain.commitBlock().height;
+    await expect(collectItems(createClient([lagging])[method](address, { toHeight }))).rejects.toThrow(
+      `below the minimum height ${toHeight}`,
+    );
+    const history = createClient([lagging, await startHistoryNode(chain)])[method](address, { toHeight });
+    await collectItems(history);
+    expect(history.header.height).toBe(toHeight);
+  });
+
+  test("has the header that shows it to be outdated", async () => {
+    const client = createClient([await startHistoryNode(chain)]);
+    advanceClock(60_000);
+    const history = client[method](address);
+    expect(await collectItems(history)).toEqual([]);
+    expect(client.isOutdated(history.header)).toBe(true);
   });
 });
 
