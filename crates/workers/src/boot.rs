@@ -216,8 +216,7 @@ pub fn boot_workers<A: Application>(
     // The node needs its peers to pass the gap, and their snapshot takes a time that does not grow with the chain.
     let max_replay_height =
         Height(schedule.get_interval_after(Height(0)).get().saturating_mul(MAX_PARTIAL_REPLAY_INTERVALS));
-    // The replay counts its work by the schedule, and may then add the proof of another interval.
-    execution.set_schedule(schedule.clone());
+    execution.set_schedule(schedule);
     match gap_height.filter(|height| parameters.restores_snapshots && *height > max_replay_height) {
         Some(gap_height) => {
             tracing::warn!(%gap_height, "no replay can pass a lost block, so the peers must supply the state")
@@ -225,7 +224,6 @@ pub fn boot_workers<A: Application>(
         None => replay_blocks(&mut execution, &mut cursor, &block_reader)?,
     }
     change_proofs.insert_proofs(&cursor.change_proofs)?;
-    execution.set_schedule(schedule);
     let (height, history) = (cursor.next_height - 1, change_proofs.get_history());
     let replay_ms = end_stage();
     tracing::info!(%height, %checkpoint_height, open_ms, checkpoint_ms, replay_ms, "recovered the chain from the disk");
@@ -326,8 +324,7 @@ fn replay_blocks<A: Application>(
     // A helper that waits for a core delays every block.
     let thread_count =
         thread::available_parallelism().map_or(1, |count| (count.get() / 2).clamp(1, MAX_REPLAY_THREADS));
-    let execute_blocks =
-        || receiver.into_iter().try_for_each(|certified| execution.commit_block(certified).map(drop));
+    let execute_blocks = || receiver.into_iter().try_for_each(|certified| execution.replay_block(certified));
     let (execution_result, read_result) = run_concurrently(
         || run_with_helpers(entry_count, thread_count, execute_blocks),
         move || {

@@ -157,9 +157,8 @@ impl<A: Application> ExecutionWorker<A> {
             ExecutionJob::Commit(certified) => {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
-                let change = committed.block.get_metadata().get_parameter_change();
-                let (has_new_parameters, block_interval) =
-                    (change.is_some(), change.and_then(ParameterChange::get_block_interval));
+                let block = committed.block.clone();
+                let has_new_parameters = block.get_metadata().get_parameter_change().is_some();
                 outcomes.push(ExecutionOutcome::Committed(committed));
                 outcomes.extend(has_new_parameters.then(|| self.report_fee()));
                 if self.is_checkpoint_due(certified.header.height) {
@@ -171,10 +170,7 @@ impl<A: Application> ExecutionWorker<A> {
                         restored_history_start: None,
                     }));
                 }
-                // The block log may not have stored the proof of this change yet.
-                if let Some((schedule, block_interval)) = self.schedule.as_ref().zip(block_interval) {
-                    self.checkpoint_interval = schedule.config.get_checkpoint_interval(block_interval);
-                }
+                self.update_checkpoint_interval(&block);
             }
             ExecutionJob::DeferCheckpoints(is_deferred) => self.defers_checkpoints = is_deferred,
             ExecutionJob::BeginRestore(manifest) => {
@@ -228,8 +224,24 @@ impl<A: Application> ExecutionWorker<A> {
             && (!self.defers_checkpoints || interval_count >= MAX_DEFERRED_INTERVALS)
     }
 
+    /// Takes the interval from the committed `block`, because the block log may not have stored its change proof yet.
+    fn update_checkpoint_interval(&mut self, block: &Block) {
+        let block_interval =
+            block.get_metadata().get_parameter_change().and_then(ParameterChange::get_block_interval);
+        if let Some((schedule, block_interval)) = self.schedule.as_ref().zip(block_interval) {
+            self.checkpoint_interval = schedule.config.get_checkpoint_interval(block_interval);
+        }
+    }
+
+    /// Commits a stored block at a start, and starts no checkpoint.
+    pub(crate) fn replay_block(&mut self, certified: CertifiedBlock) -> Result<(), WorkerError> {
+        let committed = self.commit_block(certified)?;
+        self.update_checkpoint_interval(&committed.block);
+        Ok(())
+    }
+
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
-    pub(crate) fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
+    fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
         let CertifiedBlock { block, certificate } = certified;
         let output = self.execute_block(&block)?;
         let commit = self.overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
@@ -279,7 +291,7 @@ impl<A: Application> ExecutionWorker<A> {
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
         self.overlays = OverlayTree::default();
         self.accumulator.set_accumulator(state.read_accumulator())?;
-        self.checkpoint_height = state.get_height();
+        (self.checkpoint_height, self.replay_work) = (state.get_height(), ReplayWork::default());
         if let Some(schedule) = &self.schedule {
             self.checkpoint_interval = schedule.get_interval_after(state.get_height());
         }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use jonquil_engine::ExecutionJob;
-use jonquil_types::{BlockRecord, Now, ValidatorIndex, verify_transactions};
+use jonquil_types::{
+    BlockRecord, Committee, Now, ParameterChange, ValidatorChange, ValidatorIndex, verify_transactions,
+};
 
-use crate::harness::Chain;
+use crate::harness::{BLOCK_SPACING, Chain, Node};
 
 #[test]
 fn checkpoint_of_a_padded_manifest_needs_no_deleted_block() {
@@ -50,4 +52,41 @@ fn checkpoint_that_a_peer_is_reading_outlasts_the_manifest_requests_of_others() 
         assert_eq!(node.request_manifest().unwrap().checkpoint.header.height.0, height);
     }
     assert!(node.request_chunk(10, 0).is_some());
+}
+
+/// The default schedule selects each third multiple of 128 for a state of this size.
+const LARGE_ENTRY_COUNT: u32 = 40_000;
+
+fn get_checkpoint_height(node: &mut Node) -> Option<u64> {
+    node.request_manifest().map(|manifest| manifest.checkpoint.header.height.0)
+}
+
+#[test]
+fn restored_node_selects_the_checkpoint_heights_of_its_peer() {
+    let mut chain = Chain::new(768, LARGE_ENTRY_COUNT);
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (None, 1 << 20);
+    let (mut node, mut peer) =
+        (chain.boot_node(&chain.build_disk(200)), chain.boot_node(&chain.build_disk(400)));
+    node.restore_from(&mut peer).unwrap();
+    for (height, expected) in [(700, 384), (768, 768)] {
+        for node in [&mut peer, &mut node] {
+            node.advance_to(height).unwrap();
+            assert_eq!(get_checkpoint_height(node), Some(expected));
+        }
+    }
+}
+
+#[test]
+fn replay_of_a_new_block_interval_selects_the_checkpoint_heights_of_a_running_node() {
+    let build_change = |committee: &Committee, height| {
+        let parameters = ParameterChange { block_interval_us: Some(20_000), settings: Vec::new() };
+        (height == 10).then(|| ValidatorChange::from_parameters(committee, parameters))
+    };
+    let mut chain = Chain::with_changes(512, LARGE_ENTRY_COUNT, BLOCK_SPACING, build_change);
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (None, 1 << 20);
+    for restart_height in [0, 500] {
+        let mut node = chain.boot_node(&chain.build_disk(restart_height));
+        node.advance_to(512).unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(512), "restart at {restart_height}");
+    }
 }
