@@ -7,6 +7,7 @@ mod backend;
 mod barrier;
 mod block_proofs;
 mod blocks;
+mod call_group;
 mod call_queue;
 mod connection;
 mod dispatch;

@@ -70,6 +70,10 @@ pub const MAX_REPEATED_SEARCHES: usize = 32;
 pub const MAX_BLOCK_LOADS_PER_CALL: usize = 16;
 /// Receipt bytes in one response. Further transactions of the call get `RateLimited`.
 pub const MAX_RECEIPT_BYTES_PER_CALL: usize = 16 << 20;
+/// A larger receipt is encoded on a thread of its own for a call, and once for all subscribers of confirmations.
+pub const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
+/// The calls whose large receipts are encoded at once. Each client has one at a time, and its further ones wait.
+pub const MAX_RUNNING_RECEIPT_ENCODINGS: usize = 2;
 /// A page of history ends after the block that takes it past this size or this time.
 pub const MAX_HISTORY_PAGE_BYTES: usize = 4 << 20;
 pub const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_millis(200);

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::barrier::share_barrier;
+use crate::call_group::{add_response_bytes, check_response_size, run_in_group};
 use crate::connection::Connection;
-use crate::limits::{MAX_BATCH_CALLS, MAX_BATCH_RESPONSE_BYTES};
+use crate::limits::MAX_BATCH_CALLS;
 use crate::memory::{Charge, Json};
 use crate::message::Message;
 use crate::outbox::Priority;
@@ -183,17 +184,12 @@ fn parse_calls(bytes: &[u8], transport: Transport) -> Result<(Vec<Call>, bool), 
     ))
 }
 
-/// `response_bytes` is the size of the earlier results of the batch.
-fn admit_call(route: &Route, response_bytes: usize, connection: &Connection) -> Result<(), RpcError> {
+fn admit_call(route: &Route, connection: &Connection) -> Result<(), RpcError> {
     if !route.is_rate_limited {
         return Ok(());
     }
     connection.get_quota().charge_request()?;
-    if response_bytes > MAX_BATCH_RESPONSE_BYTES {
-        let message = format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
-        return Err(ErrorKind::RateLimited.with_message(message));
-    }
-    Ok(())
+    check_response_size()
 }
 
 /// The result of a call that is not yet part of the response.
@@ -208,18 +204,12 @@ impl Call {
         self.target.as_ref().is_ok_and(|(route, _)| route.is_concurrent)
     }
 
-    /// `response_bytes` is the size of the earlier results of the batch.
-    async fn run_method(
-        self,
-        response_bytes: usize,
-        service: &Arc<Service>,
-        connection: &Arc<Connection>,
-    ) -> Answer {
+    async fn run_method(self, service: &Arc<Service>, connection: &Arc<Connection>) -> Answer {
         let result = async {
             let (route, parameters) = self.target.map_err(|error| {
                 connection.get_quota().charge_request().map_or_else(CallError::from, |()| error)
             })?;
-            if let Err(error) = admit_call(route, response_bytes, connection) {
+            if let Err(error) = admit_call(route, connection) {
                 let sequenced =
                     route.has_sequence.then(|| serde_json::from_str::<Sequenced>(&parameters).ok());
                 connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
@@ -231,6 +221,7 @@ impl Call {
         let (result, mut charge) = (result.await, connection.memory.create_charge());
         if let Ok(CallResult { json, .. }) = &result {
             charge.add_json(json);
+            add_response_bytes(json.get_size());
         }
         Answer { id: self.id, result, charge }
     }
@@ -238,14 +229,9 @@ impl Call {
 
 /// Runs `calls` concurrently. A refusal for a predecessor or a fee may be due to an earlier call that had not finished,
 /// so those calls then run again in sequence.
-async fn run_group(
-    calls: Vec<Call>,
-    response_bytes: usize,
-    service: &Arc<Service>,
-    connection: &Arc<Connection>,
-) -> Vec<Answer> {
+async fn run_group(calls: Vec<Call>, service: &Arc<Service>, connection: &Arc<Connection>) -> Vec<Answer> {
     let later_calls = calls[1..].to_vec();
-    let run_call = |call: Call| call.run_method(response_bytes, service, connection);
+    let run_call = |call: Call| call.run_method(service, connection);
     let mut answers = join_all(calls.into_iter().map(run_call)).await;
     for (answer, call) in answers[1..].iter_mut().zip(later_calls) {
         if let Err(CallError::Method(error)) = &answer.result
@@ -325,7 +311,7 @@ impl Request {
             while let Some(call) = calls.next_if(|call| group[0].is_concurrent() && call.is_concurrent()) {
                 group.push(call);
             }
-            for answer in run_group(group, response.get_size(), service, connection).await {
+            for answer in run_in_group(response.get_size(), run_group(group, service, connection)).await {
                 streams.extend(answer.append_to(&mut response, separator));
                 separator = "},";
             }

@@ -178,7 +178,7 @@ fn build_table() -> RouteTable {
     (route.priority, route.needs_websocket) = (Priority::High, true);
     table.add_method(GET_TRANSACTION, async |service, parameters: GetTransactionParameters, connection| {
         service.state.admit_read(&parameters.known_heights)?;
-        service.submissions.get_transaction(parameters, connection.get_options().has_outcomes).await
+        service.submissions.get_transaction(parameters, &connection).await
     });
     table.add_method(GET_ACCOUNT, async |service, query, _| service.state.get_account(query).await);
     table.add_method(GET_ACCOUNT_HISTORY, history::get_history::<jonquil_api::AccountBatch>);

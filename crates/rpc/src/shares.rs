@@ -24,6 +24,8 @@ pub struct ClientShares {
     pub queued_disk_reads: [Arc<Semaphore>; 2],
     pub competing_disk_reads: [Semaphore; 2],
     pub unbounded_read_budget: Mutex<TokenBucket<Instant>>,
+    /// Held while a result with a large receipt is encoded.
+    pub receipt_lock: tokio::sync::Mutex<()>,
 }
 
 pub struct SharedLimit {
@@ -58,6 +60,7 @@ impl Default for ClientShares {
             queued_disk_reads: [MAX_QUEUED_DISK_READS; 2].map(create_share),
             competing_disk_reads: [MAX_CLIENT_DISK_READS; 2].map(Semaphore::new),
             unbounded_read_budget: Mutex::new(TokenBucket::new(Instant::now())),
+            receipt_lock: tokio::sync::Mutex::default(),
         }
     }
 }

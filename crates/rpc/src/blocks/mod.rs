@@ -23,7 +23,9 @@ use self::coverage::HistoryStart;
 pub use self::lookup::Inclusion;
 use crate::events::EventProver;
 use crate::index::{IndexedBlock, TransactionIndex};
-use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS};
+use crate::limits::{
+    HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS, MAX_RUNNING_RECEIPT_ENCODINGS,
+};
 use crate::outbox::Priority;
 use crate::read_pool::ReadPool;
 use crate::receipts::{BlockReceipts, build_summary};
@@ -45,6 +47,7 @@ pub struct BlockStore {
     loaded_events: BlockCache<EventProver>,
     /// The queues are indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
     disk_queues: [DiskQueue; 2],
+    running_encodings: Arc<Semaphore>,
     replay_lock: tokio::sync::Mutex<()>,
     window_lock: tokio::sync::Mutex<()>,
     search_progress: SearchProgress,
@@ -88,6 +91,7 @@ impl BlockStore {
                 queued_reads: SharedLimit::new(MAX_QUEUED_DISK_READS),
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             }),
+            running_encodings: Arc::new(Semaphore::new(MAX_RUNNING_RECEIPT_ENCODINGS)),
             replay_lock: tokio::sync::Mutex::default(),
             window_lock: tokio::sync::Mutex::default(),
             search_progress: SearchProgress::default(),
@@ -143,19 +147,27 @@ impl BlockStore {
             Some(shares) => shares.competing_disk_reads[priority as usize].acquire().await.ok(),
             None => None,
         };
-        self.run_read(queue, read).await
+        self.run_read(&queue.running_reads, read).await
+    }
+
+    /// Runs `encode` off the runtime. It waits for no disk read, and delays none.
+    pub async fn run_encoding<T: Send + 'static>(
+        self: &Arc<Self>,
+        encode: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        self.run_read(&self.running_encodings, encode).await
     }
 
     async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
-        queue: &DiskQueue,
+        permits: &Arc<Semaphore>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         #[cfg(feature = "simulation")]
         if crate::simulation::IS_SIMULATOR_THREAD.get() {
             return read(self);
         }
-        let (running, blocks) = (queue.running_reads.clone().acquire_owned().await, self.clone());
+        let (running, blocks) = (permits.clone().acquire_owned().await, self.clone());
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;
             // It stays low, so the blocking pool of this runtime suits only background work.
@@ -172,7 +184,7 @@ impl BlockStore {
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         let _guard = self.replay_lock.lock().await;
-        self.run_read(&self.disk_queues[Priority::Normal as usize], read).await
+        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, read).await
     }
 
     /// As [`Self::read_replay`], for the windows of large values. They take turns among themselves, so that any number
@@ -182,7 +194,7 @@ impl BlockStore {
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         let _guard = self.window_lock.lock().await;
-        self.run_read(&self.disk_queues[Priority::Normal as usize], read).await
+        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, read).await
     }
 
     /// Returns the error for a committed height that the block log cannot answer for.

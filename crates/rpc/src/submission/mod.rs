@@ -4,6 +4,7 @@ mod certificates;
 mod confirmations;
 mod decoding;
 mod fee_hold;
+mod large_receipts;
 mod refusals;
 mod refused;
 mod status;
@@ -30,18 +31,20 @@ use self::certificates::CertificateSender;
 pub use self::certificates::ExecutionNumber;
 use self::decoding::DecodingSlots;
 use self::fee_hold::{FeeHold, HoldCapacity, build_hold_error, hold_dependents};
+use self::large_receipts::ItemStatus;
 use self::refusals::PossibleResend;
 pub use self::refusals::RefusalMeaning;
 use self::tracker::{Registration, Subscriber, Tracker};
 use self::waiting::CommitSignals;
-use crate::blocks::{BlockStore, Inclusion};
+use crate::blocks::BlockStore;
 use crate::connection::Connection;
 use crate::index::WindowSearch;
 use crate::limits::MAX_REPEATED_SEARCHES;
+use crate::memory::Json;
 use crate::tip::ChainTip;
 use crate::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 
-type ItemResult = Result<TransactionResult, RpcError>;
+type ItemResult = Result<ItemStatus, RpcError>;
 
 /// The memory of one transaction of an open call beside its bytes: its result, an error message and its candidate.
 const ITEM_OVERHEAD_BYTES: usize = size_of::<Option<ItemResult>>() + 256;
@@ -95,23 +98,6 @@ fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
     decode().map_err(|error| ErrorKind::InvalidTransaction.with_message(error))
 }
 
-/// Returns the `confirmed` result for `inclusion`, with the certified header if `needs_header`.
-fn build_confirmed_result(
-    (block, index): &Inclusion,
-    needs_header: bool,
-    has_outcomes: bool,
-) -> TransactionResult {
-    let mut confirmation = block.build_confirmations(&[*index], has_outcomes);
-    confirmation.certified_header.take_if(|_| !needs_header);
-    TransactionResult {
-        id: block.ids[*index],
-        status: TransactionStatus::Confirmed,
-        height: confirmation.height,
-        confirmation: Some(confirmation),
-        was_pending: false,
-    }
-}
-
 fn build_refusal_reply(transaction_count: usize, refusal: Refusal) -> oneshot::Receiver<Admission> {
     let (reply, receiver) = oneshot::channel();
     _ = reply.send(Admission::refuse_all(transaction_count, refusal));
@@ -137,27 +123,34 @@ impl Submissions {
         &self,
         parameters: SendTransactionParameters,
         connection: Arc<Connection>,
-    ) -> ItemResult {
-        self.admit_transactions(&[parameters.transaction], &[], None, None, &connection).await.remove(0)
+    ) -> Result<Json, RpcError> {
+        let status = self
+            .admit_transactions(&[parameters.transaction], &[], None, None, &connection)
+            .await
+            .remove(0)?;
+        self.encode_result(status.is_deferred(), &connection, |loader| loader.complete_result(status)).await
     }
 
     pub async fn send_transactions(
         &self,
         SendTransactionsParameters { transactions, sequence, predecessors }: SendTransactionsParameters,
         connection: Arc<Connection>,
-    ) -> Result<Vec<SubmissionResult>, RpcError> {
+    ) -> Result<Json, RpcError> {
         if let Err(message) = check_counts(transactions.len(), predecessors.len()) {
             drop((transactions, predecessors));
             connection.skip_sequence(sequence).await;
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        let results = self
-            .admit_transactions(&transactions, &predecessors, sequence, None, &connection)
-            .await
-            .into_iter();
-        Ok(results
-            .map(|result| result.map_or_else(SubmissionResult::Error, SubmissionResult::Result))
-            .collect())
+        let results =
+            self.admit_transactions(&transactions, &predecessors, sequence, None, &connection).await;
+        let is_deferred = results.iter().flatten().any(ItemStatus::is_deferred);
+        self.encode_result(is_deferred, &connection, |loader| {
+            let results = results.into_iter().map(|result| loader.complete_result(result?));
+            Ok(Vec::from_iter(
+                results.map(|it| it.map_or_else(SubmissionResult::Error, SubmissionResult::Result)),
+            ))
+        })
+        .await
     }
 
     /// Returns one result for each of `encoded`. A hold for the fee ends at `deadline`.
@@ -384,7 +377,8 @@ impl Submissions {
                 confirmation: None,
                 was_pending: inserted == Inserted::AlreadyPending,
             };
-            results[index] = Some(decision.map(build_pending).map_err(Refusal::to_error));
+            results[index] =
+                Some(decision.map(build_pending).map(ItemStatus::Complete).map_err(Refusal::to_error));
             candidate.registration.record_decision(decision.is_ok());
             candidate.hold_cause = match decision {
                 Err(Refusal::Refused(cause)) if !transaction.is_skip() => match cause {

@@ -7,7 +7,7 @@ use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction};
 
 use super::verdict::{Subject, Verdict};
-use super::{ItemResult, Submissions, build_confirmed_result};
+use super::{ItemResult, ItemStatus, Submissions};
 use crate::Refusal;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::outbox::Priority;
@@ -117,7 +117,7 @@ impl Submissions {
                 }
                 Ok(Verdict::Confirmed(inclusion)) => {
                     receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();
-                    Ok(build_confirmed_result(
+                    Ok(ItemStatus::from_inclusion(
                         &inclusion,
                         sent_heights.insert(inclusion.0.summary.height),
                         has_outcomes,

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ItemResult, Submissions, decode_transaction};
+use super::{ItemResult, ItemStatus, Submissions, decode_transaction};
 use crate::connection::Connection;
+use crate::memory::Json;
 
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The caller then gets the error, and can ask another node.
@@ -72,7 +73,7 @@ impl Submissions {
         &self,
         SendAndWaitParameters { transaction: encoded, timeout_ms }: SendAndWaitParameters,
         connection: Arc<Connection>,
-    ) -> Result<SendAndWaitResult, RpcError> {
+    ) -> Result<Json, RpcError> {
         if timeout_ms > MAX_WAIT_TIMEOUT_MS {
             let message = format!("timeoutMs {timeout_ms} exceeds the limit of {MAX_WAIT_TIMEOUT_MS}");
             return Err(ErrorKind::InvalidParams.with_message(message));
@@ -93,7 +94,7 @@ impl Submissions {
             }
             admission => admission,
         }?;
-        while result.status == TransactionStatus::Pending {
+        while matches!(&result, ItemStatus::Complete(it) if it.status == TransactionStatus::Pending) {
             let is_woken = tokio::select! {
                 () = waiter.wait_for_commit() => true,
                 result = timeout_at(deadline, self.wait_for_block_time(expires_at)) => result.is_ok(),
@@ -105,11 +106,16 @@ impl Submissions {
             waiter = self.commit_signals.add_waiter(id);
             result = self.retry_lookup(&transaction, deadline, has_outcomes).await?;
             // The tracker has forgotten the acceptance that this call got.
-            if result.status == TransactionStatus::Unknown {
+            if let ItemStatus::Complete(result) = &mut result
+                && result.status == TransactionStatus::Unknown
+            {
                 result.status = TransactionStatus::Pending;
             }
         }
-        Ok(SendAndWaitResult::new(result))
+        self.encode_result(result.is_deferred(), &connection, |loader| {
+            loader.complete_result(result).map(SendAndWaitResult::new)
+        })
+        .await
     }
 
     /// A node that has just restored a snapshot needs a moment to index it, and to fetch its receipts.

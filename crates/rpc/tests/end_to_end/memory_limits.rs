@@ -4,13 +4,17 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use futures_util::SinkExt;
-use serde_json::json;
+use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
+use jonquil_types::Transaction;
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
+use crate::protocol::{encode_transaction, post_request};
 use crate::proxy::RawConnection;
 
 const UPLOAD_HEADERS: &[u8] =
@@ -152,4 +156,71 @@ async fn continuous_input_does_not_starve_the_calls_of_its_connection() {
     connection.0.get_mut().write_all(&input).await.unwrap();
     // The response precedes the pong that answers the end of the input.
     assert_eq!(connection.0.get_mut().read_u8().await.unwrap(), 0x81);
+}
+
+const SWEEP_FILL_COUNT: usize = 10_000;
+
+/// Commits `SWEEP_FILL_COUNT` bids, and returns an order that fills them all. Its result has about 2 MB.
+fn prepare_sweep(chain: &Chain) -> Transaction {
+    let build_order = |order_id, side, quantity| Operation::Place {
+        market: 0,
+        order_id,
+        side,
+        price: 1,
+        quantity,
+        time_in_force: TimeInForce::Gtc,
+    };
+    for first_id in (0..SWEEP_FILL_COUNT as u64).step_by(200) {
+        let items = (first_id..first_id + 200).map(|order_id| build_order(order_id, Side::Buy, 1)).collect();
+        let batch = Operation::Batch { mode: BatchMode::PerItem, items };
+        chain.commit_block(vec![chain.build_signer(1).sign_operation(batch, &[]).unwrap()]);
+    }
+    chain.build_signer(2).sign_operation(build_order(0, Side::Sell, SWEEP_FILL_COUNT as u64), &[]).unwrap()
+}
+
+fn count_fills(confirmed_item: &Value) -> usize {
+    confirmed_item["outcome"]["fills"].as_array().map_or(0, Vec::len)
+}
+
+#[tokio::test]
+async fn resends_of_a_large_receipt_stop_at_the_limit_of_a_batch() {
+    let chain = Chain::new(1);
+    let sweep = prepare_sweep(&chain);
+    let node = chain.start_node().await;
+    chain.commit_block(vec![sweep.clone()]);
+    wait_until(async || {
+        fetch_verdict(&node, "getTransaction", json!({"id": sweep.get_id()})).await == "confirmed"
+    })
+    .await;
+    let call = json!({"jsonrpc": "2.0", "method": "sendTransaction", "params": {"transaction": encode_transaction(&sweep)}});
+    let body = json!(vec![call; 100]).to_string();
+    let response = post_request(&node.get_endpoint(), &body, body.len()).await;
+    assert!((64 << 20..70 << 20).contains(&response.len()), "the response has {} bytes", response.len());
+    let refusal_count = response.matches(r#""retryAfterMs":0"#).count();
+    assert_eq!(response.matches(r#""status":"confirmed""#).count() + refusal_count, 100);
+}
+
+#[tokio::test]
+async fn lookups_of_a_large_receipt_do_not_occupy_the_runtime() {
+    let chain = Chain::new(1);
+    let (sweep, payment) = (prepare_sweep(&chain), chain.sign_transfer(1));
+    let node = chain.start_node().await;
+    chain.commit_block(vec![sweep.clone(), payment.clone()]);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    wait_until(async || {
+        fetch_verdict(&node, "getTransaction", json!({"id": payment.get_id()})).await == "confirmed"
+    })
+    .await;
+    for transaction in [&sweep; 8].into_iter().chain([&payment]) {
+        let parameters = json!({"id": transaction.get_id()});
+        connection
+            .send_json(json!({"jsonrpc": "2.0", "method": "getTransaction", "params": parameters}))
+            .await;
+    }
+    let mut fill_counts = Vec::new();
+    for _ in 0..9 {
+        fill_counts
+            .push(count_fills(&connection.receive_json().await["result"]["confirmation"]["transactions"][0]));
+    }
+    assert_eq!((fill_counts.iter().sum::<usize>(), fill_counts[8]), (8 * SWEEP_FILL_COUNT, SWEEP_FILL_COUNT));
 }
