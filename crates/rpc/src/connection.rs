@@ -20,6 +20,8 @@ use crate::message::Message;
 use crate::outbox::{Outbox, Priority};
 use crate::quota::{ClientQuota, ConnectionPermit};
 
+const NOTIFICATION_END: &str = "}}";
+
 /// Lives as long as the connection is served. The tracker refers to it weakly.
 pub struct Connection {
     /// Unique in the process, and never 0.
@@ -127,23 +129,30 @@ impl Connection {
             || subscriptions.streams.remove(&subscription).inspect(AbortHandle::abort).is_some()
     }
 
-    pub fn build_notification(&self, Subscription { methods, id }: Subscription, result: Json) -> Message {
+    fn start_notification(&self, Subscription { methods, id }: Subscription) -> Message {
         let (mut message, method) = (self.create_message(), methods.notification);
         message.push_bytes(format!(
             r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"subscription":{id},"result":"#
         ));
-        message.push_json(result);
-        message.push_bytes("}}");
         message
     }
 
-    /// Takes an encoded `ConfirmationBatch`. Never waits: a subscriber that is too far behind is disconnected.
-    pub fn send_confirmations(&self, batch: Result<Json, RpcError>) {
+    pub fn build_notification(&self, subscription: Subscription, result: Json) -> Message {
+        let mut message = self.start_notification(subscription);
+        message.push_json(result);
+        message.push_bytes(NOTIFICATION_END);
+        message
+    }
+
+    /// `append_batch` adds an encoded `ConfirmationBatch`. Never waits: a subscriber that is too far behind is disconnected.
+    pub fn send_confirmations(&self, append_batch: impl FnOnce(&mut Message) -> Result<(), RpcError>) {
         let Some(subscription) = self.subscriptions.lock().confirmations else { return };
+        let mut message = self.start_notification(subscription);
         if self.outbox.get_unsent_bytes(Priority::High) <= MAX_CONFIRMATION_BACKLOG_BYTES
-            && let Ok(json) = batch
+            && append_batch(&mut message).is_ok()
         {
-            self.outbox.push_message(Priority::High, self.build_notification(subscription, json));
+            message.push_bytes(NOTIFICATION_END);
+            self.outbox.push_message(Priority::High, message);
         } else {
             self.disconnect_subscriber(subscription, "confirmations were not sent");
         }

@@ -103,6 +103,10 @@ impl ByteLimit {
         Self { max_bytes, used_bytes: 0.into() }
     }
 
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_bytes
+    }
+
     /// Returns how many bytes an eviction must free, if the limit is exceeded.
     fn get_excess(&self) -> Option<usize> {
         let used_bytes = self.used_bytes.load(Relaxed);
@@ -251,6 +255,10 @@ impl MemoryPool {
 impl MemoryAccount {
     pub fn get_pool(&self) -> &Arc<MemoryPool> {
         &self.pool
+    }
+
+    pub fn get_client_limit(&self) -> &Arc<ByteLimit> {
+        &self.client
     }
 
     pub fn create_charge(self: &Arc<Self>) -> Charge {

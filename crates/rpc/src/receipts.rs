@@ -44,19 +44,25 @@ pub fn build_summary(certified: &CertifiedHeader) -> BlockResult {
     }
 }
 
-/// Returns the receipts at `indexes` with their proof, and with nothing that states its root.
-fn build_batch(
-    block: &Block,
-    output: &ExecutionOutput,
-    tree: &MerkleTree,
-    indexes: &[usize],
-    has_outcomes: bool,
-) -> ConfirmationBatch {
+/// Returns the proof of `indexes`, without their receipts and with nothing that states its root.
+fn build_proof_batch(block: &Block, tree: &MerkleTree, indexes: &[usize]) -> ConfirmationBatch {
     let proof = tree.build_proof(indexes).unwrap_or_default();
-    encode_entries(block.get_height(), iter_entries(block, output, indexes), &proof, has_outcomes)
+    encode_entries(block.get_height(), std::iter::empty(), &proof, false)
 }
 
-fn iter_entries<'a>(
+pub fn build_confirmed_item(
+    (index, transaction, receipt): BlockEntry,
+    has_outcomes: bool,
+) -> ConfirmedTransaction {
+    ConfirmedTransaction {
+        index: index as u32,
+        id: transaction.get_id(),
+        receipt: Base64::from_bytes(receipt),
+        outcome: if has_outcomes { Receipt::from_bytes(receipt).ok().map(Box::new) } else { None },
+    }
+}
+
+pub fn iter_entries<'a>(
     block: &'a Block,
     output: &'a ExecutionOutput,
     indexes: &'a [usize],
@@ -72,17 +78,11 @@ fn encode_entries<'a>(
     proof: &Vec<Hash>,
     has_outcomes: bool,
 ) -> ConfirmationBatch {
-    let build_item = |(index, transaction, receipt): BlockEntry| ConfirmedTransaction {
-        index: index as u32,
-        id: transaction.get_id(),
-        receipt: Base64::from_bytes(receipt),
-        outcome: if has_outcomes { Receipt::from_bytes(receipt).ok().map(Box::new) } else { None },
-    };
     ConfirmationBatch {
         height,
         certified_header: None,
         unproven: None,
-        transactions: entries.map(build_item).collect(),
+        transactions: entries.map(|entry| build_confirmed_item(entry, has_outcomes)).collect(),
         proof: Encoded::from_value(proof),
     }
 }
@@ -131,10 +131,11 @@ pub fn build_account_batch<'a, E>(
 }
 
 impl ExecutedBlock {
-    pub(crate) fn build_unproven_receipts(&self, indexes: &[usize], has_outcomes: bool) -> ConfirmationBatch {
+    /// The result lists no transaction.
+    pub(crate) fn build_unproven_batch(&self, indexes: &[usize]) -> ConfirmationBatch {
         ConfirmationBatch {
             unproven: Some(ReceiptsCommitment::new(self.block.get_header(), &self.output.result)),
-            ..build_batch(&self.block, &self.output, &self.receipt_tree, indexes, has_outcomes)
+            ..build_proof_batch(&self.block, &self.receipt_tree, indexes)
         }
     }
 }
@@ -205,9 +206,16 @@ impl BlockReceipts {
 
     /// Proves the transactions at `indexes`, which must be non-empty, ascending and in range.
     pub fn build_confirmations(&self, indexes: &[usize], has_outcomes: bool) -> ConfirmationBatch {
+        let entries = iter_entries(&self.block, &self.output, indexes);
+        let transactions = entries.map(|entry| build_confirmed_item(entry, has_outcomes)).collect();
+        ConfirmationBatch { transactions, ..self.build_certified_batch(indexes) }
+    }
+
+    /// As [`Self::build_confirmations`], but the result lists no transaction.
+    pub fn build_certified_batch(&self, indexes: &[usize]) -> ConfirmationBatch {
         ConfirmationBatch {
             certified_header: self.summary.certified_header.clone(),
-            ..build_batch(&self.block, &self.output, &self.tree, indexes, has_outcomes)
+            ..build_proof_batch(&self.block, &self.tree, indexes)
         }
     }
 

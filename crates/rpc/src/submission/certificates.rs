@@ -140,7 +140,8 @@ impl CertificateDelivery {
         };
         let mut json = None;
         for connection in self.connections.iter().filter_map(Weak::upgrade) {
-            connection.send_confirmations(json.get_or_insert_with(|| connection.encode_json(&batch)).clone());
+            let json = json.get_or_insert_with(|| connection.encode_json(&batch)).clone();
+            connection.send_confirmations(|message| json.map(|json| message.push_json(json)));
         }
     }
 }

@@ -7,6 +7,7 @@ use jonquil_api::{ConfirmationBatch, ConnectionOptions};
 use jonquil_types::{CertifiedHeader, Timestamp, Transaction, TransactionId};
 
 use super::Submissions;
+use super::batch_encoder::BatchEncoder;
 use super::certificates::ExecutionNumber;
 use crate::ExecutedBlock;
 use crate::connection::Connection;
@@ -15,8 +16,8 @@ use crate::receipts::BlockReceipts;
 /// A connection with split confirmations gets a part as soon as this many of its transactions are found.
 const PART_TRANSACTION_COUNT: usize = 256;
 
-/// Takes the indexes of transactions, and whether to add their outcomes.
-type BuildBatch<'a> = &'a dyn Fn(&[usize], bool) -> ConfirmationBatch;
+/// Takes the indexes of transactions, and returns their batch without them.
+type BuildBatch<'a> = &'a dyn Fn(&[usize]) -> ConfirmationBatch;
 
 impl Submissions {
     /// Serves the connections with the option `earlyReceipts`.
@@ -24,7 +25,8 @@ impl Submissions {
         let holders = send_receipts(
             &Vec::from_iter(executed.block.get_transactions().iter().map(Transaction::get_id)),
             |ids, subscribers| self.tracker.mark_executed(ids, number, subscribers),
-            &|indexes, has_outcomes| executed.build_unproven_receipts(indexes, has_outcomes),
+            &|indexes| executed.build_unproven_batch(indexes),
+            BatchEncoder::new(&executed.block, &executed.output),
         );
         self.certificates.record_execution(executed, number, holders);
     }
@@ -40,7 +42,8 @@ impl Submissions {
         send_receipts(
             &block.ids,
             |ids, subscribers| self.tracker.remove_committed(ids, number, subscribers),
-            &|indexes, has_outcomes| block.build_confirmations(indexes, has_outcomes),
+            &|indexes| block.build_certified_batch(indexes),
+            BatchEncoder::new(&block.block, &block.output),
         );
     }
 
@@ -66,6 +69,7 @@ fn send_receipts(
     ids: &[TransactionId],
     find_subscribers: impl Fn(&[TransactionId], &mut Vec<(usize, Weak<Connection>)>),
     build_batch: BuildBatch<'_>,
+    mut encoder: BatchEncoder<'_>,
 ) -> Vec<Weak<Connection>> {
     let (mut receivers, mut subscribers) = (HashMap::default(), Vec::new());
     for (chunk_index, ids) in ids.chunks(PART_TRANSACTION_COUNT).enumerate() {
@@ -74,11 +78,11 @@ fn send_receipts(
             let receiver = receivers.entry(subscriber.as_ptr()).or_insert_with(|| Receiver::new(subscriber));
             receiver.indexes.push(chunk_index * PART_TRANSACTION_COUNT + offset);
             if receiver.options.splits_confirmations && receiver.indexes.len() == PART_TRANSACTION_COUNT {
-                receiver.send_part(build_batch);
+                receiver.send_part(build_batch, &mut encoder);
             }
         }
     }
-    receivers.values_mut().for_each(|receiver| receiver.send_part(build_batch));
+    receivers.values_mut().for_each(|receiver| receiver.send_part(build_batch, &mut encoder));
     receivers.into_values().map(|receiver| receiver.connection).collect()
 }
 
@@ -97,11 +101,13 @@ impl Receiver {
         Self { connection, options, indexes: Vec::new(), has_header: false }
     }
 
-    fn send_part(&mut self, build_batch: BuildBatch<'_>) {
+    fn send_part(&mut self, build_batch: BuildBatch<'_>, encoder: &mut BatchEncoder<'_>) {
         if let Some(connection) = self.connection.upgrade().filter(|_| !self.indexes.is_empty()) {
-            let mut batch = build_batch(&self.indexes, self.options.has_outcomes);
-            batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
-            connection.send_confirmations(connection.encode_json(&batch));
+            connection.send_confirmations(|message| {
+                let mut batch = build_batch(&self.indexes);
+                batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
+                encoder.append_batch(batch, &self.indexes, &connection, message)
+            });
         }
         self.indexes.clear();
     }

@@ -1,5 +1,6 @@
 //! The transactions that are submitted through this node, from `sendTransactions` to their confirmations.
 
+mod batch_encoder;
 mod certificates;
 mod confirmations;
 mod decoding;

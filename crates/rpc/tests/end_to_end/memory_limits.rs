@@ -224,3 +224,54 @@ async fn lookups_of_a_large_receipt_do_not_occupy_the_runtime() {
     }
     assert_eq!((fill_counts.iter().sum::<usize>(), fill_counts[8]), (8 * SWEEP_FILL_COUNT, SWEEP_FILL_COUNT));
 }
+
+/// Returns connections that have subscribed, and have each sent their entry of `transaction_lists`.
+async fn subscribe_to_all(node: &Node, transaction_lists: &[Vec<Transaction>]) -> Vec<RawConnection> {
+    let mut connections = Vec::new();
+    for transactions in transaction_lists {
+        let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+        connection.call_method("subscribeConfirmations", json!({})).await;
+        let transactions = Value::from_iter(transactions.iter().map(encode_transaction));
+        connection.call_method("sendTransactions", json!({"transactions": transactions})).await;
+        connections.push(connection);
+    }
+    connections
+}
+
+#[tokio::test]
+async fn subscribers_share_the_encoding_of_a_large_receipt() {
+    let chain = Chain::new(1);
+    chain.limits.lock().max_buffered_bytes = NonZeroUsize::new(16 << 20).unwrap();
+    let sweep = prepare_sweep(&chain);
+    let node = chain.start_node().await;
+    let lists =
+        Vec::from_iter((0..20).map(|_| vec![chain.sign_transfer(1), sweep.clone(), chain.sign_transfer(1)]));
+    let connections = subscribe_to_all(&node, &lists).await;
+    let height = chain.commit_block(Vec::new());
+    // The server shares this thread, so it sends nothing before the dispatch has begun.
+    while get_counter(&node, "rpc_buffered_bytes") < 1 << 20 {
+        std::thread::yield_now();
+    }
+    for (mut connection, transactions) in connections.into_iter().zip(lists) {
+        let batch = connection.receive_json().await["params"]["result"].take();
+        let items = batch["transactions"].as_array().unwrap();
+        assert!(batch["height"] == json!(height) && batch["certifiedHeader"].is_string());
+        assert!(transactions.iter().all(|it| items.iter().any(|item| item["id"] == json!(it.get_id()))));
+        assert_eq!((items.len(), items.iter().map(count_fills).sum()), (3, SWEEP_FILL_COUNT));
+    }
+    assert_eq!(get_counter(&node, "rpc_evicted_connections"), 0);
+}
+
+#[tokio::test]
+async fn one_block_encodes_no_more_confirmations_for_a_client_than_it_may_buffer() {
+    let chain = Chain::new(1);
+    chain.limits.lock().client_buffered_bytes = NonZeroUsize::new(256 << 10).unwrap();
+    chain.limits.lock().exempt_addresses.clear();
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let transactions = Vec::from_iter((0..100).map(|_| chain.sign_transfer(1)));
+    let _connections = subscribe_to_all(&node, &vec![transactions; 30]).await;
+    chain.commit_block(Vec::new());
+    // Each notification has over 16 kB, so the limit is reached within 16 of them.
+    wait_until(async || get_counter(&node, "rpc_slow_subscribers") >= 14).await;
+}
