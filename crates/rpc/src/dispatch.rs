@@ -3,11 +3,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Height, Timestamp};
+use parking_lot::Mutex;
 
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
@@ -34,7 +35,11 @@ pub struct UnqueuedHeights {
     pub restored_height: AtomicU64,
 }
 
+/// When the dispatcher last started a job or finished a block. It is `None` while the queue is empty.
+pub type ProgressTime = Arc<Mutex<Option<Instant>>>;
+
 pub struct Dispatcher {
+    pub progress_time: ProgressTime,
     service: Weak<Service>,
     unqueued: Arc<UnqueuedHeights>,
     next_sweep_time: Timestamp,
@@ -43,12 +48,19 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(service: Weak<Service>, unqueued: Arc<UnqueuedHeights>) -> Self {
-        Self { service, unqueued, next_sweep_time: Timestamp(0), execution_number: ExecutionNumber::MIN }
+        Self {
+            progress_time: Arc::default(),
+            service,
+            unqueued,
+            next_sweep_time: Timestamp(0),
+            execution_number: ExecutionNumber::MIN,
+        }
     }
 
     /// Returns when the queue closes or the server has stopped.
     pub fn dispatch_queue(mut self, receiver: &Receiver<QueuedBlock>) {
         for queued in receiver {
+            *self.progress_time.lock() = Some(Instant::now());
             if let QueuedBlock::Committed(committed) = &queued {
                 self.dispatch_stored_blocks(committed.block.get_height() - 1);
             }
@@ -64,6 +76,7 @@ impl Dispatcher {
             drop(service);
             if receiver.is_empty() {
                 self.dispatch_stored_blocks(Height(self.unqueued.last_height.load(Ordering::SeqCst)));
+                *self.progress_time.lock() = None;
             }
         }
     }
@@ -86,9 +99,11 @@ impl Dispatcher {
                 Err(error) if error.kind == ErrorKind::NodeBehind => {
                     drop(service);
                     std::thread::sleep(BLOCK_LOG_POLL_INTERVAL);
+                    continue;
                 }
                 Err(_) => skip_heights(&service, height),
             }
+            *self.progress_time.lock() = Some(Instant::now());
         }
     }
 

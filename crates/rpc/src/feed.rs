@@ -8,16 +8,19 @@ use crossbeam_channel::{Sender, bounded};
 use jonquil_types::{BlockTimeline, CertifiedBlock, Height, scale_block_count};
 use tokio::runtime::Handle;
 
-use crate::dispatch::{Dispatcher, QueuedBlock, UnqueuedHeights};
+use crate::dispatch::{Dispatcher, ProgressTime, QueuedBlock, UnqueuedHeights};
 use crate::limits::{MAX_EARLY_RECEIPT_BYTES, MAX_QUEUED_BLOCKS, MAX_QUEUED_EXECUTIONS};
 use crate::service::Service;
 use crate::{CommittedBlock, ExecutedBlock};
+
+const DISPATCH_THREAD_NAME: &str = "rpc-dispatch";
 
 /// Where the node reports what it commits. No method waits for a client or for the disk.
 #[derive(Clone)]
 pub struct Feed {
     blocks: Sender<QueuedBlock>,
     unqueued: Arc<UnqueuedHeights>,
+    progress_time: ProgressTime,
     runtime: Handle,
     service: Weak<Service>,
 }
@@ -28,10 +31,11 @@ impl Feed {
         let (blocks, receiver) =
             bounded(scale_block_count(MAX_QUEUED_BLOCKS, service.get_block_interval()) as usize);
         let (unqueued, service) = (Arc::default(), Arc::downgrade(service));
-        let feed = Self { blocks, unqueued, runtime: Handle::current(), service };
-        let dispatcher = Dispatcher::new(feed.service.clone(), feed.unqueued.clone());
+        let dispatcher = Dispatcher::new(service.clone(), Arc::clone(&unqueued));
+        let progress_time = dispatcher.progress_time.clone();
+        let feed = Self { blocks, unqueued, progress_time, runtime: Handle::current(), service };
         std::thread::Builder::new()
-            .name("rpc-dispatch".into())
+            .name(DISPATCH_THREAD_NAME.into())
             .spawn(move || dispatcher.dispatch_queue(&receiver))?;
         Ok(feed)
     }
@@ -74,6 +78,11 @@ impl Feed {
         self.unqueued.last_height.store(height.0, Ordering::SeqCst);
         // If the queue is full, the dispatcher reads `last_height` once it has drained it.
         _ = self.blocks.try_send(QueuedBlock::Unqueued);
+    }
+
+    /// Returns the name of the dispatch thread, and how long it has had work without finishing a block.
+    pub fn get_dispatch_heartbeat(&self) -> (&'static str, Duration) {
+        (DISPATCH_THREAD_NAME, self.progress_time.lock().map_or(Duration::ZERO, |time| time.elapsed()))
     }
 
     /// Returns the result of `getStatus`, or `None` once the server has stopped.

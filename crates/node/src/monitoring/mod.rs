@@ -126,7 +126,9 @@ impl Monitor {
         Health {
             status: feed.and_then(Feed::get_status),
             engine_heartbeat_age: self.engine_heartbeat.get_age(),
-            oldest_heartbeat: self.watchdog.find_oldest_heartbeat(),
+            oldest_heartbeat: (self.watchdog.find_oldest_heartbeat().into_iter())
+                .chain(feed.map(Feed::get_dispatch_heartbeat))
+                .max_by_key(|(_, age)| *age),
             clock_fault: feed.and_then(|_| self.clock_check.lock().get_fault()),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             lacks_recent_index: feed.is_some_and(Feed::lacks_recent_index),

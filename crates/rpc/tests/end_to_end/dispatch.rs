@@ -176,3 +176,19 @@ async fn an_idle_account_stream_continues_while_its_node_catches_up() {
     let notification = receive_notification(&mut stream).await;
     assert_eq!(notification["idle"]["height"], 1, "{notification}");
 }
+
+#[tokio::test]
+async fn the_heartbeat_of_the_dispatch_ages_while_it_cannot_finish_a_block() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let blocks = [(); 2].map(|()| chain.get_block(chain.commit_block(Vec::new())));
+    blocks.iter().for_each(|block| node.backend.store_block(block));
+    let (unwritten_blocks, feed) =
+        (node.backend.block_log.lock().split_off(&Height(2)), node.server.get_feed());
+    feed.publish_block(blocks[1].clone());
+    wait_until(async || feed.get_dispatch_heartbeat().1 > Duration::from_millis(200)).await;
+    node.backend.block_log.lock().extend(unwritten_blocks);
+    wait_until(async || feed.get_dispatch_heartbeat().1.is_zero()).await;
+}
