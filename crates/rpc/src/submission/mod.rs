@@ -221,6 +221,10 @@ impl Submissions {
         }
         drop(slot);
         self.decide_candidates(candidates, sequence, received_at, deadline, connection, &mut results).await;
+        if subscriber.is_none() {
+            self.resolve_missing_predecessors(encoded, &mut results, connection.get_options().has_outcomes)
+                .await;
+        }
         if !resends.is_empty() {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
                 .await;

@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 
-use jonquil_api::{ErrorKind, RpcError};
+use jonquil_api::{Base64, ErrorKind, RpcError};
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction};
 
 use super::verdict::{Subject, Verdict};
-use super::{ItemResult, ItemStatus, Submissions};
+use super::{ItemResult, ItemStatus, Submissions, decode_transaction};
 use crate::Refusal;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::outbox::Priority;
@@ -71,6 +71,34 @@ impl Submissions {
             || refusal == AdmissionError::InsufficientFee.into() && self.backend.is_forwarding()
     }
 
+    /// A node that lags lacks the predecessor of a committed transaction too, so each such refusal is checked after a read
+    /// barrier. A subscriber needs no check, because it also gets the confirmation of a refused transaction.
+    pub(super) async fn resolve_missing_predecessors(
+        &self,
+        encoded: &[Base64],
+        results: &mut [Option<ItemResult>],
+        has_outcomes: bool,
+    ) {
+        let build_resend = |(index, item): (usize, _)| {
+            results[index].as_ref()?.as_ref().err().filter(|it| it.kind == ErrorKind::PredecessorMissing)?;
+            let refusal = AdmissionError::PredecessorMissing.into();
+            Some(PossibleResend {
+                index,
+                transaction: decode_transaction(item).ok()?,
+                refusal,
+                is_indexed: false,
+            })
+        };
+        let resends = Vec::from_iter(encoded.iter().enumerate().filter_map(build_resend));
+        if resends.is_empty() {
+            return;
+        }
+        match self.tip.pass_read_barrier().await {
+            Ok(height) => drop(self.resolve_resends(height, resends, results, has_outcomes).await),
+            Err(error) => resends.iter().for_each(|resend| results[resend.index] = Some(Err(error.clone()))),
+        }
+    }
+
     /// Replaces the refusal of each transaction that is already committed with its confirmation, and each final refusal
     /// that the blocks of this node do not prove with an error that allows a retry. The refusals are of `height`.
     /// Returns the indexes of the transactions that no block has.
@@ -81,7 +109,11 @@ impl Submissions {
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
     ) -> HashSet<usize> {
-        let needs_verdict = |resend: &PossibleResend| resend.is_indexed || self.needs_search(resend.refusal);
+        let needs_verdict = |resend: &PossibleResend| {
+            resend.is_indexed
+                || self.needs_search(resend.refusal)
+                || resend.refusal == AdmissionError::PredecessorMissing.into()
+        };
         let build_subject = |PossibleResend { transaction, refusal, .. }: &PossibleResend| {
             if refusal.matches_resend() {
                 Subject::Unverified(transaction.clone())

@@ -154,6 +154,7 @@ async fn payments_of_a_batch_wait_together_and_a_half_closed_caller_gets_the_res
 async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_in_order() {
     let chain = Chain::new(1);
     let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
     node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
     let transfers = [1, 2, 3].map(|amount| chain.sign_transfer(amount));
     let build_call = |transfer| json!({"jsonrpc": "2.0", "method": "sendTransaction", "params": {"transaction": encode_transaction(transfer)}});
@@ -161,4 +162,23 @@ async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_i
     let response = post_request(&node.get_endpoint(), &body, body.len()).await;
     assert_eq!(response.matches("PredecessorMissing").count(), 3, "{response}");
     assert_eq!(*node.backend.submitted_ids.lock(), [0, 1, 2, 1, 2].map(|index| transfers[index].get_id()));
+}
+
+#[tokio::test]
+async fn a_lagging_node_denies_no_predecessor_of_a_committed_transaction() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let (node, transfer) = (chain.start_node().await, chain.sign_transfer(1));
+    {
+        let behavior = &mut *node.backend.behavior.lock();
+        behavior.refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+        (behavior.is_unaware_of_nonces, behavior.is_partitioned) = (true, true);
+    }
+    let block = chain.get_block(chain.commit_block(vec![transfer.clone()]));
+    let response = send_and_wait(&node, &transfer, LONG_TIMEOUT_MS).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
+    node.backend.store_block(&block);
+    node.server.get_feed().publish_block(block);
+    let response = send_and_wait(&node, &transfer, LONG_TIMEOUT_MS).await;
+    assert_eq!(response["result"]["status"], "confirmed", "{response}");
 }
