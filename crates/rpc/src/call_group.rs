@@ -3,16 +3,23 @@
 use std::cell::Cell;
 
 use jonquil_api::{ErrorKind, RpcError};
+use tokio::time::Instant;
 
 use crate::limits::MAX_BATCH_RESPONSE_BYTES;
 
 tokio::task_local! {
     static RESPONSE_BYTES: Cell<usize>;
+    static START_TIME: Instant;
 }
 
 /// `response_bytes` is the size of the earlier results of the batch.
 pub async fn run_in_group<T>(response_bytes: usize, calls: impl Future<Output = T>) -> T {
-    RESPONSE_BYTES.scope(Cell::new(response_bytes), calls).await
+    RESPONSE_BYTES.scope(Cell::new(response_bytes), START_TIME.scope(Instant::now(), calls)).await
+}
+
+/// A repeated call keeps this time, from which its timeout counts.
+pub fn get_start_time() -> Instant {
+    START_TIME.get()
 }
 
 pub fn add_response_bytes(byte_count: usize) {

@@ -228,22 +228,28 @@ impl Call {
 }
 
 /// Runs `calls` concurrently. A refusal for a predecessor or a fee may be due to an earlier call that had not finished,
-/// so those calls then run again in sequence.
+/// so those calls then run again, concurrently, and further times while one of them succeeds.
 async fn run_group(calls: Vec<Call>, service: &Arc<Service>, connection: &Arc<Connection>) -> Vec<Answer> {
     let later_calls = calls[1..].to_vec();
     let run_call = |call: Call| call.run_method(service, connection);
     let mut answers = join_all(calls.into_iter().map(run_call)).await;
-    for (answer, call) in answers[1..].iter_mut().zip(later_calls) {
-        if let Err(CallError::Method(error)) = &answer.result
-            && matches!(error.kind, ErrorKind::PredecessorMissing | ErrorKind::InvalidTransaction)
-        {
-            *answer = run_call(call).await;
-        }
+    let mut repeated_calls = Vec::from_iter((1..).zip(later_calls));
+    loop {
+        repeated_calls.retain(|(index, _)| answers[*index].may_depend_on_earlier_call());
+        let new_answers = join_all(repeated_calls.iter().map(|(_, call)| run_call(call.clone()))).await;
+        let first_success = new_answers.iter().position(|answer| answer.result.is_ok());
+        repeated_calls.iter().zip(new_answers).for_each(|((index, _), answer)| answers[*index] = answer);
+        let Some(position) = first_success else { return answers };
+        repeated_calls.drain(..=position);
     }
-    answers
 }
 
 impl Answer {
+    fn may_depend_on_earlier_call(&self) -> bool {
+        matches!(&self.result, Err(CallError::Method(error))
+            if matches!(error.kind, ErrorKind::PredecessorMissing | ErrorKind::InvalidTransaction))
+    }
+
     /// Appends the response object without its closing brace.
     fn append_to(self, response: &mut Message, separator: &str) -> Option<StreamTask> {
         drop(self.charge);

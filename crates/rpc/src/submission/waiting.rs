@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{ItemResult, ItemStatus, Submissions, decode_transaction};
+use crate::call_group::get_start_time;
 use crate::connection::Connection;
 use crate::memory::Json;
 
@@ -78,7 +79,7 @@ impl Submissions {
             let message = format!("timeoutMs {timeout_ms} exceeds the limit of {MAX_WAIT_TIMEOUT_MS}");
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        let deadline = Instant::now() + Duration::from_millis(timeout_ms);
+        let deadline = get_start_time() + Duration::from_millis(timeout_ms);
         let transaction = decode_transaction(&encoded)?;
         let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
         let has_outcomes = connection.get_options().has_outcomes;

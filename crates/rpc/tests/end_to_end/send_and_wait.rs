@@ -182,3 +182,33 @@ async fn a_lagging_node_denies_no_predecessor_of_a_committed_transaction() {
     let response = send_and_wait(&node, &transfer, LONG_TIMEOUT_MS).await;
     assert_eq!(response["result"]["status"], "confirmed", "{response}");
 }
+
+#[tokio::test]
+async fn repeated_payments_of_a_batch_wait_together() {
+    let chain = Chain::new(1);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let transfers = Vec::from_iter((1..=4).map(|amount| chain.sign_transfer(amount)));
+    {
+        let behavior = &mut *node.backend.behavior.lock();
+        behavior.refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+        (behavior.is_unaware_of_nonces, behavior.open_barriers) = (true, Some(Vec::new()));
+    }
+    let build_call = |transfer| {
+        let parameters = json!({"transaction": encode_transaction(transfer), "timeoutMs": LONG_TIMEOUT_MS});
+        json!({"jsonrpc": "2.0", "method": "sendTransactionAndWait", "params": parameters})
+    };
+    let body = Value::from_iter(transfers.iter().map(build_call)).to_string();
+    let stream = send_request(&node.get_endpoint(), &body, body.len()).await;
+    wait_until(async || node.backend.submitted_ids.lock().len() == 4).await;
+    let barriers = std::mem::replace(
+        &mut *node.backend.behavior.lock(),
+        Behavior { phase: NodePhase::Active, ..Behavior::default() },
+    )
+    .open_barriers;
+    barriers.into_iter().flatten().for_each(|barrier| barrier.send(jonquil_types::Height(1)).unwrap());
+    wait_until(async || node.backend.submitted_ids.lock().len() == 7).await;
+    chain.set_block_time(Some(transfers[3].get_window().valid_from));
+    chain.commit_block(Vec::new());
+    assert_eq!(read_response(stream).await.matches(r#""status":"confirmed""#).count(), 3);
+}
