@@ -14,6 +14,7 @@ mod identity;
 mod links;
 mod location;
 mod object_location;
+mod pruning;
 mod secrets;
 mod verification;
 
@@ -23,5 +24,6 @@ pub use bundle::{BUNDLE_BLOCK_COUNT, BundleId};
 pub use history::HistoryReader;
 pub use location::{Location, is_unreachable};
 pub use object_location::{LocationRuntime, ObjectLocation};
+pub use pruning::PruningReport;
 pub use secrets::redact_addresses;
 pub use verification::{VerificationReport, verify_location};

@@ -619,3 +619,19 @@ fn verification_names_a_missing_change_and_accepts_a_partial_manifest() {
     chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
     assert_eq!(chain.verify_location(&locations[0]), (ARCHIVED_HEIGHT, vec![]));
 }
+
+#[test]
+fn pruning_continues_after_a_segment_that_is_not_archived() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(100);
+    let node = chain.start_node(&disk, &locations);
+    node.upload_bundles().unwrap();
+    let report = node.history.archive.unwrap().prune_segments(&disk, Height(LAST_HEIGHT)).unwrap();
+    assert!(
+        report.deleted_segment_count > 0 && report.unarchived_segment_count > 0 && report.error.is_none(),
+        "{report:?}"
+    );
+    let node = chain.start_node(&disk, &locations);
+    assert!(!node.history.blocks.has_block(Height(400)));
+    chain.assert_commits(&node, 100..=LAST_HEIGHT);
+}

@@ -1,13 +1,12 @@
 //! Frees space without writing, so that it works on a full disk.
 
-use std::cell::OnceCell;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jonquil_node::{ArchiveService, DATA_DIRECTORY_NAME, load_config, load_keyless_home};
 use jonquil_storage::{
-    CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments,
+    CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments_below,
 };
 use serde_json::json;
 
@@ -41,17 +40,23 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     } else {
         None
     };
-    let archive_error = OnceCell::new();
-    let segment_count = remove_segments(&*disk, |heights| {
-        let is_old = heights.end <= first_kept_height;
-        if let Some(service) = service.as_ref().filter(|_| is_old && archive_error.get().is_none())
-            && let Err(error) = service.archive.verify_copies(heights)
-        {
-            eprintln!("warning: deleting no further segment: {}", archive_error.get_or_init(|| error));
+    let (segment_count, lacks_archived_copy) = match &service {
+        Some(service) => {
+            let report = service.archive.prune_segments(&*disk, first_kept_height)?;
+            if report.unarchived_segment_count > 0 {
+                eprintln!(
+                    "warning: keeping {} segments with heights that are not archived",
+                    report.unarchived_segment_count
+                );
+            }
+            if let Some(error) = &report.error {
+                eprintln!("warning: deleting no further segment: {error}");
+            }
+            (report.deleted_segment_count, report.unarchived_segment_count > 0 || report.error.is_some())
         }
-        is_old && archive_error.get().is_none()
-    })?;
-    let remedy = if archive_error.get().is_some() {
+        None => (remove_segments_below(&*disk, first_kept_height)?, false),
+    };
+    let remedy = if lacks_archived_copy {
         "add space, because storage.archives lacks older blocks"
     } else if first_kept_height < history_start {
         "lower --keep-blocks, or add space"
