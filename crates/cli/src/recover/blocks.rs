@@ -33,5 +33,7 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
     let text = format!(
         "imported {imported_count} heights; {missing_count} still lack their block or their receipts"
     );
-    print_output(is_json, &json!({"importedCount": imported_count, "missingCount": missing_count}), text)
+    print_output(is_json, &json!({"importedCount": imported_count, "missingCount": missing_count}), text)?;
+    ensure!(missing_count == 0, "{missing_count} heights are still missing; import them from another copy");
+    Ok(())
 }

@@ -237,7 +237,7 @@ fn import_unlinked_block() -> [bool; 2] {
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
     create_home(&workspace, 1, &[BlockRecord::Commit { certified: forged, output: None }]);
     let import_forged_block = || {
-        workspace.run_json("recover blocks --home v0 --from v1/data");
+        workspace.assert_failure("recover blocks --home v0 --from v1/data", "heights are still missing");
         let log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
         log.get_reader().read_block(Height(1)).unwrap().is_some()
     };
@@ -265,7 +265,9 @@ fn blocks_are_imported_from_another_data_directory() {
     create_home(&workspace, 0, &[BlockRecord::Commit { certified: last, output: None }]);
     create_home(&workspace, 1, &[BlockRecord::Commit { certified: first.clone(), output: None }]);
     workspace.assert_failure("recover blocks --home v0 --from v1", "v1/blocks");
-    let result = workspace.run_json("recover blocks --home v0 --from v1/data");
+    let output = workspace.run_command("recover blocks --home v0 --from v1/data --json");
+    assert_eq!(output.status.code(), Some(1));
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(result, serde_json::json!({"importedCount": 0, "missingCount": 3}));
     let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
     let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES).unwrap();
