@@ -102,3 +102,11 @@ fn refused_read_is_no_unreachable_archive() {
     let closing_location = start_server(|_, _| ());
     assert!(is_unreachable(&closing_location.read_object("object", None).unwrap_err()));
 }
+
+#[test]
+fn systemd_unit_may_write_to_the_documented_directory() {
+    let (manual, unit) =
+        (include_str!("../../../docs/archive.md"), include_str!("../../../deploy/jonquil.service"));
+    let directory = manual.split("archives = [\"").nth(1).and_then(|rest| rest.split('"').next()).unwrap();
+    assert!(unit.lines().any(|line| line == format!("ReadWritePaths=-{directory}")), "{directory}");
+}
