@@ -26,7 +26,7 @@ mod vote_marker;
 pub use accumulator::{AccumulatorReader, AccumulatorStore};
 pub use block_log::{
     BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
-    measure_unsealed_bytes, remove_segments, remove_segments_below,
+    measure_recent_block_bytes, measure_unsealed_bytes, remove_segments, remove_segments_below,
 };
 pub use bundle_catalog::BundleCatalog;
 pub use chain_marker::bind_chain;

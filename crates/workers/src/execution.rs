@@ -19,7 +19,7 @@ use crate::replay_work::ReplayWork;
 use crate::{CheckpointJob, WorkerError};
 
 /// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
-const MAX_DEFERRED_INTERVALS: u64 = 8;
+pub(crate) const MAX_DEFERRED_INTERVALS: u64 = 8;
 
 /// The committed state with the header that proves it. Both change under one lock.
 #[derive(Debug)]

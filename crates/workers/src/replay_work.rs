@@ -21,6 +21,16 @@ pub(crate) struct ReplayWork {
     byte_count: u64,
 }
 
+/// Returns the most intervals between two checkpoints of a state of `entry_count` entries, for blocks of `block_bytes`.
+pub(crate) fn count_checkpoint_intervals(interval: NonZeroU64, block_bytes: u64, entry_count: u64) -> u64 {
+    let interval_bytes = interval.get().saturating_mul(BLOCK_OVERHEAD_BYTES + block_bytes);
+    compute_replay_limit(entry_count).div_ceil(interval_bytes).clamp(1, MAX_INTERVAL_COUNT)
+}
+
+fn compute_replay_limit(entry_count: u64) -> u64 {
+    MAX_REPLAY_BYTES.min(entry_count * REPLAY_BYTES_PER_ENTRY)
+}
+
 impl ReplayWork {
     /// Call it for each committed block, also in a replay. `entry_count` is that of the state after the block.
     pub(crate) fn record_block(
@@ -36,7 +46,7 @@ impl ReplayWork {
 
     fn record_bytes(&mut self, height: u64, byte_count: u64, interval: NonZeroU64, entry_count: u64) {
         self.byte_count += BLOCK_OVERHEAD_BYTES + byte_count;
-        let is_enough = self.byte_count >= MAX_REPLAY_BYTES.min(entry_count * REPLAY_BYTES_PER_ENTRY);
+        let is_enough = self.byte_count >= compute_replay_limit(entry_count);
         if height % interval == 0 && (is_enough || (height / interval).is_multiple_of(MAX_INTERVAL_COUNT)) {
             self.byte_count = 0;
         }
@@ -67,6 +77,10 @@ mod tests {
             [(0, 1000, 128), (0, 2_400_000, 8192), (500_000, 2_400_000, 384), (500_000, 28_000_000, 512)]
         {
             assert_eq!(list_selected_heights(1, block_bytes, entry_count)[..2], [distance, 2 * distance]);
+            assert_eq!(
+                128 * count_checkpoint_intervals(NonZeroU64::new(128).unwrap(), block_bytes, entry_count),
+                distance
+            );
         }
     }
 

@@ -4,21 +4,23 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_node::{ArchiveService, DATA_DIRECTORY_NAME, load_config, load_keyless_home};
+use jonquil_node::{ArchiveService, load_keyless_home};
 use jonquil_storage::{
     CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments_below,
 };
+use jonquil_types::Height;
+use jonquil_workers::estimate_growth;
 use serde_json::json;
 
 use crate::output::print_output;
 
-/// Room for the blocks that a node stores until its next checkpoint lets it delete older ones.
-const MIN_GROWTH_BYTES: u64 = 32_000_000;
+/// Room for the files whose size does not follow the load.
+const RESERVED_BYTES: u64 = 32_000_000;
 
 fn check_free_space(free_bytes: u64, required_bytes: u64, remedy: &str) -> Result<()> {
     ensure!(
         free_bytes >= required_bytes,
-        "only {} MB are free, and the node needs {} MB to start and to write a checkpoint; {remedy}",
+        "only {} MB are free, and the node needs {} MB to reach its next checkpoint at its recent load; {remedy}",
         free_bytes / 1_000_000,
         required_bytes.div_ceil(1_000_000),
     );
@@ -27,19 +29,15 @@ fn check_free_space(free_bytes: u64, required_bytes: u64, remedy: &str) -> Resul
 
 pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result<()> {
     // Fails unless `home` is a home, before anything is created in it.
-    let has_archive = !load_config(home)?.storage.archives.is_empty();
-    let disk = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
+    let home = load_keyless_home(home)?;
+    let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
     let checkpoints = CheckpointStore::open_store(disk.clone())?;
     let (history_start, newest_height) = checkpoints
         .find_history_start()?
         .zip(checkpoints.list_heights().first().copied())
         .context("there is no checkpoint, so a start needs every block")?;
     let first_kept_height = history_start.min(newest_height + 1 - kept_block_count);
-    let service = if has_archive {
-        ArchiveService::open_archive(&load_keyless_home(home)?, disk.clone())?
-    } else {
-        None
-    };
+    let service = ArchiveService::open_archive(&home, disk.clone())?;
     let (segment_count, lacks_archived_copy) = match &service {
         Some(service) => {
             let report = service.archive.prune_segments(&*disk, first_kept_height)?;
@@ -69,10 +67,24 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
         let checkpoint = discard_damage(checkpoints.open_checkpoint(height))?;
         checkpoint_bytes = checkpoint_bytes.max(checkpoint.map_or(0, |it| it.get_size()));
     }
-    let volume = rustix::fs::statvfs(home.join(DATA_DIRECTORY_NAME))?;
+    let volume = rustix::fs::statvfs(home.get_data_directory())?;
     let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
-    let required_bytes = measure_unsealed_bytes(&*disk)? + checkpoint_bytes + MIN_GROWTH_BYTES;
+    let (config, follower) = (&home.config.storage, home.config.follower.as_ref());
+    let growth = estimate_growth(disk.clone(), &home.genesis, config, checkpoint_bytes, follower.is_some())?;
+    let required_bytes = (measure_unsealed_bytes(&*disk)? + checkpoint_bytes + RESERVED_BYTES)
+        .saturating_add(growth.block_bytes.saturating_mul(growth.block_count));
     check_free_space(free_bytes, required_bytes, remedy).context(text.clone())?;
+    if growth.has_peers && (service.is_some() || follower.is_none_or(|follower| follower.archive)) {
+        let first_retained_height =
+            config.retained_blocks.map_or(Height(0), |count| newest_height - count) + 1;
+        let backfill_bytes =
+            growth.block_bytes.saturating_mul(first_kept_height.0.saturating_sub(first_retained_height.0));
+        let remedy = format!(
+            "set storage.retained_blocks to at most {kept_block_count}, or the node fetches the deleted blocks again"
+        );
+        check_free_space(free_bytes, required_bytes.saturating_add(backfill_bytes), &remedy)
+            .context(text.clone())?;
+    }
     print_output(
         is_json,
         &json!({"deletedSegmentCount": segment_count, "firstKeptHeight": first_kept_height}),

@@ -53,3 +53,16 @@ fn prune_deletes_only_blocks_that_the_archive_returns_intact() {
         assert_eq!(&run_query(&workspace, arguments), answer, "{arguments}");
     }
 }
+
+#[test]
+fn prune_fails_without_room_for_the_blocks_until_the_next_checkpoint() {
+    let (mut workspace, fixture) = (Workspace::new(), get_fixture_directory("fixture"));
+    let home = create_fixture_homes(&mut workspace, &fixture).get_home(0);
+    replace_directory(&fixture.join("data"), &home.join("data"));
+    let command = "recover prune --home net/validator-0 --keep-blocks 0";
+    workspace.run_json(command);
+    let mut config = load_config(&home).unwrap();
+    config.storage.checkpoint_interval = (1 << 50).try_into().ok();
+    write_config(&home, &config).unwrap();
+    workspace.assert_failure(command, "to reach its next checkpoint");
+}

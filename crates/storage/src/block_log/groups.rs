@@ -301,7 +301,7 @@ impl BlockReader {
 }
 
 /// Returns each directory of a log that is not open, with the names in it. It needs no free space.
-fn list_directories(disk: &dyn Disk) -> StorageResult<Vec<(String, Vec<String>)>> {
+pub(super) fn list_directories(disk: &dyn Disk) -> StorageResult<Vec<(String, Vec<String>)>> {
     let names = prepare_directory(disk, DIRECTORY)?;
     let ids = Vec::from_iter(names.iter().filter_map(|name| GroupId::parse_directory_name(name)));
     let groups = ids

@@ -15,6 +15,7 @@ mod record;
 mod reindex;
 mod scan;
 mod segment;
+mod usage;
 
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ use self::reader::Catalog;
 use self::record::{RecordKind, SegmentTag, read_record, read_retagged_payload};
 pub use self::segment::StoredCommit;
 use self::segment::{UndecidedBody, UnsealedSegment, append_commit_records, format_log_path, open_log};
+pub use self::usage::measure_recent_block_bytes;
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult, discard_damage};
 use crate::frame::FrameWriter;
