@@ -134,6 +134,28 @@ def test_no_request_without_a_token_reaches_the_node(proxy: Proxy) -> None:
                 assert response.getheader("Access-Control-Allow-Headers") == "*, authorization"
 
 
+def test_node_limits_the_calls_of_each_client(proxy: Proxy) -> None:
+    """One request has all calls, so that only the node can count them."""
+    calls = json.dumps([{"jsonrpc": "2.0", "id": 1, "method": "getLinks"}] * 256)
+    headers = {
+        "Authorization": AUTHORIZATION,
+        "Content-Type": "application/json",
+        "X-Forwarded-For": "127.0.0.1",
+    }
+    context = ssl.create_default_context(cafile=proxy.ca_file)
+
+    def is_limited(client_address: str) -> bool:
+        connection = HTTPSConnection(
+            "localhost", proxy.rpc_port, source_address=(client_address, 0), context=context
+        )
+        with closing(connection):
+            connection.request("POST", "/rpc", calls, headers)
+            return b"client_requests_per_second" in connection.getresponse().read()
+
+    wait_until(lambda: is_limited("127.0.0.2"))
+    assert not is_limited("127.0.0.3")
+
+
 def test_invalid_options_are_named(proxy: Proxy) -> None:
     cases: list[tuple[dict[str, Any], str]] = [
         ({"ca_file": "missing.pem"}, "ca_file: missing.pem"),

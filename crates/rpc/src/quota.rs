@@ -34,6 +34,7 @@ pub struct RpcLimits {
     /// Requests, responses and notifications in memory, of all clients together.
     pub max_buffered_bytes: NonZeroUsize,
     /// These have no limit per client, except that `client_buffered_bytes` applies to each of their connections.
+    /// They may name another client by the PROXY protocol.
     pub exempt_addresses: Vec<IpAddr>,
     pub client_buffered_bytes: NonZeroUsize,
     pub client_requests_per_second: Option<NonZeroU32>,
@@ -192,9 +193,13 @@ impl CountLimit {
 }
 
 impl ClientQuota {
+    pub fn is_exempt(&self) -> bool {
+        self.buffered_bytes.is_none()
+    }
+
     /// An exempt address may be a proxy, so each of its connections has its own share of the submission queues.
     pub fn identify_submitter(&self, connection_id: u64) -> jonquil_mempool::ClientId {
-        let connection_number = if self.buffered_bytes.is_none() { connection_id as u32 } else { 0 };
+        let connection_number = if self.is_exempt() { connection_id as u32 } else { 0 };
         jonquil_mempool::ClientId { address_hash: self.id as u32, connection_number }
     }
 
@@ -311,7 +316,7 @@ impl QuotaTable {
         let quota = self.get_quota(address);
         let take_permits = || {
             let limit = self.allowance.base_connection_count;
-            if quota.buffered_bytes.is_some()
+            if !quota.is_exempt()
                 && quota.connections.get_used_count() >= limit.into()
                 && self.get_connection_count() >= u64::from(self.connections.limit / 2)
             {

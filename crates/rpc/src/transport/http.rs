@@ -51,6 +51,12 @@ impl AsRef<[u8]> for MessagePart {
     }
 }
 
+/// Returns when a shutdown closes the idle connections.
+pub async fn wait_for_drain(drain_signal: &CancellationToken) {
+    drain_signal.cancelled().await;
+    tokio::time::sleep(IDLE_DRAIN_TIMEOUT).await;
+}
+
 /// Returns the socket if the last request has opened a WebSocket.
 pub async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -88,14 +94,10 @@ pub async fn serve_requests(
         .half_close(true)
         .serve_connection(TokioIo::new(socket), service_fn(handle_request));
     let mut served = pin!(served.with_upgrades());
-    let wait_for_drain = async {
-        drain_signal.cancelled().await;
-        tokio::time::sleep(IDLE_DRAIN_TIMEOUT).await;
-    };
     tokio::select! {
         biased;
         result = &mut served => result.ok()?,
-        () = wait_for_drain => {
+        () = wait_for_drain(drain_signal) => {
             served.as_mut().graceful_shutdown();
             served.await.ok()?
         }

@@ -4,10 +4,11 @@
 mod drain;
 mod frames;
 mod http;
+mod proxy_header;
 mod websocket;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::drain::Drain;
 use crate::connection::Connection;
 use crate::limits::{REFUSED_CONNECTION_DIVISOR, TRANSFER_TIMEOUT};
-use crate::quota::count_reserved_descriptors;
+use crate::quota::{ConnectionPermit, count_reserved_descriptors};
 use crate::request::CallError;
 use crate::service::Service;
 
@@ -74,9 +75,56 @@ async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: Owne
     let _ = tokio::time::timeout(LINGER_TIMEOUT, respond).await;
 }
 
+#[derive(Clone)]
+struct Acceptor {
+    service: Arc<Service>,
+    refusal_permits: Arc<Semaphore>,
+}
+
+impl Acceptor {
+    /// Counts `stream` against the limits of `address`, or refuses it.
+    fn admit_client(&self, stream: TcpStream, address: IpAddr) -> Option<(TcpStream, ConnectionPermit)> {
+        match self.service.quotas.add_connection(address) {
+            Ok(permit) => Some((stream, permit)),
+            Err(error) => {
+                tokio::spawn(refuse_connection(
+                    stream,
+                    error,
+                    self.refusal_permits.clone().try_acquire_owned().ok()?,
+                ));
+                None
+            }
+        }
+    }
+
+    /// Moves a connection of a proxy to the limits of its client. Only an exempt peer may name a client, since any other
+    /// could evade its own limits that way.
+    async fn resolve_proxy(
+        &self,
+        mut stream: TcpStream,
+        permit: ConnectionPermit,
+        drain_signal: &CancellationToken,
+    ) -> Option<(TcpStream, ConnectionPermit)> {
+        if !permit.quota.is_exempt() {
+            return Some((stream, permit));
+        }
+        let read_address =
+            tokio::time::timeout(TRANSFER_TIMEOUT, proxy_header::read_client_address(&mut stream));
+        let address = tokio::select! {
+            biased;
+            result = read_address => result.ok()?.ok()?,
+            () = http::wait_for_drain(drain_signal) => return None,
+        };
+        let Some(address) = address else { return Some((stream, permit)) };
+        drop(permit);
+        self.admit_client(stream, address)
+    }
+}
+
 /// Never returns, but closes `listener` when `drain` begins. Dropping the future closes every connection.
 pub async fn accept_connections(listener: TcpListener, service: Arc<Service>, drain: Drain) {
     let refusal_permits = Arc::new(Semaphore::new(count_reserved_descriptors() / REFUSED_CONNECTION_DIVISOR));
+    let acceptor = Acceptor { service, refusal_permits };
     let stop_signal = CancellationToken::new();
     let _stop_guard = stop_signal.clone().drop_guard();
     while let Some(accepted) = drain.signal.run_until_cancelled(listener.accept()).await {
@@ -84,25 +132,17 @@ pub async fn accept_connections(listener: TcpListener, service: Arc<Service>, dr
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
-        let permit = match service.quotas.add_connection(peer_address.ip()) {
-            Ok(permit) => permit,
-            Err(error) => {
-                if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
-                    tokio::spawn(refuse_connection(stream, error, permit));
-                }
-                continue;
-            }
-        };
-        let close_signal = stop_signal.child_token();
-        let memory = service.memory.open_account(permit.buffered_bytes.clone(), close_signal.clone());
-        let connection = Arc::new(Connection::new(memory, permit));
-        drain.connections.spawn(close_signal.run_until_cancelled_owned(serve_connection(
-            stream,
-            service.clone(),
-            connection,
-            // Each poll locks the token, so the connections do not share one.
-            drain.signal.child_token(),
-        )));
+        let acceptor = acceptor.clone();
+        let Some((stream, permit)) = acceptor.admit_client(stream, peer_address.ip()) else { continue };
+        // Each poll locks the token, so the connections do not share one.
+        let (close_signal, drain_signal) = (stop_signal.child_token(), drain.signal.child_token());
+        drain.connections.spawn(close_signal.clone().run_until_cancelled_owned(async move {
+            let (stream, permit) = acceptor.resolve_proxy(stream, permit, &drain_signal).await?;
+            let memory = acceptor.service.memory.open_account(permit.buffered_bytes.clone(), close_signal);
+            let connection = Arc::new(Connection::new(memory, permit));
+            serve_connection(stream, acceptor.service, connection, drain_signal).await;
+            Some(())
+        }));
     }
     drop(listener);
     drain.connections.close();

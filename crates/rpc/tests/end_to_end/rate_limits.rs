@@ -1,11 +1,15 @@
 //! The limits per client address, with loopback not exempt.
 
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use jonquil_client::ErrorKind;
 use jonquil_rpc::RpcLimits;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio_tungstenite::{MaybeTlsStream, client_async, tungstenite};
 
 use crate::mock_chain::*;
 use crate::protocol::{encode_transaction, post_request};
@@ -178,4 +182,50 @@ async fn a_burst_spends_its_allowance_on_the_first_call_of_the_sequence() {
     }
     wait_until(async || node.backend.submitted_ids.lock().len() >= 2).await;
     assert_eq!(node.backend.submitted_ids.lock()[..2], transactions.map(|it| it.get_id())[..2]);
+}
+
+/// Opens a WebSocket after one PROXY header for each of `client_addresses`. The error is the HTTP status, if any.
+async fn connect_as_proxy(node: &Node, client_addresses: &[&str]) -> Result<RawConnection, Option<u16>> {
+    let mut stream = TcpStream::connect(node.get_endpoint()).await.unwrap();
+    for address in client_addresses {
+        let (protocol, octets) = match address.parse().unwrap() {
+            IpAddr::V4(address) => (0x11, address.octets().to_vec()),
+            IpAddr::V6(address) => (0x21, address.octets().to_vec()),
+        };
+        let body = [&octets[..], &vec![0; octets.len() + 4]].concat();
+        let header = [&b"\r\n\r\n\0\r\nQUIT\n\x21"[..], &[protocol, 0, body.len() as u8], &body].concat();
+        stream.write_all(&header).await.unwrap();
+    }
+    match client_async("ws://node", MaybeTlsStream::Plain(stream)).await {
+        Ok((socket, _)) => Ok(RawConnection(socket)),
+        Err(tungstenite::Error::Http(response)) => Err(Some(response.status().as_u16())),
+        Err(_) => Err(None),
+    }
+}
+
+#[tokio::test]
+async fn each_client_of_an_exempt_proxy_has_its_own_limits() {
+    let (_chain, node) = start_limited_node(|limits| {
+        *limits = RpcLimits::default();
+        (limits.client_connections, limits.client_subscriptions) = (NonZeroU32::new(1), NonZeroU32::new(1));
+    })
+    .await;
+    let mut connections = Vec::new();
+    for address in ["192.0.2.1", "192.0.2.2", "2001:db8::1"] {
+        let mut connection = connect_as_proxy(&node, &[address]).await.unwrap();
+        assert!(connection.call_method("subscribeBlocks", json!({})).await["result"].is_u64());
+        connection.send_json(json!({"jsonrpc": "2.0", "id": 2, "method": "subscribeBlocks"})).await;
+        let response = connection.receive_matching(|message| message["id"] == 2).await;
+        assert_rate_limited(&response["error"], "client_subscriptions");
+        assert_eq!(connect_as_proxy(&node, &[address]).await.err(), Some(Some(429)));
+        connections.push(connection);
+    }
+    assert!(connect_as_proxy(&node, &["192.0.2.3", "127.0.0.1"]).await.is_err());
+}
+
+#[tokio::test]
+async fn a_client_cannot_name_its_own_address() {
+    let (_chain, node) = start_limited_node(|_| {}).await;
+    assert!(connect_as_proxy(&node, &["192.0.2.1"]).await.is_err());
+    assert!(connect_as_proxy(&node, &[]).await.is_ok());
 }
