@@ -217,6 +217,10 @@ async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
     for (name, error) in fixture.document["components"]["errors"].as_object().unwrap() {
         assert_eq!(error["code"], serde_json::from_value::<ErrorKind>(json!(name)).unwrap().get_code());
     }
+    let members = &fixture.document["components"]["schemas"]["Error"]["properties"];
+    let get_code = |name: &Value| serde_json::from_value::<ErrorKind>(name.clone()).unwrap().get_code();
+    let names = list_elements(&members["data"]["properties"]["name"]["enum"]);
+    assert_eq!(members["code"]["enum"], Value::from_iter(names.iter().map(get_code)));
     fixture.validate_samples();
 }
 
