@@ -212,7 +212,7 @@ fn build_table() -> RouteTable {
         .add_method(GET_EVIDENCE, async |service, NoParameters {}, _| service.telemetry.get_evidence().await);
     table.add_method(DISCOVER, async |_, NoParameters {}, _| Ok::<_, RpcError>(&**OPENRPC_DOCUMENT));
     table.add_method(GET_VALIDATOR_CHANGES, async |service, parameters, _| {
-        Ok::<_, RpcError>(validators::get_validator_changes(&*service.backend, parameters))
+        Ok::<_, RpcError>(validators::get_validator_changes(&service, parameters))
     });
     table.add_method(SEND_VALIDATOR_CHANGE, |service, parameters, _| {
         validators::send_validator_change(service, parameters)

@@ -11,18 +11,24 @@ use jonquil_types::{Epoch, Height, ParameterChange, SignedChange, ValidatorHisto
 
 use crate::Backend;
 use crate::service::Service;
+use crate::tip::ChainTip;
 
-fn build_result(history: &ValidatorHistory, first_epoch: Epoch) -> ValidatorChangesResult {
-    let proofs = history.list_proofs(first_epoch).iter().map(Encoded::from_value).collect();
-    ValidatorChangesResult { epoch: history.get_epoch(), proofs }
+/// The history gets a proof before the state applies its block, so later reads must wait for that.
+fn build_result(history: &ValidatorHistory, first_epoch: Epoch, tip: &ChainTip) -> ValidatorChangesResult {
+    let proofs = history.list_proofs(first_epoch);
+    proofs.last().inspect(|proof| tip.set_confirmed_height(proof.header.height));
+    ValidatorChangesResult {
+        epoch: history.get_epoch(),
+        proofs: proofs.iter().map(Encoded::from_value).collect(),
+    }
 }
 
 /// Answers in every phase, because a proof needs no freshness.
 pub fn get_validator_changes(
-    backend: &dyn Backend,
+    service: &Service,
     parameters: GetValidatorChangesParameters,
 ) -> ValidatorChangesResult {
-    build_result(&backend.get_validator_history(), parameters.from_epoch)
+    build_result(&service.backend.get_validator_history(), parameters.from_epoch, &service.tip)
 }
 
 pub async fn send_validator_change(
@@ -31,9 +37,9 @@ pub async fn send_validator_change(
 ) -> Result<ValidatorChangesResult, RpcError> {
     let signed =
         parameters.change.decode_value().map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
-    let backend = service.backend.clone();
+    let (backend, tip) = (service.backend.clone(), service.tip.clone());
     // The signature checks must not block the runtime.
-    service.blocks.read_disk(move |_| submit_change(&*backend, signed)).await
+    service.blocks.read_disk(move |_| submit_change(&*backend, signed, &tip)).await
 }
 
 /// Refuses settings that execution would ignore. The state must include the previous change, at `min_height`.
@@ -57,7 +63,11 @@ fn check_settings(
 }
 
 /// A change that is already committed succeeds, with its proof.
-fn submit_change(backend: &dyn Backend, signed: SignedChange) -> Result<ValidatorChangesResult, RpcError> {
+fn submit_change(
+    backend: &dyn Backend,
+    signed: SignedChange,
+    tip: &ChainTip,
+) -> Result<ValidatorChangesResult, RpcError> {
     let (history, epoch) = (backend.get_validator_history(), signed.change.epoch);
     if history.get_proofs_from(epoch).first().is_none_or(|proof| proof.change != signed.change) {
         let kind = if epoch > history.get_epoch() { ErrorKind::NodeBehind } else { ErrorKind::InvalidParams };
@@ -71,5 +81,5 @@ fn submit_change(backend: &dyn Backend, signed: SignedChange) -> Result<Validato
         }
         backend.submit_validator_change(Arc::new(signed));
     }
-    Ok(build_result(&history, epoch))
+    Ok(build_result(&history, epoch, tip))
 }

@@ -8,8 +8,10 @@ use jonquil_rpc::Backend;
 use jonquil_types::limits::MAX_PROOFS_PER_PAGE;
 use jonquil_types::testing::{approve_change, build_added_validator, certify_empty_block};
 use jonquil_types::*;
+use serde_json::json;
 
 use crate::mock_chain::*;
+use crate::proxy::RawConnection;
 
 /// Replaces the first validator with the derived key number `key_index`.
 pub fn sign_rotation(chain: &Chain, key_index: u16) -> SignedChange {
@@ -139,4 +141,18 @@ async fn submitted_change_outlasts_errors_after_its_acceptance() {
     let client = chain.build_client(&[proxy]);
     let proof = client.submit_validator_change(&sign_rotation(&chain, 4)).await.unwrap();
     assert_eq!(client.wait_for_parameters().await.unwrap().get_height(), proof.header.height);
+}
+
+#[tokio::test]
+async fn no_read_is_below_a_change_proof_that_the_node_has_returned() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    commit_rotation(&chain, &node, 4);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let response = connection.call_method("getValidatorChanges", json!({"fromEpoch": 0})).await;
+    assert_eq!(response["result"]["proofs"].as_array().map(Vec::len), Some(1), "{response}");
+    let response = connection.call_until_admitted("getParameters", json!({})).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
 }
