@@ -97,11 +97,17 @@ fn lacks_only_predecessors<'a>(items: impl Iterator<Item = &'a Item>, admission:
     items.zip(&admission.results).all(|(item, result)| item.has_predecessor() && *result == missing)
 }
 
-/// Returns `admission` with one result for each of `items`.
+/// Returns `admission` with one result for each of `items`. Only a skip can lack its successor, so that claim about
+/// another transaction counts as no answer, which any other refusal supersedes.
 fn remove_skip_results<'a>(items: impl Iterator<Item = &'a Item>, admission: Admission) -> Admission {
     let mut results = admission.results.into_iter();
-    let results = items.filter_map(|item| results.nth(item.count_transactions() - 1)).collect();
-    Admission { height: admission.height, results }
+    let take_result = |item: &Item| match results.nth(item.count_transactions() - 1)? {
+        Err(Refusal::Refused(AdmissionError::SkipWithoutSuccessor)) if !item.transaction.is_skip() => {
+            Some(Err(Refusal::NodeBehind))
+        }
+        result => Some(result),
+    };
+    Admission { height: admission.height, results: items.filter_map(take_result).collect() }
 }
 
 impl Dispatcher {
@@ -252,6 +258,7 @@ impl Dispatcher {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use jonquil_types::testing::sign_transaction;
 
     use super::*;
     use crate::forwarding::tests::build_forwarder;
@@ -295,6 +302,14 @@ mod tests {
             &mut delivery,
         );
         assert_eq!(delivery.results, [Err(unpaid)]);
+    }
+
+    #[test]
+    fn an_upstream_cannot_call_a_payment_a_skip_without_a_successor() {
+        let payment = Item::from(sign_transaction(Default::default(), 0, 0, Default::default(), b"payload"));
+        let results = vec![Err(AdmissionError::SkipWithoutSuccessor.into())];
+        let admission = remove_skip_results([&payment].into_iter(), Admission { height: Height(1), results });
+        assert_eq!(admission.results, [Err(Refusal::NodeBehind)]);
     }
 
     #[tokio::test]
