@@ -282,8 +282,9 @@ impl Follower {
         let key = BlockKey::from_block(&certified.block);
         let is_pushed = self.pushed_keys.contains(&key);
         self.pushed_block_count += u64::from(is_pushed);
-        let is_hit = is_pushed && self.speculated_keys.iter().all(|other| *other == key);
-        self.upstreams.record_commit(key.height, is_hit, &self.context);
+        let discarded_count = self.speculated_keys.iter().filter(|other| **other != key).count();
+        self.upstreams.record_commit(key.height, is_pushed && discarded_count == 0, &self.context);
+        self.upstreams.record_discarded_bodies(discarded_count, &self.context);
         self.append_block(certified, output);
         self.pipeline.execute_decided_block(&mut self.context);
     }

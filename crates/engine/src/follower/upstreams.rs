@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{Height, NodePhase, ValidatorIndex};
+use jonquil_types::{Height, NodePhase, TokenBucket, ValidatorIndex};
 
 use crate::compute_max_active_lag;
 use crate::consensus::MAX_COMMIT_DISK_DELAY;
@@ -12,11 +12,17 @@ use crate::context::Context;
 const MISS_PENALTY: u32 = 4;
 /// At this score another upstream pushes the bodies.
 const MAX_MISS_SCORE: u32 = 10;
+/// Each executed body that does not commit adds this to the debt of its source. Only time repays it, because the heights
+/// that pass during such an execution would repay a score.
+const DISCARDED_BODY_COST: Duration = Duration::from_secs(5);
+/// Above this debt an upstream is the last choice as the source.
+const MAX_DISCARD_DEBT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Upstreams {
     phases: Vec<NodePhase>,
     disk_delays: Vec<Duration>,
+    discard_debts: Vec<TokenBucket>,
     body_source: Option<ValidatorIndex>,
     /// The source may have published the bodies up to this height before it was selected.
     handover_height: Height,
@@ -37,6 +43,7 @@ impl Upstreams {
         Self {
             phases: vec![NodePhase::Recovering; count],
             disk_delays: vec![Duration::ZERO; count],
+            discard_debts: vec![TokenBucket::default(); count],
             ..Self::default()
         }
     }
@@ -95,15 +102,31 @@ impl Upstreams {
         };
     }
 
-    /// Replaces a source that is disconnected or often misses with the next one. Those that are active and up to date
-    /// come first.
+    pub(super) fn record_discarded_bodies(&mut self, body_count: usize, context: &Context) {
+        if let Some(source) = self.body_source {
+            self.discard_debts[source.to_usize()]
+                .add_cost(DISCARDED_BODY_COST * body_count as u32, context.now.monotonic);
+        }
+    }
+
+    fn exceeds_discard_debt(&self, upstream: ValidatorIndex, context: &Context) -> bool {
+        self.discard_debts[upstream.to_usize()].get_debt(context.now.monotonic) > MAX_DISCARD_DEBT
+    }
+
+    /// Replaces a source that is disconnected, often misses or exceeds its debt with the next one. Those that are active
+    /// and up to date come first.
     pub(super) fn select_body_source(&mut self, context: &Context) {
-        if self.body_source.is_some_and(|source| context.peers.is_connected(source))
-            && self.miss_score < MAX_MISS_SCORE
-        {
+        let is_usable = |source| context.peers.is_connected(source) && self.miss_score < MAX_MISS_SCORE;
+        let source = self.body_source.filter(|source| is_usable(*source));
+        if source.is_some_and(|source| !self.exceeds_discard_debt(source, context)) {
             return;
         }
         let mut ranking = context.peers.list_connected();
+        if ranking.iter().any(|upstream| !self.exceeds_discard_debt(*upstream, context)) {
+            ranking.retain(|upstream| !self.exceeds_discard_debt(*upstream, context));
+        } else if source.is_some() {
+            return;
+        }
         ranking.sort_by_key(|upstream| {
             self.phases[upstream.to_usize()] != NodePhase::Active
                 || is_outdated(get_proven_height(*upstream, context), context)

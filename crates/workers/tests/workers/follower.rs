@@ -317,3 +317,16 @@ fn change_proof_voids_the_higher_certificate_of_retired_keys() {
         assert_eq!(simulation.follower.get_status().phase, expected_phase);
     }
 }
+
+#[test]
+fn source_that_forges_bodies_at_few_heights_is_replaced() {
+    let chain = Chain::new(60, 100);
+    let options = build_options(&[Honest, OccasionalFalseBodies], 1000);
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), options);
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    let first_source = simulation.follower.get_body_source();
+    simulation.follow_source(&mut source, 60);
+    let sources = [first_source, simulation.follower.get_body_source()];
+    assert_eq!(sources.map(|source| source.map(|it| it.0)), [Some(1), Some(0)]);
+}

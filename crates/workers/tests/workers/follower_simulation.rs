@@ -26,6 +26,8 @@ pub enum Behavior {
     Withholding,
     /// Pushes five bodies that never commit, one of them with unknown rules.
     FalseBodies,
+    /// Pushes those at every eighth height, and the true body at the others.
+    OccasionalFalseBodies,
     /// Pushes only bodies whose execution time has no bound.
     ExpensiveBodies,
     FalsePruning,
@@ -170,6 +172,9 @@ impl<'a> Simulation<'a> {
     fn list_pushed_bodies(&self, behavior: Behavior, block: &Arc<Block>) -> Vec<Arc<Block>> {
         match behavior {
             Behavior::Withholding => Vec::new(),
+            Behavior::OccasionalFalseBodies if block.get_height().0.is_multiple_of(8) => {
+                self.list_pushed_bodies(Behavior::FalseBodies, block)
+            }
             Behavior::FalseBodies => {
                 let metadata = BlockMetadata { rules_version: RulesVersion(99), ..BlockMetadata::default() };
                 let unsupported = Block::new(block.get_header().get_position(), metadata, Vec::new());
