@@ -113,7 +113,7 @@ pub enum Event {
 }
 
 /// A height is missing if this node should keep it, and lacks a durable, intact copy of its block or receipts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BackfillReport {
     /// The next height to fetch; 0 if the pass has none left.
     pub target_height: Height,
@@ -124,6 +124,10 @@ pub struct BackfillReport {
     pub verdict: Option<PageVerdict>,
     /// The next tile of the block accumulator to fetch.
     pub missing_tile: Option<TileId>,
+    /// The tiles that are known to lack hashes, including those that a pass has skipped.
+    pub missing_tile_count: u64,
+    /// Whether the pass over the tiles continues. The first one after `BackfillJob::Scan` verifies them all.
+    pub is_in_tile_pass: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,6 +201,8 @@ pub enum BackfillJob {
     StoreTile { id: TileId, hashes: TileHashes },
     /// Computes what it can of the missing tile from this node's own files, and continues with the next tile.
     RebuildTile(TileId),
+    /// Continues the pass over the tiles, or starts one over the missing tiles.
+    SeekTile,
 }
 
 #[derive(Clone, Debug)]

@@ -133,7 +133,10 @@ impl Harness {
                 let is_full = parts.iter().map(Vec::len).sum::<usize>() == self.page_bytes;
                 (self.target_height, Some(if is_full { PageVerdict::Full } else { PageVerdict::Short }))
             }
-            BackfillJob::ResumePage { .. } | BackfillJob::StoreTile { .. } | BackfillJob::RebuildTile(_) => {
+            BackfillJob::ResumePage { .. }
+            | BackfillJob::StoreTile { .. }
+            | BackfillJob::RebuildTile(_)
+            | BackfillJob::SeekTile => {
                 unreachable!("this worker reports no unproven page and no missing tile")
             }
         };
@@ -143,11 +146,11 @@ impl Harness {
         };
         self.is_seeking_blocks &= self.target_height > Height(0);
         BackfillReport {
-            missing_tile: None,
             target_height: self.target_height,
             missing_height: self.find_missing_height(Height(u64::MAX)),
             missing_count: self.missing_heights.len() as u64,
             verdict,
+            ..BackfillReport::default()
         }
     }
 

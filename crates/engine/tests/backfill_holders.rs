@@ -21,6 +21,28 @@ struct Harness {
     now: Now,
     /// The messages that the engine has sent to `REMOVED`.
     removed_inbox: Vec<Message>,
+    /// Takes the previous report.
+    run_job: fn(&BackfillJob, BackfillReport) -> BackfillReport,
+    report: BackfillReport,
+}
+
+fn report_missing_height(job: &BackfillJob, _: BackfillReport) -> BackfillReport {
+    BackfillReport {
+        target_height: Height(matches!(job, BackfillJob::Seek(Height(1..))).into()),
+        missing_height: Height(1),
+        missing_count: 1,
+        ..BackfillReport::default()
+    }
+}
+
+fn report_missing_tile(job: &BackfillJob, previous: BackfillReport) -> BackfillReport {
+    let is_in_tile_pass = match job {
+        BackfillJob::Scan | BackfillJob::SeekTile => true,
+        BackfillJob::RebuildTile(_) => false,
+        _ => previous.is_in_tile_pass,
+    };
+    let missing_tile = is_in_tile_pass.then(|| TileId::for_leaf(0, 0));
+    BackfillReport { missing_tile, missing_tile_count: 1, is_in_tile_pass, ..BackfillReport::default() }
 }
 
 fn get_removed_key() -> PublicKey {
@@ -62,6 +84,8 @@ impl Harness {
             events: MEMBERS.map(Event::PeerConnected).into(),
             now: Now::default(),
             removed_inbox: Vec::new(),
+            run_job: report_missing_height,
+            report: BackfillReport::default(),
         }
     }
 
@@ -86,6 +110,9 @@ impl Harness {
             Message::SyncRequest(SyncRequest::Page { height, .. }) => {
                 Message::SyncResponse(SyncResponse::PageUnavailable { height, next_height: Height(0) })
             }
+            Message::SyncRequest(SyncRequest::Tile(id)) => {
+                Message::SyncResponse(SyncResponse::Tile { id, hashes: Vec::new() })
+            }
             _ => return,
         };
         self.queue_message(peer, answer);
@@ -103,13 +130,10 @@ impl Harness {
                     Action::Send { to, message } => {
                         to.into_iter().for_each(|peer| self.answer_message(peer, &message))
                     }
-                    Action::Backfill(job) => self.events.push(Event::BackfillJobFinished(BackfillReport {
-                        missing_tile: None,
-                        target_height: Height(matches!(job, BackfillJob::Seek(Height(1..))).into()),
-                        missing_height: Height(1),
-                        missing_count: 1,
-                        verdict: None,
-                    })),
+                    Action::Backfill(job) => {
+                        self.report = (self.run_job)(&job, self.report);
+                        self.events.push(Event::BackfillJobFinished(self.report))
+                    }
                     _ => {}
                 }
             }
@@ -128,7 +152,15 @@ impl Harness {
 
 #[test]
 fn removed_validator_is_awaited_until_it_denies_the_missing_height() {
-    let mut harness = Harness::new(BTreeSet::new());
+    assert_awaited_until_denial(Harness::new(BTreeSet::new()));
+}
+
+#[test]
+fn removed_validator_is_awaited_until_it_denies_the_missing_tile() {
+    assert_awaited_until_denial(Harness { run_job: report_missing_tile, ..Harness::new(BTreeSet::new()) });
+}
+
+fn assert_awaited_until_denial(mut harness: Harness) {
     assert_eq!(harness.get_progress(), (true, false));
     harness.run_for(900);
     assert_eq!(harness.get_progress(), (true, true));

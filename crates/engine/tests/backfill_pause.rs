@@ -35,11 +35,11 @@ fn count_page_requests(mut fixture: Fixture) -> usize {
                         request_count += 1
                     }
                     Action::Backfill(_) => events.push(Event::BackfillJobFinished(BackfillReport {
-                        missing_tile: None,
                         target_height: Height(1),
                         missing_height: Height(1),
                         missing_count: 1,
                         verdict: None,
+                        ..BackfillReport::default()
                     })),
                     _ => {}
                 }

@@ -79,7 +79,9 @@ define_metrics! {
         backfill_invalid_pages: Counter,
         /// Heights whose block or receipts are missing or damaged.
         backfill_missing_blocks: Gauge,
-        /// 1 while a peer may still supply a missing block.
+        /// Tiles of the block accumulator that are known to lack hashes.
+        backfill_missing_tiles: Gauge,
+        /// 1 while a peer may still supply a missing block or tile.
         backfill_pending: Gauge,
     }
     ArchiveMetrics {

@@ -165,11 +165,15 @@ impl BackfillWorker {
             self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
         self.leaves = self.accumulator.create_reader();
         match job {
-            BackfillJob::StoreTile { id, hashes } => self.accumulator.insert_hashes(id, hashes)?,
-            BackfillJob::RebuildTile(id) => {
-                self.accumulator.rebuild_tile(id, |height| read_decision(&self.blocks, height))?;
-                self.tile_scan.skip_tile(id);
+            BackfillJob::StoreTile { id, hashes } => {
+                self.tile_scan.record_attempt(id, self.accumulator.insert_hashes(id, hashes)?, false)
             }
+            BackfillJob::RebuildTile(id) => {
+                let has_gained_hashes =
+                    self.accumulator.rebuild_tile(id, |height| read_decision(&self.blocks, height))?;
+                self.tile_scan.record_attempt(id, has_gained_hashes, true);
+            }
+            BackfillJob::SeekTile => self.tile_scan.start_pass(),
             BackfillJob::Scan => {
                 self.tile_scan = TileScan::default();
                 self.seek_target(Height(0))?;
@@ -210,7 +214,15 @@ impl BackfillWorker {
         }
         let target_height = self.target.map_or(Height(0), |target| target.height);
         let missing_tile = self.tile_scan.run_step(&mut self.accumulator.create_reader());
-        Ok(BackfillReport { target_height, missing_height, missing_count, verdict, missing_tile })
+        Ok(BackfillReport {
+            target_height,
+            missing_height,
+            missing_count,
+            verdict,
+            missing_tile,
+            missing_tile_count: self.tile_scan.get_missing_count(),
+            is_in_tile_pass: !self.tile_scan.is_finished(),
+        })
     }
 
     fn log_skipped_target(&mut self) {

@@ -98,9 +98,9 @@ fn copy_tiles(
     let mut scan = TileScan::default();
     while !scan.is_finished() {
         if let Some(id) = scan.run_step(&mut accumulator.create_reader()) {
-            accumulator.insert_hashes(id, source.read_hashes(id)?)?;
+            accumulator.insert_hashes(id, skip_file_fault(source.read_hashes(id))?.unwrap_or_default())?;
             accumulator.rebuild_tile(id, |height| logs.iter().find_map(|log| read_decision(log, height)))?;
-            scan.skip_tile(id);
+            scan.record_attempt(id, true, true);
         }
     }
     Ok(())

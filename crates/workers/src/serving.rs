@@ -133,9 +133,10 @@ impl ServingWorker {
                     self.prover.prove_heights(heights).filter(|proof| proof.anchor.header.height >= height);
                 SyncResponse::BlockProof { height, proof: proof.map(Box::new) }
             }
-            SyncRequest::Tile(id) => SyncResponse::Tile {
-                id,
-                hashes: log_error(self.prover.accumulator.read_hashes(id)).unwrap_or_default(),
+            SyncRequest::Tile(id) => match log_error(self.prover.accumulator.read_hashes(id)) {
+                Some(hashes) => SyncResponse::Tile { id, hashes },
+                // An empty tile would be a denial. This response matches no request, which is then repeated.
+                None => SyncResponse::PageUnavailable { height: Height(0), next_height: Height(0) },
             },
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }

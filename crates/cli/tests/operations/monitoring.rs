@@ -69,6 +69,7 @@ fn node_exports_what_the_dashboard_queries_and_reports_a_stall() {
     let (_, page) = operator.fetch_page("/metrics").unwrap();
     for declaration in [
         "rpc_buffered_bytes gauge",
+        "backfill_missing_tiles gauge",
         "backfill_pending gauge",
         "network_sent_bytes_total counter",
         "failed_rounds_total counter",

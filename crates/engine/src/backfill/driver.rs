@@ -1,5 +1,7 @@
 //! Runs a [`Backfill`] on the context of a validator or a follower.
 
+use std::collections::BTreeSet;
+
 use jonquil_types::ValidatorIndex;
 
 use super::{Backfill, BackfillContext};
@@ -34,9 +36,15 @@ impl Backfill {
         while let Some(action) = self.poll_action(&backfill_context) {
             context.push_action(action.into());
         }
-        if let Some(holders) = self.awaited_holders.as_ref().filter(|_| context.role == Role::Validator) {
-            let keys = holders.iter().filter_map(|peer| context.get_peer_table().get_public_key(*peer));
-            context.set_awaited_holders(keys.collect());
+        if context.role == Role::Validator {
+            let (holders, table) =
+                ([&self.awaited_holders, &self.tiles.awaited_holders], context.get_peer_table());
+            let peers = holders.into_iter().flatten().flatten();
+            let mut keys = BTreeSet::from_iter(peers.filter_map(|peer| table.get_public_key(*peer)));
+            if holders.iter().any(|holders| holders.is_none()) {
+                keys.extend(table.get_awaited_holders());
+            }
+            context.set_awaited_holders(keys);
         }
     }
 

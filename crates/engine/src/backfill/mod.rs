@@ -171,6 +171,7 @@ impl Backfill {
     /// Call it when a possible holder connects. The backfill is then pending until that peer has been asked again.
     pub fn record_connection(&mut self, peer: ValidatorIndex, now: MonotonicTime) {
         self.search.record_connection(peer, now);
+        self.tiles.search.record_connection(peer, now);
     }
 
     /// Forgets all that refers to the peer indexes of another epoch, and with it every denial.
@@ -185,12 +186,13 @@ impl Backfill {
     pub fn add_counters(&self, counters: &mut Counters, executed_height: Height) {
         // Until the scan has ended, any height may be missing.
         let report = self.report.filter(|_| self.has_requested_scan);
-        let is_pending = self.tiles.is_pending
+        let is_pending = self.tiles.is_pending()
             || report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,
             backfill_missing_blocks: report.map_or(0, |report| report.missing_count),
+            backfill_missing_tiles: self.tiles.missing_count,
             backfill_pending: is_pending.into(),
         }
         .add_counters(counters);
@@ -237,8 +239,7 @@ impl Backfill {
         }
         if !std::mem::replace(&mut self.has_requested_scan, true) {
             (self.report, self.page, self.stage) = (None, None, PassStage::Idle);
-            self.tiles.set_target(None, None);
-            self.tiles.is_pending = true;
+            self.tiles.start_scan();
             return Some(BackfillAction::RunJob(BackfillJob::Scan));
         }
         let report = self.report.filter(|_| context.is_caught_up)?;
@@ -365,7 +366,7 @@ impl Backfill {
     pub fn finish_job(&mut self, report: BackfillReport) {
         let tile_job = self.job.take_if(|job| job.is_for_tile);
         // The tile may prove heights that a pass has skipped.
-        if self.tiles.set_target(report.missing_tile, tile_job.as_ref().and_then(|job| job.source)) {
+        if self.tiles.record_report(&report, tile_job.as_ref().and_then(|job| job.source)) {
             self.search = Search::default();
         }
         if tile_job.is_some() {

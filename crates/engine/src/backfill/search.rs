@@ -1,4 +1,4 @@
-//! Which possible holders have yet to deny having the missing heights. The backfill is pending while any has.
+//! Which possible holders have yet to deny having the missing heights or tiles. The backfill is pending while any has.
 //!
 //! No timeout replaces a denial, because a holder that is down cannot be told from one that is gone.
 
@@ -26,6 +26,10 @@ impl Search {
     /// Whether no peer is expected to supply any missing height.
     pub(super) fn is_exhausted(&self) -> bool {
         self.awaited_holders.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    pub(super) fn has_finished_pass(&self) -> bool {
+        self.awaited_holders.is_some()
     }
 
     /// Returns whether a pass is due, and then starts it.

@@ -54,7 +54,7 @@ fn queue_unproven_page(network: &mut Network, unproven: UnprovenDecision) {
         missing_height: unproven.height,
         missing_count: 1,
         verdict: Some(PageVerdict::Unproven(unproven)),
-        missing_tile: None,
+        ..BackfillReport::default()
     }));
 }
 

@@ -61,8 +61,14 @@ impl Health {
         }
         let backfill = BackfillMetrics::from_counters(counters);
         if self.role != NodeRole::Follower && backfill.as_ref().is_none_or(|it| it.backfill_pending > 0) {
-            let missing_count = backfill.unwrap_or_default().backfill_missing_blocks;
-            return Err(format!("backfilling: height {height}, {missing_count} missing blocks"));
+            let BackfillMetrics {
+                backfill_missing_blocks: block_count,
+                backfill_missing_tiles: tile_count,
+                ..
+            } = backfill.unwrap_or_default();
+            return Err(format!(
+                "backfilling: height {height}, {block_count} missing blocks, {tile_count} missing tiles"
+            ));
         }
         if let Some(indexed_height) = self.index_rebuild_height {
             return Err(format!(

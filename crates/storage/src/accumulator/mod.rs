@@ -110,31 +110,39 @@ impl AccumulatorStore {
         tile.map_or_else(|| Tile::read_file(&*self.disk, id).map(Arc::new), Ok)
     }
 
-    /// Returns what this store has of a tile, for the `insert_hashes` of another. `id` is untrusted.
+    /// Returns what this store has of a tile, for the `insert_hashes` of another. `id` is untrusted. An unreadable
+    /// file is an error, because it may be intact.
     pub fn read_hashes(&self, id: TileId) -> StorageResult<TileHashes> {
-        Ok(if id.is_valid() { self.read_unverified(id)?.to_hashes() } else { Vec::new() })
+        let tile = self.memory.lock().tiles.get(&id).cloned();
+        match tile {
+            Some(tile) => Ok(tile.to_hashes()),
+            None if id.is_valid() => Ok(Tile::try_read_file(&*self.disk, id)?.to_hashes()),
+            None => Ok(Vec::new()),
+        }
     }
 
-    /// Durably stores those of the untrusted `hashes` that the tile lacks and can verify.
-    pub fn insert_hashes(&self, id: TileId, hashes: TileHashes) -> StorageResult<()> {
+    /// Durably stores those of the untrusted `hashes` that the tile lacks and can verify. Returns whether there were any.
+    pub fn insert_hashes(&self, id: TileId, hashes: TileHashes) -> StorageResult<bool> {
         let _guard = self.write_lock.lock();
-        let Some(mut tile) = self.create_reader().read_tile(id) else { return Ok(()) };
-        if Arc::make_mut(&mut tile).expand_nodes(&Tile::from_hashes(id, hashes)) {
+        let Some(mut tile) = self.create_reader().read_tile(id) else { return Ok(false) };
+        let has_gained_hashes = Arc::make_mut(&mut tile).expand_nodes(&Tile::from_hashes(id, hashes));
+        if has_gained_hashes {
             tile.write_file(&*self.disk)?;
             if let Some(growing) = self.memory.lock().tiles.get_mut(&id) {
                 Arc::make_mut(growing).expand_nodes(&tile);
             }
         }
-        Ok(())
+        Ok(has_gained_hashes)
     }
 
     /// Computes the missing hashes of a tile from the tiles below it, and from the untrusted results of `read_decision`.
+    /// Returns whether it gained any.
     pub fn rebuild_tile(
         &self,
         id: TileId,
         read_decision: impl Fn(Height) -> Option<Decision>,
-    ) -> StorageResult<()> {
-        let Some(tile) = self.create_reader().read_tile(id) else { return Ok(()) };
+    ) -> StorageResult<bool> {
+        let Some(tile) = self.create_reader().read_tile(id) else { return Ok(false) };
         let first_height = self.get_first_height();
         let read_leaf = |index| Some(read_decision(first_height + index)?.compute_leaf());
         let expand_node = |(subtree, hash): &(Subtree, Hash)| {

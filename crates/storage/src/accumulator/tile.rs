@@ -3,7 +3,7 @@
 use jonquil_types::{Hash, Subtree, TileHashes, TileId, push_subtree};
 
 use crate::disk::Disk;
-use crate::error::{IoContext, StorageResult, skip_file_fault};
+use crate::error::{IoContext, StorageResult, discard_damage, skip_file_fault};
 use crate::frame::{FileFormat, FrameReader, FrameWriter};
 
 const DIRECTORY: &str = "accumulator";
@@ -47,7 +47,12 @@ impl Tile {
 
     /// The result is unverified. It is empty if the file is missing, damaged or unreadable.
     pub fn read_file(disk: &dyn Disk, id: TileId) -> StorageResult<Self> {
-        let hashes = skip_file_fault(FrameReader::read_file(disk, &format_path(id), FORMAT))?;
+        Ok(skip_file_fault(Self::try_read_file(disk, id))?.unwrap_or(Self { id, nodes: Vec::new() }))
+    }
+
+    /// Like `read_file`, but an unreadable file is an error.
+    pub fn try_read_file(disk: &dyn Disk, id: TileId) -> StorageResult<Self> {
+        let hashes = discard_damage(FrameReader::read_file(disk, &format_path(id), FORMAT))?;
         Ok(Self::from_hashes(id, hashes.unwrap_or_default()))
     }
 

@@ -12,3 +12,4 @@ mod read_errors;
 mod restore;
 mod retention;
 mod retired_keys;
+mod tile_backfill;
