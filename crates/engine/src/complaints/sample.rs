@@ -19,6 +19,7 @@ pub(super) struct SampledTransaction {
 
 /// Has only gossiped transactions, so that padding a block with private ones hides nothing.
 pub(super) struct Sample {
+    /// Has no skip, because its successor decides its block and its index there.
     pub transactions: Vec<SampledTransaction>,
     /// Transactions that each sampled one stands for.
     pub stride: usize,
@@ -37,9 +38,11 @@ impl Sample {
         let ids: Vec<_> = members.clone().map(|(_, transaction)| transaction.get_id()).collect();
         for ((index, transaction), availability) in members.zip(mempool.list_availabilities(&ids)) {
             let Some(availability) = availability else { continue };
-            let (valid_from, priority) =
-                (transaction.get_window().valid_from, mempool.classify_transaction(transaction));
-            sample.transactions.push(SampledTransaction { index, valid_from, priority, availability });
+            if !transaction.is_skip() {
+                let (valid_from, priority) =
+                    (transaction.get_window().valid_from, mempool.classify_transaction(transaction));
+                sample.transactions.push(SampledTransaction { index, valid_from, priority, availability });
+            }
             sample.byte_count += transaction.get_size() * stride;
             sample.work += mempool.compute_work(transaction) * stride as u64;
             sample.cost += mempool.compute_cost(transaction) * stride as u32;

@@ -46,7 +46,7 @@ impl Fixture {
         let table =
             PeerTable::new(history, derive_validator_key(0, ValidatorIndex(0)).get_public_key(), Height(0));
         let complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
-        let classify = |payload: &[u8]| if payload == b"cancel" { Priority::High } else { Priority::Normal };
+        let classify = |payload: &[u8]| if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal };
         let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
         Self { complaints, mempool, height: Height(0), now }
     }
@@ -171,6 +171,18 @@ fn cancels_may_follow_only_the_orders_of_their_own_signers() {
             [sign_transactions(0..40, b"order"), sign_transactions(accounts, b"cancel")].concat();
         assert_eq!(is_proposal_blamed(&transactions, &[0, 2, 3], &transactions), expected);
     }
+}
+
+#[test]
+fn skip_directly_before_a_payment_is_not_misordered() {
+    let sign_pair = |account| {
+        [(None, 1, &b""[..]), (Some(Timestamp(1)), 2, b"payment")].map(|(after, valid_from, payload)| {
+            let position = SessionPosition { session_id: 0, after };
+            sign_session_transaction(ChainId::default(), account, position, Timestamp(valid_from), payload)
+        })
+    };
+    let transactions = Vec::from_iter((0..100).flat_map(sign_pair));
+    assert!(!is_proposal_blamed(&transactions, &[0, 0, 2, 2, 3, 3], &transactions));
 }
 
 /// Origin 4 has left the set.
