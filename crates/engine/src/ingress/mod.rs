@@ -115,8 +115,8 @@ pub(crate) fn count_window_blocks(context: &Context) -> f64 {
 }
 
 /// Whether every validator must get `transaction` before the later ones of its origin.
-fn needs_ordering(transaction: &Transaction, context: &Context) -> bool {
-    transaction.get_window().valid_from <= context.now.wall + MAX_ORDERED_LEAD
+fn needs_ordering(transaction: &Transaction, mempool: &Mempool, context: &Context) -> bool {
+    mempool.find_earliest_inclusion(transaction) <= context.now.wall + MAX_ORDERED_LEAD
 }
 
 /// Returns the origin under which the pool and `UnverifiedGossip` account for the transactions of `validator`. They
@@ -262,7 +262,7 @@ impl Ingress {
             self.gossip.refund_relay_bytes(self.mempool.take_accepted_byte_count(), context.now.monotonic);
             self.gossip.settle_batches(|transaction| {
                 self.mempool.get_arrival_time(&transaction.get_id()).is_some()
-                    && needs_ordering(transaction, context)
+                    && needs_ordering(transaction, &self.mempool, context)
             });
         }
         if has_committed || is_tick {

@@ -317,7 +317,7 @@ impl Ingress {
     fn record_resend(&mut self, transaction: &Transaction, context: &Context) {
         if self.mempool.poll_republication(&transaction.get_id(), context.now.monotonic) {
             self.gossip.publish_transaction(transaction.clone(), context.now);
-        } else if super::needs_ordering(transaction, context) {
+        } else if super::needs_ordering(transaction, &self.mempool, context) {
             self.resends.record_resend(transaction, &self.mempool);
         }
     }

@@ -29,6 +29,11 @@ pub enum Location {
     Suspended,
     /// No structure, not even the expiry index, because an undecided block has the entry's nonce or position.
     Included,
+    /// Only the expiry index, because the entry is a skip: its successor finds it by position. It has no other location.
+    Dependent {
+        /// Whether it counts toward the capacity for post-dated transactions.
+        is_post_dated: bool,
+    },
 }
 
 /// Whether this validator's own gossip has the entry before its signer's later transactions.
@@ -78,6 +83,11 @@ impl Location {
     /// Whether the round robin of a selection reaches the entry.
     pub fn is_selectable(self) -> bool {
         matches!(self, Self::Deferred(_) | Self::Queue)
+    }
+
+    /// Whether the entry counts toward the capacity for post-dated transactions.
+    pub fn is_post_dated(self) -> bool {
+        matches!(self, Self::PostDated | Self::Dependent { is_post_dated: true })
     }
 }
 

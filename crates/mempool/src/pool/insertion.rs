@@ -151,29 +151,59 @@ impl Mempool {
         Ok(Location::Queue)
     }
 
-    fn get_quota_mut(&mut self, location: Location) -> &mut Quota {
-        if location == Location::PostDated { &mut self.post_dated_quota } else { &mut self.quota }
+    /// Counts the entry at `slot` toward the capacity of its location.
+    fn add_usage(&mut self, slot: Slot) {
+        let entry @ &Entry { ref transaction, location, origin, .. } = &self.queues.entries[slot];
+        if location.is_post_dated() {
+            let weight = self.post_dated_quota.get_weight(transaction.get_size());
+            self.post_dated_quota.add_weight(origin, weight);
+            self.post_dated.add_weight(transaction.get_signer(), weight);
+            self.accepted_byte_count += transaction.get_size() as u64;
+        } else {
+            self.quota.add_weight(origin, self.quota.get_weight(transaction.get_size()));
+            self.origin_works.resize(self.origin_works.len().max(origin.to_usize() + 1), 0);
+            self.origin_works[origin.to_usize()] += entry.get_work();
+        }
     }
 
-    /// Returns the slot of `entry`, and that of the first entry of its nonce key if `entry` is the first or second.
-    pub(super) fn store_entry(&mut self, mut entry: Entry) -> (Slot, Option<Slot>) {
+    /// Reverses [`Self::add_usage`], and returns the weight of the entry.
+    #[inline]
+    fn subtract_usage(&mut self, slot: Slot) -> usize {
+        let entry @ &Entry { ref transaction, location, origin, .. } = &self.queues.entries[slot];
+        let quota = if location.is_post_dated() { &mut self.post_dated_quota } else { &mut self.quota };
+        let weight = quota.get_weight(transaction.get_size());
+        quota.subtract_weight(origin, weight);
+        if location.is_post_dated() {
+            self.post_dated.subtract_weight(transaction.get_signer(), weight);
+        } else {
+            self.origin_works[origin.to_usize()] -= entry.get_work();
+        }
+        weight
+    }
+
+    /// Counts the skip at `slot` toward the capacity for post-dated transactions.
+    pub(super) fn mark_skip_post_dated(&mut self, slot: Slot) {
+        if self.queues.entries[slot].location == (Location::Dependent { is_post_dated: false }) {
+            self.subtract_usage(slot);
+            self.queues.entries[slot].location = Location::Dependent { is_post_dated: true };
+            self.add_usage(slot);
+        }
+    }
+
+    /// Returns the slot of `entry`, which it keeps until it leaves the pool, and that of the first entry of its nonce key
+    /// if `entry` is the first or second.
+    fn store_entry(&mut self, mut entry: Entry) -> (Slot, Option<Slot>) {
+        if entry.transaction.is_skip() {
+            entry.location = Location::Dependent { is_post_dated: entry.location.is_post_dated() };
+        }
         if let Location::Deferred(position) = &mut entry.location {
             self.enqueue_overdue(entry.arrived_at);
             *position = self.deferred.get_next_position();
         }
-        let Entry { ref transaction, location, origin, id_head, nonce_key, valid_from, expires_at, .. } =
-            entry;
-        let (prefix, quota) = (self.mask_prefix(id_head as u32), self.get_quota_mut(location));
-        let weight = quota.get_weight(transaction.get_size());
-        quota.add_weight(origin, weight);
-        if location == Location::PostDated {
-            self.accepted_byte_count += transaction.get_size() as u64;
-        } else {
-            self.origin_works.resize(self.origin_works.len().max(origin.to_usize() + 1), 0);
-            self.origin_works[origin.to_usize()] += entry.get_work();
-        }
+        let Entry { location, id_head, nonce_key, valid_from, expires_at, .. } = entry;
         let slot = self.queues.entries.insert_value(entry);
-        self.prefix_index.insert_slot(prefix, slot);
+        self.add_usage(slot);
+        self.prefix_index.insert_slot(self.mask_prefix(id_head as u32), slot);
         let first_slot = self.nonce_index.insert_slot(nonce_key, valid_from, slot);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
@@ -184,8 +214,8 @@ impl Mempool {
                 return (slot, first_slot);
             }
             Location::Queue => self.enqueue_slot(slot),
-            Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight),
-            Location::Suspended | Location::Included => {}
+            Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot]),
+            Location::Suspended | Location::Included | Location::Dependent { .. } => {}
         }
         self.index_expiry(slot);
         (slot, first_slot)
@@ -207,7 +237,7 @@ impl Mempool {
     }
 
     /// The caller must call [`Self::update_session`] afterwards.
-    pub(super) fn take_entry(&mut self, slot: Slot) -> Entry {
+    fn take_entry(&mut self, slot: Slot) -> Entry {
         let entry = self.take_unindexed_entry(slot);
         self.nonce_index.remove_slot(entry.nonce_key, entry.valid_from);
         entry
@@ -216,18 +246,12 @@ impl Mempool {
     /// [`Self::take_entry`] for an entry that has left the nonce index.
     #[inline]
     pub(super) fn take_unindexed_entry(&mut self, slot: Slot) -> Entry {
-        let Entry { ref transaction, location, origin, .. } = self.queues.entries[slot];
-        let (size, quota) = (transaction.get_size(), self.get_quota_mut(location));
-        let weight = quota.get_weight(size);
-        quota.subtract_weight(origin, weight);
-        if location != Location::PostDated {
-            self.origin_works[origin.to_usize()] -= self.queues.entries[slot].get_work();
-        }
+        let (location, weight) = (self.queues.entries[slot].location, self.subtract_usage(slot));
         match location {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
-            Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot], weight),
-            Location::Suspended | Location::Included => {}
+            Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot]),
+            Location::Suspended | Location::Included | Location::Dependent { .. } => {}
         }
         if let Some(fees) = &mut self.fees {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
@@ -240,7 +264,7 @@ impl Mempool {
         entry
     }
 
-    /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry stays.
+    /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry or a skip stays.
     pub(super) fn set_suspended(&mut self, slot: Slot, is_suspended: bool) {
         let Entry { ref transaction, location, .. } = self.queues.entries[slot];
         let weight = self.quota.get_weight(transaction.get_size());

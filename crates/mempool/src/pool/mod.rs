@@ -316,7 +316,7 @@ impl Mempool {
         self.get_transaction_count() - self.post_dated.get_count()
     }
 
-    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, and those
+    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, the skips, and those
     /// that [`Self::prepare_selection`] has found in undecided blocks.
     pub fn get_selectable_count(&self) -> usize {
         self.queues.queued_count + self.deferred.get_count()

@@ -28,31 +28,42 @@ pub struct PostDatedSet {
     /// The signer and the `expires_at` of each entry. No map is empty.
     origins: BTreeMap<ValidatorIndex, BTreeMap<SortKey, (SignerKey, Timestamp)>>,
     items: BTreeMap<(SignerKey, SortKey), Item>,
+    /// It and `entry_count` also cover the post-dated entries in `Location::Dependent`, which no cursor visits.
     signer_weights: SumTable,
+    entry_count: usize,
 }
 
 impl PostDatedSet {
     pub fn new(seed: u64) -> Self {
-        Self { origins: BTreeMap::new(), items: BTreeMap::new(), signer_weights: SumTable::new(seed) }
+        Self { origins: BTreeMap::new(), items: BTreeMap::new(), signer_weights: SumTable::new(seed), entry_count: 0 }
     }
 
     pub fn get_count(&self) -> usize {
-        self.items.len()
+        self.entry_count
     }
 
     pub fn get_signer_weight(&self, signer: Address) -> usize {
         self.signer_weights.get_sum(self.signer_weights.hash_key(signer)) as usize
     }
 
-    pub fn insert_slot(&mut self, slot: Slot, entry: &Entry, weight: usize) {
+    pub fn add_weight(&mut self, signer: Address, weight: usize) {
+        self.signer_weights.add_amount(self.signer_weights.hash_key(signer), weight as u64);
+        self.entry_count += 1;
+    }
+
+    pub fn subtract_weight(&mut self, signer: Address, weight: usize) {
+        self.signer_weights.subtract_amount(self.signer_weights.hash_key(signer), weight as u64);
+        self.entry_count -= 1;
+    }
+
+    pub fn insert_slot(&mut self, slot: Slot, entry: &Entry) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
         let item = Item { slot, work: entry.get_work() as u32, expires_at: entry.expires_at };
         self.origins.entry(entry.origin).or_default().insert(entry.get_sort_key(), (key, item.expires_at));
         self.items.insert((key, entry.get_sort_key()), item);
-        self.signer_weights.add_amount(key, weight as u64);
     }
 
-    pub fn remove_entry(&mut self, entry: &Entry, weight: usize) {
+    pub fn remove_entry(&mut self, entry: &Entry) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
         let signers = self.origins.get_mut(&entry.origin).expect("entry is in the map of its origin");
         signers.remove(&entry.get_sort_key());
@@ -60,7 +71,6 @@ impl PostDatedSet {
             self.origins.remove(&entry.origin);
         }
         self.items.remove(&(key, entry.get_sort_key()));
-        self.signer_weights.subtract_amount(key, weight as u64);
     }
 
     pub fn create_cursor(&self, time: Timestamp) -> MaturedCursor<'_> {

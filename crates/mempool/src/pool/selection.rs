@@ -26,7 +26,7 @@ const TURN_BYTES: usize = 512;
 /// Limit on the young and not yet valid transactions that one selection passes over. Expired and blocked ones do not
 /// count: they pay no fee, and are removed only after a later commit, so they could keep every block empty.
 const MAX_SKIPPED_COUNT: usize = 65_536;
-/// Limit on the skips and blocked transactions that one pass over the matured ones visits. Credit does not bound their
+/// Limit on the blocked transactions that one pass over the matured ones visits. Credit does not bound their
 /// number, and they leave the pool only at a commit, so without it they could make every proposal miss its timeout.
 const MAX_BLOCKED_MATURED_COUNT: usize = 16_384;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
@@ -59,8 +59,7 @@ struct Cursor {
 /// What became of an entry that was offered to the block.
 enum Offer {
     Selected,
-    /// The branch excludes the entry, or it is outside its window, or it is a skip, which only its successor selects.
-    /// Its account's later entries go ahead.
+    /// The branch excludes the entry, or it is outside its window. Its account's later entries go ahead.
     Skipped,
     /// The branch lacks the predecessor of the entry. Its account's later entries go ahead.
     Blocked,
@@ -182,9 +181,9 @@ impl<'a> Selection<'a> {
 
     /// Takes from `slots` until `extra_entries` has `max_count` entries. Returns the blocked and postponed ones.
     fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) -> Vec<Slot> {
-        let (mut waiting_slots, mut skip_count) = (Vec::new(), 0);
+        let mut waiting_slots = Vec::new();
         while self.extra_entries.len() < max_count
-            && waiting_slots.len() + skip_count < MAX_BLOCKED_MATURED_COUNT
+            && waiting_slots.len() < MAX_BLOCKED_MATURED_COUNT
             && self.has_space()
             && let Some(slot) = slots.next()
         {
@@ -196,7 +195,7 @@ impl<'a> Selection<'a> {
                         self.add_queued_successors(entry.nonce_key, max_count);
                     }
                 }
-                Offer::Skipped => skip_count += usize::from(entry.transaction.is_skip()),
+                Offer::Skipped => {}
                 Offer::Blocked => waiting_slots.push(slot),
                 Offer::Postponed => {
                     waiting_slots.push(slot);
@@ -283,12 +282,7 @@ impl<'a> Selection<'a> {
             cursor.owed_turn_count -= 1;
             return Some(cursor);
         }
-        let entries = &self.mempool.queues.entries;
-        let mut entry = &entries[cursor.slot];
-        // A skip shares the turn of its successor.
-        while entry.transaction.is_skip() {
-            entry = &entries[entry.links.next?];
-        }
+        let entry = &self.mempool.queues.entries[cursor.slot];
         match self.offer_entry(entry) {
             Offer::Selected => {
                 self.selected.push((cursor.account_number, entry));
@@ -345,7 +339,7 @@ impl<'a> Selection<'a> {
     /// If the result is `Selected`, it charges `entry` to the block, with its skip if it needs one.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
         let (transaction, window) = (&entry.transaction, entry.get_window());
-        if transaction.is_skip() || !window.contains_time(self.request.block_time) {
+        if !window.contains_time(self.request.block_time) {
             self.skipped_count += usize::from(self.request.block_time < window.valid_from);
             return Offer::Skipped;
         }

@@ -86,6 +86,12 @@ impl Mempool {
         Some(&self.queues.entries[slot]).filter(|entry| skip.is_skip_for(&entry.transaction))
     }
 
+    /// Returns the earliest block time at which this pool proposes `transaction`. A skip waits for its successor.
+    pub fn find_earliest_inclusion(&self, transaction: &Transaction) -> Timestamp {
+        let successor = transaction.is_skip().then(|| self.find_skip_successor(transaction)).flatten();
+        successor.map_or(transaction.get_window().valid_from, |entry| entry.valid_from)
+    }
+
     /// Whether the committed floor at `time` has reached the `after` of `transaction`.
     pub(super) fn is_released(&self, transaction: &Transaction, time: Timestamp) -> bool {
         let after = transaction.get_after();
@@ -108,7 +114,7 @@ impl Mempool {
 
     /// [`Self::update_session`] for the session whose first entry is at `slot`.
     pub(super) fn update_first_entry(&mut self, slot: Slot, time: Timestamp) {
-        let Entry { ref transaction, nonce_key: key, valid_from, location, .. } = self.queues.entries[slot];
+        let Entry { ref transaction, nonce_key: key, valid_from, .. } = self.queues.entries[slot];
         if self.is_first_blocked(transaction) {
             return self.gap_timers.set_timer(key, valid_from, time);
         }
@@ -117,9 +123,8 @@ impl Mempool {
             && self.find_skip_successor(transaction).is_some_and(|it| it.location == Location::PostDated);
         self.gap_timers.take_timer(key);
         self.queues.entries[slot].after_offset = 0;
-        if is_post_dated && location != Location::PostDated {
-            let entry = self.take_entry(slot);
-            self.store_entry(Entry { location: Location::PostDated, ..entry });
+        if is_post_dated {
+            self.mark_skip_post_dated(slot);
         }
     }
 
@@ -162,7 +167,7 @@ impl Mempool {
             let find_next = |slot: &Slot| self.find_next_slot(*key, Some(entries[*slot].valid_from));
             iter::successors(self.find_next_slot(*key, None), find_next)
                 .map(|slot| entries[slot].location)
-                .take_while(|location| *location != Location::PostDated)
+                .take_while(|location| !location.is_post_dated())
                 .filter(|location| location.is_selectable())
                 .count()
         };

@@ -5,7 +5,7 @@ use jonquil_types::{
     VerifiedTransaction,
 };
 
-use super::entry::{Acceptance, Location, SortKey};
+use super::entry::{Acceptance, SortKey};
 use super::insertion::Requirements;
 use super::sessions::GAP_TIMEOUT;
 use super::{AdmissionError, FundingList, Inserted, Mempool};
@@ -125,7 +125,7 @@ impl Mempool {
         let timeout_count = (now - entry.arrived_at).as_micros() / GAP_TIMEOUT.as_micros();
         let due_count = timeout_count.checked_ilog2().map_or(0, |exponent| exponent as u8 + 1);
         entry.transaction.is_in_session()
-            && entry.location != Location::PostDated
+            && !entry.location.is_post_dated()
             && std::mem::replace(&mut entry.republication_count, due_count) < due_count
     }
 

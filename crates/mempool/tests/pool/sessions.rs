@@ -170,7 +170,7 @@ fn gossip_behind_a_gap_counts_toward_its_origin_until_it_has_been_valid_and_bloc
     fixture.time_ms = 1000;
     transactions[1..].iter().for_each(|item| fixture.insert_new(item));
     fixture.insert_new(&sign_in_session(1, 1, None, SKIP, 0..60_000));
-    assert_eq!((fixture.mempool.get_origin_works(), fixture.mempool.count_blocked()), (&[0, 15][..], 3));
+    assert_eq!((fixture.mempool.get_origin_works(), fixture.mempool.count_blocked()), (&[0, 15][..], 2));
     for (time_ms, expected_count) in [(2999, 4), (3000, 1), (31_999, 1), (32_000, 0)] {
         assert_eq!(fixture.select_at(time_ms, 9), []);
         fixture.mempool.commit_block(&build_block(time_ms, Vec::new()));
@@ -240,4 +240,18 @@ fn blocked_backlog_delays_no_other_session() {
             strip_verification([&cancel].into_iter().chain(&payments))
         );
     }
+}
+
+#[test]
+fn waiting_skips_delay_no_matured_transaction() {
+    // It exceeds the number of blocked transactions that both passes over the matured ones visit.
+    const SESSION_COUNT: u64 = 33_000;
+    let mut fixture = build_fixture();
+    for session_id in 0..SESSION_COUNT {
+        fixture.insert_new(&sign_in_session(1, session_id, None, SKIP, 0..120_000));
+        fixture.insert_new(&sign_in_session(1, session_id, Some(0), NORMAL, 100_000..100_001));
+    }
+    let payment = sign_with_window(1, 0, NORMAL, 2000..10_000);
+    fixture.insert_new(&payment);
+    assert_eq!(fixture.select_at(2000, 999), strip_verification([&payment]));
 }

@@ -21,7 +21,7 @@ impl Fixture {
         self.publish_batches()
     }
 
-    fn receive_batches(&mut self, batches: &[Arc<Batch>]) {
+    pub(super) fn receive_batches(&mut self, batches: &[Arc<Batch>]) {
         let message = GossipMessage::Reply(batches.to_vec());
         self.ingress.handle_gossip_message(ORIGIN, message, &self.conditions, &mut self.context);
         self.run_jobs();

@@ -210,3 +210,17 @@ fn superseded_transactions_return_their_credit() {
     fixture.commit_block(&[sign_at_position(None, 3, SKIP_PAYLOAD)]);
     assert_eq!(fixture.answers[&token], [NEW; 3]);
 }
+
+#[test]
+fn skip_of_a_distant_successor_holds_back_no_later_gossip() {
+    for (valid_from, expected_count) in [(3_000_000, 1), (100_000_000, 0)] {
+        let (mut origin, mut receiver) = (Fixture::create_validator(1, 100), Fixture::new(100));
+        let pair = [sign_at_position(None, 1, SKIP_PAYLOAD), sign_at_position(Some(1), valid_from, PAYLOAD)];
+        origin.publish_transactions(&pair);
+        origin.commit_block(&[]);
+        let payments = sign_payloads(1, 0..1, PAYLOAD);
+        receiver.receive_batches(&origin.publish_transactions(&payments));
+        let held_count = payments.len() - receiver.list_pending(&payments).len();
+        assert_eq!(held_count, expected_count, "valid_from {valid_from}");
+    }
+}
