@@ -46,7 +46,9 @@ impl Fixture {
         let table =
             PeerTable::new(history, derive_validator_key(0, ValidatorIndex(0)).get_public_key(), Height(0));
         let complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
-        let classify = |payload: &[u8]| if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal };
+        let classify = |payload: &[u8]| {
+            if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
+        };
         let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
         Self { complaints, mempool, height: Height(0), now }
     }

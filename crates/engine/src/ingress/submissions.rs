@@ -334,8 +334,9 @@ impl Ingress {
     }
 
     fn publish_transaction(&mut self, transaction: Transaction, ticket: Ticket, context: &Context) {
-        // The successor of a skip may be post-dated.
-        let is_post_dated = transaction.get_window().valid_from > context.now.wall || transaction.is_skip();
+        // The first condition only saves the lookup.
+        let is_post_dated = (transaction.get_window().valid_from > context.now.wall || transaction.is_skip())
+            && self.mempool.is_post_dated(&transaction.get_id());
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
         self.credit.record_publication(
             &transaction,

@@ -127,11 +127,8 @@ impl Mempool {
                 let own = entry.get_availability();
                 last = Some(last.map_or(own, |earlier| self.follow_predecessor(own, Some(earlier))));
             }
-            match next {
-                Some(slot) => {
-                    self.release_successor(slot, record.floor, last.filter(|_| id_sum == record.id_sum))
-                }
-                None => _ = self.gap_timers.take_timer(record.key),
+            if let Some(slot) = next {
+                self.release_successor(slot, record.floor, last.filter(|_| id_sum == record.id_sum));
             }
         }
     }
@@ -150,11 +147,9 @@ impl Mempool {
         let availability = self.follow_predecessor(self.queues.entries[slot].get_availability(), predecessor);
         let entry = &mut self.queues.entries[slot];
         entry.blocked_height = availability.blocked_height;
-        let key = entry.nonce_key;
-        if entry.compare_with_floor(Some(floor)) == SessionStatus::Blocked || entry.transaction.is_skip() {
-            return self.update_first_entry(slot, self.replay_set.get_committed_time());
+        if entry.compare_with_floor(Some(floor)) != SessionStatus::Blocked {
+            entry.after_offset = 0;
         }
-        entry.after_offset = 0;
-        self.gap_timers.take_timer(key);
+        self.update_gap_timer(slot, None, None, self.replay_set.get_committed_time());
     }
 }

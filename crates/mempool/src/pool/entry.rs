@@ -57,6 +57,8 @@ pub struct Entry {
     pub expires_at: Timestamp,
     /// Microseconds from `after` to `valid_from`. It is 0 once the committed floor is known to have reached `after`.
     pub after_offset: u32,
+    /// What was left of `GAP_TIMEOUT` when the entry last stopped being blocked.
+    pub gap_timeout_ms: u16,
     pub priority: Priority,
     pub cost: u32,
     pub origin: ValidatorIndex,

@@ -8,6 +8,8 @@ use jonquil_types::{
 
 use super::containers::Slot;
 use super::entry::{Acceptance, Entry, Location, get_id_head};
+use super::gaps::GAP_TIMEOUT;
+use super::nonce_index::Neighbors;
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
 
@@ -80,6 +82,7 @@ impl Mempool {
             valid_from,
             expires_at,
             after_offset: transaction.get_after_offset(),
+            gap_timeout_ms: GAP_TIMEOUT.as_millis() as u16,
             origin,
             acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
             priority: self.classify_transaction(&transaction),
@@ -98,16 +101,16 @@ impl Mempool {
     /// Stores the result of [`Self::build_entry`], and evicts the entry that it outranks.
     pub(super) fn admit_entry(&mut self, entry: Option<Entry>, now: Now) -> Inserted {
         let Some(entry) = entry else { return Inserted::AlreadyPending };
-        let is_in_session = entry.is_in_session;
+        let (is_in_session, mut replaced) = (entry.is_in_session, None);
         if is_in_session && let Some(slot) = self.find_by_position(entry.nonce_key, entry.valid_from) {
+            replaced = Some(self.gap_timers.find_deadline(slot));
             let Entry { transaction, origin, .. } = self.take_entry(slot);
             self.store_conflicting(transaction, origin);
         }
-        if let (slot, Some(first_slot)) = self.store_entry(entry)
-            && is_in_session
-            && (first_slot == slot || self.get_slot_transaction(first_slot).is_skip())
-        {
-            self.update_first_entry(first_slot, now.wall.max(self.replay_set.get_committed_time()));
+        let (slot, neighbors) = self.store_entry(entry);
+        if is_in_session {
+            let time = now.wall.max(self.replay_set.get_committed_time());
+            self.update_gaps_after_insertion(slot, neighbors, replaced, time);
         }
         Inserted::New
     }
@@ -190,9 +193,8 @@ impl Mempool {
         }
     }
 
-    /// Returns the slot of `entry`, which it keeps until it leaves the pool, and that of the first entry of its nonce key
-    /// if `entry` is the first or second.
-    fn store_entry(&mut self, mut entry: Entry) -> (Slot, Option<Slot>) {
+    /// Returns the slot of `entry`, which it keeps until it leaves the pool, and its neighbors in its client session.
+    fn store_entry(&mut self, mut entry: Entry) -> (Slot, Neighbors) {
         if entry.transaction.is_skip() {
             entry.location = Location::Dependent { is_post_dated: entry.location.is_post_dated() };
         }
@@ -204,21 +206,21 @@ impl Mempool {
         let slot = self.queues.entries.insert_value(entry);
         self.add_usage(slot);
         self.prefix_index.insert_slot(self.mask_prefix(id_head as u32), slot);
-        let first_slot = self.nonce_index.insert_slot(nonce_key, valid_from, slot);
+        let neighbors = self.nonce_index.insert_slot(nonce_key, valid_from, slot);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
         match location {
             Location::Deferred(_) => {
                 self.deferred.push_slot(slot, expires_at);
-                return (slot, first_slot);
+                return (slot, neighbors);
             }
             Location::Queue => self.enqueue_slot(slot),
             Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot]),
             Location::Suspended | Location::Included | Location::Dependent { .. } => {}
         }
         self.index_expiry(slot);
-        (slot, first_slot)
+        (slot, neighbors)
     }
 
     pub(super) fn index_expiry(&mut self, slot: Slot) {
@@ -230,13 +232,14 @@ impl Mempool {
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {
-        let Entry { is_in_session, nonce_key, .. } = self.take_entry(slot);
+        let deadline = self.gap_timers.find_deadline(slot);
+        let Entry { is_in_session, nonce_key, valid_from, .. } = self.take_entry(slot);
         if is_in_session {
-            self.update_session(nonce_key, self.replay_set.get_committed_time());
+            self.update_gaps_after_removal(nonce_key, valid_from, deadline);
         }
     }
 
-    /// The caller must call [`Self::update_session`] afterwards.
+    /// The caller must update the gap timers of its neighbors afterwards.
     fn take_entry(&mut self, slot: Slot) -> Entry {
         let entry = self.take_unindexed_entry(slot);
         self.nonce_index.remove_slot(entry.nonce_key, entry.valid_from);
@@ -256,6 +259,7 @@ impl Mempool {
         if let Some(fees) = &mut self.fees {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
         }
+        self.gap_timers.take_deadline(slot);
         let entry = self.queues.entries.remove_value(slot);
         self.prefix_index.remove_slot(self.mask_prefix(entry.id_head as u32), slot);
         if !matches!(location, Location::Deferred(_) | Location::Included) {

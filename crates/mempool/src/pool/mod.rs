@@ -13,6 +13,7 @@ mod deferred;
 mod entry;
 mod expiry;
 mod fees;
+mod gaps;
 mod insertion;
 mod nonce_index;
 mod ordering;
@@ -50,6 +51,7 @@ use self::entry::{SignerHash, get_id_head};
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
+use self::gaps::GapTimers;
 use self::insertion::Requirements;
 use self::nonce_index::NonceIndex;
 use self::post_dated::PostDatedSet;
@@ -58,7 +60,6 @@ use self::quota::Quota;
 pub use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
 pub use self::sessions::Availability;
-use self::sessions::GapTimers;
 use self::undecided::UndecidedBlock;
 use self::unverified::UNVERIFIED_SLOT_OFFSET;
 
@@ -529,7 +530,7 @@ impl Mempool {
     /// Whether [`Self::remove_expired`] has work left. A commit removes only a few thousand expired transactions.
     pub fn may_have_expired(&self) -> bool {
         let time = self.replay_set.get_committed_time();
-        self.expiry_index.may_have_expired(time) || self.gap_timers.find_due_session(time).is_some()
+        self.expiry_index.may_have_expired(time) || self.gap_timers.find_due_slot(time).is_some()
     }
 
     /// Removes at most `max_count` transactions that have expired at the committed time, or have been blocked for too long.

@@ -22,6 +22,14 @@ struct KeyCell {
     session_slot: Slot,
 }
 
+/// The entries of a client session that are adjacent to a `valid_from`.
+#[derive(Clone, Copy, Default)]
+pub struct Neighbors {
+    /// With its own `valid_from`.
+    pub previous: Option<(Timestamp, Slot)>,
+    pub next: Option<Slot>,
+}
+
 pub struct NonceIndex {
     cells: ShardedTable<KeyCell>,
     sessions: Arena<SessionPositions>,
@@ -89,6 +97,15 @@ impl NonceIndex {
         }
     }
 
+    /// Leaves out an entry at `valid_from`.
+    pub fn find_neighbors(&self, key: NonceKey, valid_from: Timestamp) -> Neighbors {
+        let previous = self.find_cell(key).and_then(|(_, cell)| match cell.session_slot {
+            NO_SLOT => (cell.max_valid_from < valid_from).then_some((cell.max_valid_from, cell.last_slot)),
+            session => self.sessions[session].find_previous(valid_from),
+        });
+        Neighbors { previous, next: self.find_next(key, Some(valid_from)) }
+    }
+
     /// Appends to `slots` the last `max_count` entries of `key` whose `valid_from` is at most `floor`.
     pub fn list_superseded(&self, key: NonceKey, floor: Timestamp, max_count: usize, slots: &mut Vec<Slot>) {
         let Some((_, cell)) = self.find_cell(key) else { return };
@@ -122,9 +139,8 @@ impl NonceIndex {
         None
     }
 
-    /// The index must have no entry with the same nonce, or with the same session and `valid_from`. Returns the first
-    /// entry of `key` if `slot` is its first or second.
-    pub fn insert_slot(&mut self, key: NonceKey, valid_from: Timestamp, slot: Slot) -> Option<Slot> {
+    /// The index must have no entry with the same nonce, or with the same session and `valid_from`.
+    pub fn insert_slot(&mut self, key: NonceKey, valid_from: Timestamp, slot: Slot) -> Neighbors {
         let Some((index, cell)) = self.find_cell(key) else {
             let hash = self.cells.hash_key(key);
             let cell = KeyCell {
@@ -135,27 +151,25 @@ impl NonceIndex {
                 session_slot: NO_SLOT,
             };
             self.cells.insert_item(hash, cell);
-            return Some(slot);
+            return Neighbors::default();
         };
         let session_slot = decode_slot(cell.session_slot).unwrap_or_else(|| {
             self.sessions.insert_value(SessionPositions::new(cell.max_valid_from, cell.last_slot))
         });
         let positions = &mut self.sessions[session_slot];
+        let previous = positions.find_previous(valid_from);
         if cell.max_valid_from <= valid_from {
             self.cells.replace_item(
                 index,
                 KeyCell { max_valid_from: valid_from, last_slot: slot, session_slot, ..cell },
             );
             positions.push_slot(valid_from, slot);
-            if positions.get_count() > 2 {
-                return None;
-            }
+            Neighbors { previous, next: None }
         } else {
             self.cells.replace_item(index, KeyCell { session_slot, ..cell });
             positions.insert_slot(valid_from, slot);
+            Neighbors { previous, next: positions.find_next(Some(valid_from)).map(|(_, slot)| slot) }
         }
-        let (first_valid_from, first_slot) = positions.find_next(None)?;
-        (first_slot == slot || positions.find_next(Some(first_valid_from))?.1 == slot).then_some(first_slot)
     }
 
     pub fn remove_slot(&mut self, key: NonceKey, valid_from: Timestamp) {

@@ -35,7 +35,12 @@ pub struct PostDatedSet {
 
 impl PostDatedSet {
     pub fn new(seed: u64) -> Self {
-        Self { origins: BTreeMap::new(), items: BTreeMap::new(), signer_weights: SumTable::new(seed), entry_count: 0 }
+        Self {
+            origins: BTreeMap::new(),
+            items: BTreeMap::new(),
+            signer_weights: SumTable::new(seed),
+            entry_count: 0,
+        }
     }
 
     pub fn get_count(&self) -> usize {

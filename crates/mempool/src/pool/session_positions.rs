@@ -59,6 +59,18 @@ impl SessionPositions {
         }
     }
 
+    /// Returns the last item whose `valid_from` is below `limit`.
+    pub fn find_previous(&self, limit: Timestamp) -> Option<(Timestamp, Slot)> {
+        match self {
+            Self::Deque(items) => (items.back().filter(|item| item.0 < limit))
+                .or_else(|| items.get(items.partition_point(|item| item.0 < limit).checked_sub(1)?))
+                .copied(),
+            Self::Tree(tree) => {
+                tree.range(..limit).next_back().map(|(valid_from, slot)| (*valid_from, *slot))
+            }
+        }
+    }
+
     /// Appends to `slots` the last `max_count` entries whose `valid_from` is at most `floor`, in ascending order.
     pub fn list_superseded(&self, floor: Timestamp, max_count: usize, slots: &mut Vec<Slot>) {
         match self {
@@ -136,6 +148,8 @@ mod tests {
                 assert_eq!(positions.find_exact(time), expected.contains(&slot).then_some(slot));
                 assert_eq!(positions.find_next(Some(time)).map(|it| it.1), expected.get(end).copied());
                 assert_eq!(positions.find_next(None).map(|it| it.1), expected.first().copied());
+                let previous = expected.iter().copied().rfind(|other| *other < slot);
+                assert_eq!(positions.find_previous(time).map(|it| it.1), previous);
                 positions.list_superseded(time, 3, &mut slots);
                 assert_eq!(std::mem::take(&mut slots), expected[end.saturating_sub(3)..end]);
                 if rng.random_ratio(1, 12) {

@@ -6,8 +6,8 @@ use jonquil_types::{
 };
 
 use super::entry::{Acceptance, SortKey};
+use super::gaps::GAP_TIMEOUT;
 use super::insertion::Requirements;
-use super::sessions::GAP_TIMEOUT;
 use super::{AdmissionError, FundingList, Inserted, Mempool};
 
 impl Mempool {

@@ -76,7 +76,9 @@ impl Mempool {
                 self.queues.dequeue_entry(slot, self.quota.get_weight(transaction.get_size()));
                 self.expiry_index.remove_slot(expires_at, slot);
             }
-            Location::PostDated | Location::Suspended | Location::Included | Location::Dependent { .. } => return false,
+            Location::PostDated | Location::Suspended | Location::Included | Location::Dependent { .. } => {
+                return false;
+            }
         }
         self.queues.entries[slot].location = Location::Included;
         true

@@ -255,3 +255,39 @@ fn waiting_skips_delay_no_matured_transaction() {
     fixture.insert_new(&payment);
     assert_eq!(fixture.select_at(2000, 999), strip_verification([&payment]));
 }
+
+#[test]
+fn earlier_transactions_of_a_session_do_not_prolong_a_gap() {
+    // The predecessor either expires in the pool, or is lost in gossip.
+    for has_predecessor in [true, false] {
+        let (mut fixture, backlog) =
+            (Fixture { time_ms: 2000, ..build_fixture() }, sign_sequence(1000..1010));
+        fixture.insert_new(&sign_at_position(None, 0, NORMAL));
+        if has_predecessor {
+            fixture.insert_new(&sign_in_session(1, 0, None, NORMAL, 1000..1001));
+        }
+        backlog[1..].iter().for_each(|item| fixture.insert_new(item));
+        // The session always has an earlier transaction that can execute.
+        for valid_from_ms in 1..=11 {
+            assert!(valid_from_ms > 10 || fixture.is_pending(&backlog[1]), "at {} ms", fixture.time_ms);
+            fixture.insert_new(&sign_at_position(None, valid_from_ms, NORMAL));
+            assert_eq!(fixture.commit_next_block(1).len(), 1);
+        }
+        assert_eq!(fixture.mempool.get_transaction_count(), 1, "has_predecessor {has_predecessor}");
+    }
+}
+
+#[test]
+fn predecessors_that_expire_only_pause_the_gap_timeout() {
+    let (mut fixture, successor) = (build_fixture(), sign_at_position(Some(0), 1, NORMAL));
+    fixture.insert_new(&successor);
+    // The successor is blocked for 500 ms of each second.
+    for start_ms in (0..4000).step_by(1000) {
+        assert!(fixture.is_pending(&successor), "at {start_ms} ms");
+        fixture.time_ms = start_ms + 500;
+        fixture.insert_new(&sign_in_session(1, 0, None, NORMAL, 0..start_ms + 1000));
+        fixture.mempool.commit_block(&build_block(start_ms + 1000, Vec::new()));
+    }
+    fixture.mempool.commit_block(&build_block(4100, Vec::new()));
+    assert_eq!(fixture.mempool.get_transaction_count(), 0);
+}

@@ -224,3 +224,17 @@ fn skip_of_a_distant_successor_holds_back_no_later_gossip() {
         assert_eq!(held_count, expected_count, "valid_from {valid_from}");
     }
 }
+
+#[test]
+fn only_a_post_dated_transaction_returns_its_credit_before_it_leaves_the_pool() {
+    for (valid_from, expected) in [(400_000, Err(Refusal::Overloaded)), (30_000_000, NEW)] {
+        let mut fixture = Fixture::new(2);
+        let pair = [sign_at_position(None, 1, SKIP_PAYLOAD), sign_at_position(Some(1), valid_from, PAYLOAD)];
+        assert_eq!(fixture.submit_call(&pair), [NEW; 2]);
+        fixture.advance_time(Duration::from_secs(1));
+        fixture.commit_block(&[]);
+        let token = fixture.submit_transactions(&sign_payloads(0, 0..2, PAYLOAD));
+        fixture.advance_time(Duration::from_secs(1));
+        assert_eq!(fixture.answers[&token], [expected; 2], "valid_from {valid_from}");
+    }
+}
