@@ -11,5 +11,6 @@ post-dated successor, which moved that skip to another slot.
 **Fix:** The audit looks each entry up by its `EntryId` when it visits it, and decides only then whether it is funded.
 
 **Test:** `audit_survives_a_removal_that_gives_another_audited_skip_a_post_dated_successor` in `crates/mempool/tests/pool/fees.rs`.
+`invariants_hold_after_each_random_operation` also finds it, and checks every index and sum of the pool after each operation.
 
 **Cost:** None.

@@ -293,6 +293,10 @@ impl SumTable {
         self.0.find_items(key.0).find(|(_, cell)| cell.key == key)
     }
 
+    pub fn count_keys(&self) -> usize {
+        self.0.shards.iter().map(Table::get_item_count).sum()
+    }
+
     pub fn get_sum(&self, key: SumKey) -> u128 {
         self.find_cell(key).map_or(0, |(_, cell)| cell.sum)
     }

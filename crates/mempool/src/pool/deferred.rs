@@ -83,7 +83,7 @@ impl DeferredList {
         Some(slot)
     }
 
-    fn list_slots(&self) -> Vec<Slot> {
+    pub(super) fn list_slots(&self) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(self.entry_count);
         slots.extend(self.slots.iter().flatten());
         slots

@@ -57,6 +57,10 @@ impl ExpiryIndex {
         }
     }
 
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        self.buckets.values().flatten().chain(&self.sorted).map(|(_, slot)| *slot)
+    }
+
     /// Whether `sort_slots` or `find_expired` has work at `time`.
     pub fn may_have_expired(&self, time: Timestamp) -> bool {
         self.buckets.keys().next().is_some_and(|key| *key <= time.0 >> BUCKET_BITS)

@@ -3,6 +3,7 @@
 //!
 //! Invariant: the pool holds at most one transaction per version 1 nonce, and one per client session and `valid_from`.
 //! Once `remove_committed` has finished, it holds none that a committed transaction excludes. Selection relies on both.
+//! An entry keeps its slot until it leaves the pool, and a skip is in no queue or cursor.
 
 mod block_records;
 mod blocks;
@@ -15,6 +16,7 @@ mod expiry;
 mod fees;
 mod gaps;
 mod insertion;
+mod invariants;
 mod nonce_index;
 mod ordering;
 mod post_dated;

@@ -78,6 +78,10 @@ impl PostDatedSet {
         self.items.remove(&(key, entry.get_sort_key()));
     }
 
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        self.items.values().map(|item| item.slot)
+    }
+
     pub fn create_cursor(&self, time: Timestamp) -> MaturedCursor<'_> {
         MaturedCursor { set: self, time, last_keys: HashMap::default() }
     }

@@ -64,6 +64,10 @@ impl Quota {
         self.used_weight
     }
 
+    pub fn get_origin_weight(&self, origin: ValidatorIndex) -> usize {
+        self.origin_weights.get(origin.to_usize()).copied().unwrap_or(0)
+    }
+
     pub fn get_weight(&self, size: usize) -> usize {
         size.max(self.min_weight)
     }
@@ -71,7 +75,7 @@ impl Quota {
     /// Whether `origin` is within its share after `count` more transactions that have `byte_count` bytes.
     pub fn has_space(&self, origin: ValidatorIndex, count: usize, byte_count: usize) -> bool {
         let weight = byte_count.max(count * self.min_weight);
-        let origin_weight = self.origin_weights.get(origin.to_usize()).unwrap_or(&0) + weight;
+        let origin_weight = self.get_origin_weight(origin) + weight;
         origin_weight / ORIGIN_MULTIPLIER < self.capacity.saturating_sub(self.used_weight + weight)
     }
 
@@ -84,7 +88,7 @@ impl Quota {
     pub fn check_usage(&self, usage: Usage) -> Result<(), AdmissionError> {
         let free_weight = self.capacity.saturating_sub(self.used_weight);
         let available_weight = if usage.is_local { self.get_local_weight() } else { free_weight };
-        let origin_weight = self.origin_weights.get(usage.origin.to_usize()).unwrap_or(&0);
+        let origin_weight = self.get_origin_weight(usage.origin);
         if usage.transaction_weight > free_weight || origin_weight / ORIGIN_MULTIPLIER > available_weight {
             Err(AdmissionError::MempoolFull)
         } else if usage.account_weight > available_weight / ACCOUNT_DIVISOR {
@@ -105,8 +109,7 @@ impl Mempool {
     /// Returns the weight of the local clients' post-dated transactions, and how much they can add at least.
     pub fn get_local_post_dated_space(&self) -> (usize, usize) {
         let quota = &self.post_dated_quota;
-        let used_weight =
-            *self.own_index.and_then(|it| quota.origin_weights.get(it.to_usize())).unwrap_or(&0);
+        let used_weight = self.own_index.map_or(0, |origin| quota.get_origin_weight(origin));
         let max_weight = quota.get_local_weight().saturating_mul(ORIGIN_MULTIPLIER);
         (used_weight, max_weight.saturating_sub(used_weight) / (ORIGIN_MULTIPLIER + 1))
     }

@@ -67,6 +67,11 @@ impl Mempool {
         self.enqueue_backlog(max_count);
     }
 
+    /// Whether the loss of an undecided block would make the entry at `slot` selectable again.
+    pub(super) fn is_withdrawn(&self, slot: Slot) -> bool {
+        self.undecided.iter().any(|item| item.slots.contains(&slot))
+    }
+
     /// Moves a selectable entry to `Location::Included`, and returns whether it did.
     fn withdraw_slot(&mut self, slot: Slot) -> bool {
         let Entry { ref transaction, location, expires_at, .. } = self.queues.entries[slot];

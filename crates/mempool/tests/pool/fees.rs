@@ -11,29 +11,29 @@ use jonquil_types::{
 
 use crate::fixture::*;
 
-const FEE: u128 = 10;
+pub const FEE: u128 = 10;
 const REMOVAL_PREFIX: &[u8] = b"remove";
 const ACCEPTED: Result<Inserted, AdmissionError> = Ok(Inserted::New);
 const REFUSED: Result<Inserted, AdmissionError> = Err(AdmissionError::InsufficientFee);
 
 /// A pool with the state that its fee worker reads. A payload of 8 bytes is a transfer amount.
-struct FeeFixture {
-    pool: Fixture,
-    balances: BTreeMap<Address, u128>,
+pub struct FeeFixture {
+    pub pool: Fixture,
+    pub balances: BTreeMap<Address, u128>,
     /// The account of each trade key.
     grants: BTreeMap<Address, Address>,
     /// The allowance of each signer whose payer is a sponsor.
     allowances: BTreeMap<Address, u64>,
-    state_height: Height,
+    pub state_height: Height,
     audited_count: usize,
 }
 
-fn derive_address(account: u64) -> Address {
+pub fn derive_address(account: u64) -> Address {
     derive_account_key(0, account).get_public_key()
 }
 
 impl FeeFixture {
-    fn new(balances: &[(u64, u128)]) -> Self {
+    pub fn new(balances: &[(u64, u128)]) -> Self {
         let mut pool = Fixture::new(MempoolConfig::default());
         pool.mempool.set_fee(FEE as u64);
         let balances =
@@ -48,7 +48,7 @@ impl FeeFixture {
         }
     }
 
-    fn read_funding(&self, transactions: &[VerifiedTransaction]) -> FundingList {
+    pub fn read_funding(&self, transactions: &[VerifiedTransaction]) -> FundingList {
         let read_item = |transaction: &VerifiedTransaction| {
             let (signer, payload) = (transaction.get_signer(), transaction.get_payload());
             let payer = self.grants.get(&signer).copied().unwrap_or(signer);
@@ -68,7 +68,7 @@ impl FeeFixture {
         FundingList { height: self.state_height, items: transactions.iter().map(read_item).collect() }
     }
 
-    fn submit_call(
+    pub fn submit_call(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
     ) -> Vec<Result<Inserted, AdmissionError>> {

@@ -4,6 +4,7 @@ mod cost;
 mod deferred;
 mod fees;
 mod fixture;
+mod random_operations;
 mod random_sessions;
 mod selection;
 mod sessions;

@@ -83,6 +83,10 @@ impl FeeState {
         self.reservations.release_reservation(reservation);
     }
 
+    pub fn assert_reservations(&self, pending: impl Iterator<Item = Reservation>) {
+        self.reservations.assert_sums(pending);
+    }
+
     pub fn record_insertion(&mut self, slot: Slot, entry: &Entry) {
         self.schedule.record_arrival(slot, entry);
     }

@@ -1,6 +1,6 @@
 //! The parts of the payers' balances that pending transactions will use, and the prepaid removals that they claim.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
 use jonquil_types::{Address, Funding, Height};
@@ -100,6 +100,18 @@ impl Reservations {
     /// Releases `reservation` once balances are read at `committed_height` or above.
     pub fn settle_reservation(&mut self, reservation: Reservation, committed_height: Height) {
         self.settled.push_back((committed_height, reservation));
+    }
+
+    /// Panics unless the sums are those of `pending` and of the settled reservations.
+    pub fn assert_sums(&self, pending: impl Iterator<Item = Reservation>) {
+        let mut expected = BTreeMap::<SumKey, u128>::new();
+        for reservation in pending.chain(self.settled.iter().map(|(_, reservation)| *reservation)) {
+            for key in reservation.iter_keys() {
+                *expected.entry(key).or_default() += u128::from(reservation.amount.get());
+            }
+        }
+        assert_eq!(self.sums.count_keys(), expected.len(), "count of reserved keys");
+        expected.into_iter().for_each(|(key, sum)| assert_eq!(self.sums.get_sum(key), sum, "sum of {key:?}"));
     }
 
     /// Call it before [`Self::reserve_fee`] with balances that were read at `state_height`.
