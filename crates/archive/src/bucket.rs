@@ -4,7 +4,7 @@ use std::error::Error;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::path::Path as ObjectPath;
-use object_store::{ClientConfigKey, RetryConfig};
+use object_store::{ClientConfigKey, ClientOptions, RetryConfig};
 use url::Url;
 
 use crate::secrets::{Secrets, may_contain_secret};
@@ -92,8 +92,14 @@ pub(crate) fn open_bucket(address: &str) -> Result<Bucket, Box<dyn Error>> {
     // It fails if a provider is installed, which then serves as well.
     #[expect(deprecated, reason = "the alternative is a second cryptographic library")]
     let _ = rustls::crypto::ring::default_provider().install_default();
+    // `ObjectLocation` has timeouts that follow the progress of a request.
+    let client_options = ClientOptions::new().with_timeout_disabled();
     let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
-    let builder = AmazonS3Builder::new().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+    let builder = AmazonS3Builder::new()
+        .with_client_options(client_options)
+        .with_bucket_name(bucket)
+        .with_allow_http(true)
+        .with_retry(retry);
     let builder = settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
     let store = builder.build().map_err(|error| secrets.describe_error(error))?;
     Ok(Bucket { store, prefix: ObjectPath::from_url_path(url.path())?, secrets })

@@ -8,6 +8,7 @@ mod archiver;
 mod bucket;
 mod bundle;
 mod damage;
+mod deadline;
 mod directory;
 mod history;
 mod identity;

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use jonquil_types::ChainId;
 use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -19,13 +20,14 @@ use tokio::sync::watch;
 use crate::Location;
 use crate::bucket::{Bucket, open_bucket};
 use crate::bundle::MANIFEST_EXTENSION;
+use crate::deadline::Deadline;
 use crate::directory::ArchiveDirectory;
 use crate::location::{build_damage_error, build_unreachable_error};
 use crate::secrets::{Secrets, may_contain_secret};
 
 /// Above the largest block with its receipts.
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
-/// For the reads for which a client waits.
+/// The time without progress after which a read fails, if a client waits for it.
 const CLIENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a read has timed out, further ones fail at once for this long, so that they occupy no thread.
@@ -88,6 +90,21 @@ fn mark_unreachable(error: io::Error) -> io::Error {
     build_unreachable_error(error.to_string())
 }
 
+async fn read_body(response: GetResult, deadline: &Deadline) -> object_store::Result<Bytes> {
+    let byte_count = response.range.end - response.range.start;
+    let GetResultPayload::Stream(mut chunks) = response.payload else {
+        deadline.record_progress(byte_count);
+        return response.bytes().await;
+    };
+    let mut body = Vec::with_capacity(byte_count.min(MAX_OBJECT_BYTES) as usize);
+    deadline.record_progress(0);
+    while let Some(chunk) = chunks.try_next().await? {
+        deadline.record_progress(0);
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.into())
+}
+
 impl ObjectLocation {
     /// `address` is a directory, which is relative to `base_directory`, or `s3://BUCKET/PREFIX?OPTION=VALUE`. Performs no request.
     pub fn new(
@@ -138,7 +155,7 @@ impl ObjectLocation {
     fn run_request<T>(
         &self,
         path: &str,
-        timeout: Duration,
+        deadline: &Deadline,
         request: impl AsyncFnOnce(&ObjectPath) -> object_store::Result<T>,
     ) -> io::Result<T> {
         let request = async {
@@ -156,12 +173,12 @@ impl ObjectLocation {
                 )),
             })
         };
-        self.wait_for_request(timeout, request)
+        self.wait_for_request(deadline, request)
     }
 
     fn wait_for_request<T>(
         &self,
-        timeout: Duration,
+        deadline: &Deadline,
         request: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
         let mut is_cancelled = self.runtime.is_cancelled.subscribe();
@@ -170,7 +187,7 @@ impl ObjectLocation {
                 biased;
                 _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => Err(self.build_unreachable_error("the node is stopping")),
                 result = request => result,
-                () = tokio::time::sleep(timeout) => Err(self.build_unreachable_error(format!("no answer within {timeout:?}"))),
+                () = deadline.wait_for_expiry() => Err(self.build_unreachable_error(format!("no progress within {:?}", deadline.timeout))),
             }
         })
     }
@@ -184,7 +201,9 @@ impl fmt::Display for ObjectLocation {
 
 impl Location for ObjectLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
-        self.run_request(path, OBJECT_TIMEOUT, async |path| self.store.put(path, bytes.into()).await)
+        let deadline = Deadline::new(OBJECT_TIMEOUT);
+        deadline.record_progress(bytes.len() as u64);
+        self.run_request(path, &deadline, async |path| self.store.put(path, bytes.into()).await)
             .map(drop)
             .map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => self.build_unreachable_error("the bucket does not exist"),
@@ -195,7 +214,7 @@ impl Location for ObjectLocation {
     fn sync_object(&self, path: &str) -> io::Result<()> {
         let Root::Directory(directory) = &self.root else { return Ok(()) };
         let (directory, file_path) = (directory.clone(), path.to_owned());
-        self.wait_for_request(OBJECT_TIMEOUT, async {
+        self.wait_for_request(&Deadline::new(OBJECT_TIMEOUT), async {
             let result = tokio::task::spawn_blocking(move || directory.sync_file(&file_path)).await?;
             result.map_err(|error| self.build_unreachable_error(format!("cannot sync {path}: {error}")))
         })
@@ -212,12 +231,12 @@ impl Location for ObjectLocation {
         } else {
             OBJECT_TIMEOUT
         };
-        let started_at = Instant::now();
-        let result = self.run_request(path, timeout, async |path| {
+        let deadline = Deadline::new(timeout);
+        let result = self.run_request(path, &deadline, async |path| {
             let end_offset = range.as_ref().map_or(0, |range| range.end);
             match self.store.get_opts(path, GetOptions::new().with_range(range)).await {
                 Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
-                Ok(response) => response.bytes().await.map(Some),
+                Ok(response) => read_body(response, &deadline).await.map(Some),
                 // The error for a range beyond a truncated object has no kind of its own.
                 Err(object_store::Error::Generic { .. })
                     if end_offset > 0 && self.store.head(path).await?.size < end_offset =>
@@ -227,7 +246,7 @@ impl Location for ObjectLocation {
                 Err(error) => Err(error),
             }
         });
-        if let Some(error) = result.as_ref().err().filter(|_| started_at.elapsed() >= timeout) {
+        if let Some(error) = result.as_ref().err().filter(|_| deadline.has_expired()) {
             *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
         }
         result?.ok_or_else(|| {
@@ -237,7 +256,7 @@ impl Location for ObjectLocation {
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
         let listing = self
-            .run_request(directory, OBJECT_TIMEOUT, async |path| {
+            .run_request(directory, &Deadline::new(OBJECT_TIMEOUT), async |path| {
                 self.store.list_with_delimiter(Some(path)).await
             })
             .map_err(mark_unreachable)?;

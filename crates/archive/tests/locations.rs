@@ -110,3 +110,15 @@ fn systemd_unit_may_write_to_the_documented_directory() {
     let directory = manual.split("archives = [\"").nth(1).and_then(|rest| rest.split('"').next()).unwrap();
     assert!(unit.lines().any(|line| line == format!("ReadWritePaths=-{directory}")), "{directory}");
 }
+
+#[test]
+fn read_that_makes_progress_outlasts_the_timeout() {
+    let location = start_server(|_, stream| {
+        write_head(stream, 200, 55);
+        for _ in 0..55 {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            stream.get_mut().write_all(&[1]).unwrap();
+        }
+    });
+    assert_eq!(location.read_object("object.manifest", None).unwrap(), vec![1; 55]);
+}
