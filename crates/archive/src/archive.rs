@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use jonquil_storage::BundleCatalog;
@@ -19,9 +20,16 @@ use crate::{BundleId, Location, is_unreachable};
 
 /// One has 1.2 MB with 100 validators. The oldest is evicted.
 const MAX_CACHED_MANIFESTS: usize = 8;
+/// For this long after a failed read, a location is tried after the others.
+const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+
+/// [`Location::read_object`] of one location.
+type ObjectReader<'a> = &'a dyn Fn(&str, Option<Range<u64>>) -> io::Result<Bytes>;
 
 pub struct Archive {
     pub(crate) locations: Vec<Box<dyn Location>>,
+    /// When each location was last unreachable for a read.
+    failure_times: Mutex<Vec<Option<Instant>>>,
     pub(crate) catalog: BundleCatalog,
     manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
     /// The copies that were verified once, and then found missing or damaged.
@@ -40,6 +48,7 @@ fn format_part_path(file_digest: Hash, part_index: u64) -> String {
 impl Archive {
     pub fn new(locations: Vec<Box<dyn Location>>, catalog: BundleCatalog) -> Self {
         Self {
+            failure_times: vec![None; locations.len()].into(),
             locations,
             catalog,
             manifests: Mutex::default(),
@@ -90,23 +99,41 @@ impl Archive {
         Ok(None)
     }
 
-    /// Returns the first copy that `read` accepts. `report_loss` takes the index of each location whose copy is lost, and
+    /// Returns the first copy that `read` accepts. Each location first gets a short timeout, unless it is the only one left,
+    /// and one that has recently failed is last. `report_loss` takes the index of each location whose copy is lost, and
     /// that of the location with the returned one.
     fn find_copy<T>(
         &self,
         path: &str,
-        read: impl Fn(&dyn Location) -> io::Result<Option<T>>,
+        read: impl Fn(ObjectReader) -> io::Result<Option<T>>,
         report_loss: impl Fn(usize, Option<usize>),
     ) -> io::Result<T> {
         let (mut last_error, mut lost_indexes, mut found) = (None, Vec::new(), None);
-        for (index, location) in self.locations.iter().map(|location| &**location).enumerate() {
-            match self.check_copy(location, path, || read(location)) {
+        let mut attempts = VecDeque::from_iter((0..self.locations.len()).map(|index| (index, true)));
+        let failure_times = self.failure_times.lock().clone();
+        attempts
+            .make_contiguous()
+            .sort_by_key(|it| failure_times[it.0].filter(|time| time.elapsed() < DEMOTION_DURATION));
+        while let Some((index, is_first_attempt)) = attempts.pop_front() {
+            let (location, has_short_timeout) =
+                (&*self.locations[index], is_first_attempt && !attempts.is_empty());
+            let read_object = |path: &str, range| match has_short_timeout {
+                true => location.read_with_short_timeout(path, range),
+                false => location.read_object(path, range),
+            };
+            match self.check_copy(location, path, || read(&read_object)) {
                 Ok(Some(value)) => {
                     found = Some((index, value));
                     break;
                 }
                 Ok(None) => lost_indexes.push(index),
-                Err(error) => last_error = Some(error),
+                Err(error) => {
+                    self.failure_times.lock()[index] = Some(Instant::now());
+                    match has_short_timeout {
+                        true => attempts.push_back((index, false)),
+                        false => last_error = Some(error),
+                    }
+                }
             }
         }
         lost_indexes.into_iter().for_each(|index| report_loss(index, found.as_ref().map(|it| it.0)));
@@ -124,7 +151,7 @@ impl Archive {
         range: Option<Range<u64>>,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> io::Result<T> {
-        let read = |location: &dyn Location| location.read_object(path, range.clone()).map(&decode);
+        let read = |read_object: ObjectReader| read_object(path, range.clone()).map(&decode);
         self.find_copy(path, read, |_, _| self.damage_queue.insert_damage(Damage::Bundle(id)))
     }
 
@@ -239,10 +266,10 @@ impl Archive {
                     .map(|it| it.saturating_sub(part_index * part_bytes).min(part_bytes));
                 (format_part_path(digest, part_index), start..end)
             }));
-        let read_parts = |location: &dyn Location| {
+        let read_parts = |read_object: ObjectReader| {
             let mut bytes = Vec::new();
             for (path, range) in &parts {
-                bytes.extend_from_slice(&location.read_object(path, Some(range.clone()))?);
+                bytes.extend_from_slice(&read_object(path, Some(range.clone()))?);
             }
             Ok(Some(bytes).filter(|bytes| is_intact(bytes)))
         };

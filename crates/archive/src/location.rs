@@ -14,6 +14,10 @@ pub trait Location: fmt::Display + Send + Sync {
     fn sync_object(&self, path: &str) -> io::Result<()>;
     /// Without `range`, reads the whole object.
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    /// As [`Self::read_object`], with a short timeout, because another location may have the object.
+    fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.read_object(path, range)
+    }
     /// Returns the names of the objects and the directories in `directory`, which need not exist.
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>>;
 }

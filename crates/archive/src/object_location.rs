@@ -29,11 +29,14 @@ use crate::secrets::{Secrets, may_contain_secret};
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
 /// The time without progress after which a read fails, if a client waits for it.
 const CLIENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A third of a client's default timeout.
+const SHORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a read has timed out, further ones fail at once for this long, so that they occupy no thread.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// The threads that perform the requests of all locations.
+/// The threads that perform the requests of a location. A hung file system keeps one for each request, so locations must
+/// not share them.
 pub struct LocationRuntime {
     /// `None` only during the drop.
     runtime: Option<Runtime>,
@@ -176,6 +179,31 @@ impl ObjectLocation {
         self.wait_for_request(deadline, request)
     }
 
+    fn read_until(&self, path: &str, range: Option<Range<u64>>, deadline: &Deadline) -> io::Result<Bytes> {
+        if let Some((failed_at, message)) = &*self.last_read_failure.lock()
+            && failed_at.elapsed() < READ_RETRY_DELAY
+        {
+            return Err(io::Error::new(io::ErrorKind::NotConnected, message.clone()));
+        }
+        let result = self.run_request(path, deadline, async |path| {
+            let end_offset = range.as_ref().map_or(0, |range| range.end);
+            match self.store.get_opts(path, GetOptions::new().with_range(range)).await {
+                Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
+                Ok(response) => read_body(response, deadline).await.map(Some),
+                // The error for a range beyond a truncated object has no kind of its own.
+                Err(object_store::Error::Generic { .. })
+                    if end_offset > 0 && self.store.head(path).await?.size < end_offset =>
+                {
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            }
+        });
+        result?.ok_or_else(|| {
+            build_damage_error(format!("{path} in {self} is truncated, or exceeds {MAX_OBJECT_BYTES} bytes"))
+        })
+    }
+
     fn wait_for_request<T>(
         &self,
         deadline: &Deadline,
@@ -221,37 +249,17 @@ impl Location for ObjectLocation {
     }
 
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        if let Some((failed_at, message)) = &*self.last_read_failure.lock()
-            && failed_at.elapsed() < READ_RETRY_DELAY
-        {
-            return Err(io::Error::new(io::ErrorKind::NotConnected, message.clone()));
-        }
-        let timeout = if range.is_some() || path.ends_with(MANIFEST_EXTENSION) {
-            CLIENT_READ_TIMEOUT
-        } else {
-            OBJECT_TIMEOUT
-        };
-        let deadline = Deadline::new(timeout);
-        let result = self.run_request(path, &deadline, async |path| {
-            let end_offset = range.as_ref().map_or(0, |range| range.end);
-            match self.store.get_opts(path, GetOptions::new().with_range(range)).await {
-                Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
-                Ok(response) => read_body(response, &deadline).await.map(Some),
-                // The error for a range beyond a truncated object has no kind of its own.
-                Err(object_store::Error::Generic { .. })
-                    if end_offset > 0 && self.store.head(path).await?.size < end_offset =>
-                {
-                    Ok(None)
-                }
-                Err(error) => Err(error),
+        let is_for_client = range.is_some() || path.ends_with(MANIFEST_EXTENSION);
+        let deadline = Deadline::new(if is_for_client { CLIENT_READ_TIMEOUT } else { OBJECT_TIMEOUT });
+        self.read_until(path, range, &deadline).inspect_err(|error| {
+            if deadline.has_expired() {
+                *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
             }
-        });
-        if let Some(error) = result.as_ref().err().filter(|_| deadline.has_expired()) {
-            *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
-        }
-        result?.ok_or_else(|| {
-            build_damage_error(format!("{path} in {self} is truncated, or exceeds {MAX_OBJECT_BYTES} bytes"))
         })
+    }
+
+    fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.read_until(path, range, &Deadline::new(SHORT_READ_TIMEOUT))
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {

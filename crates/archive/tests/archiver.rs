@@ -39,6 +39,10 @@ struct MemoryLocation {
     /// Each request also counts as an operation of this disk, so that one crash point stops both.
     disk: SimulatedDisk,
     damages_writes: bool,
+    /// Whether a read with the short timeout fails.
+    is_slow: bool,
+    /// The reads that have failed for that reason, and the others.
+    read_counts: Arc<Mutex<[usize; 2]>>,
 }
 
 struct Node {
@@ -92,7 +96,16 @@ impl Location for MemoryLocation {
         Ok(())
     }
 
+    fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        if !self.is_slow {
+            return self.read_object(path, range);
+        }
+        self.read_counts.lock()[0] += 1;
+        Err(io::ErrorKind::NotConnected.into())
+    }
+
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.read_counts.lock()[1] += 1;
         self.count_request()?;
         if self.unreadable_paths.lock().contains(path) {
             return Err(io::Error::other("bad sector"));
@@ -634,4 +647,18 @@ fn pruning_continues_after_a_segment_that_is_not_archived() {
     let node = chain.start_node(&disk, &locations);
     assert!(!node.history.blocks.has_block(Height(400)));
     chain.assert_commits(&node, 100..=LAST_HEIGHT);
+}
+
+#[test]
+fn slow_location_is_awaited_only_if_no_other_has_the_object() {
+    let (chain, mut locations) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    (locations[0].is_slow, locations[0].read_counts) = (true, Arc::default());
+    let node = chain.start_node(&disk, &locations);
+    chain.assert_commits(&node, 1..=10);
+    assert_eq!(*locations[0].read_counts.lock(), [1, 0]);
+    locations[1].take_bundles();
+    chain.assert_commits(&node, 1..=10);
+    chain.assert_commits(&chain.start_node(&disk, &locations), 1..=10);
 }

@@ -29,7 +29,7 @@ const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Dropping it ends the archiver's thread, also during a request.
 pub struct ArchiveService {
     pub archive: Arc<Archive>,
-    runtime: Arc<LocationRuntime>,
+    runtimes: Vec<Arc<LocationRuntime>>,
     stop_channel: (Sender<()>, Receiver<()>),
 }
 
@@ -43,14 +43,18 @@ impl ArchiveService {
         if addresses.is_empty() {
             return Ok(None);
         }
-        let runtime = LocationRuntime::new()?;
-        let open_location = |address: &String| {
+        let runtimes = addresses.iter().map(|_| LocationRuntime::new()).collect::<io::Result<Vec<_>>>()?;
+        let open_location = |(address, runtime): (&String, &Arc<LocationRuntime>)| {
             Ok(Box::new(ObjectLocation::new(address, &home.directory, chain_id, runtime.clone())?) as _)
         };
-        let locations =
-            addresses.iter().map(open_location).collect::<io::Result<_>>().context("storage.archives")?;
+        let locations = addresses
+            .iter()
+            .zip(&runtimes)
+            .map(open_location)
+            .collect::<io::Result<_>>()
+            .context("storage.archives")?;
         let archive = Arc::new(Archive::new(locations, BundleCatalog::open_catalog(disk)?));
-        Ok(Some(Self { archive, runtime, stop_channel: bounded(0) }))
+        Ok(Some(Self { archive, runtimes, stop_channel: bounded(0) }))
     }
 
     pub(crate) fn create_reader(service: Option<&Self>, workers: &Workers<Exchange>) -> HistoryReader {
@@ -72,7 +76,7 @@ impl ArchiveService {
 
 impl Drop for ArchiveService {
     fn drop(&mut self) {
-        self.runtime.cancel_requests();
+        self.runtimes.iter().for_each(|runtime| runtime.cancel_requests());
     }
 }
 
