@@ -71,6 +71,11 @@ impl HistoryReader {
         archive.catalog.get_heights().gaps(&(Height(1)..last_height + 1)).map(count_available).sum()
     }
 
+    /// Returns whether a read of the receipts of `height` needs the archive.
+    pub fn needs_archive(&self, height: Height) -> bool {
+        self.find_unarchived_height(height) != height && !self.blocks.is_available(height)
+    }
+
     /// Returns `local` if it has a value or if `height` is not archived.
     fn read_either<T>(
         &self,

@@ -134,6 +134,7 @@ impl RunArchive for IndexArchive {
         range: Range<u64>,
         is_intact: &dyn Fn(&[u8]) -> bool,
     ) -> io::Result<Vec<u8>> {
+        jonquil_rpc::begin_archive_read();
         self.0.read_index_run(digest, range, is_intact)
     }
 }

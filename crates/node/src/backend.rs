@@ -10,7 +10,10 @@ use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_follower::ReadBarrier;
 use jonquil_network::NetworkCounters;
 use jonquil_rpc::index::RunArchive;
-use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, QueuedCall, StoredBlock, SubmissionSource};
+use jonquil_rpc::{
+    Admission, Backend, BackendError, CallArrival, QueuedCall, StoredBlock, SubmissionSource,
+    begin_archive_read,
+};
 use jonquil_state::{BlockProof, State};
 use jonquil_storage::EvidenceStore;
 use jonquil_types::metrics::{ArchiveMetrics, StateMetrics};
@@ -92,6 +95,14 @@ impl SubmissionSink for Inbox {
             Lane::Submission,
             Input::Submission(QueuedCall::new(source, arrival, transactions, reply)),
         )]);
+    }
+}
+
+impl NodeBackend {
+    fn prepare_commit_read(&self, height: Height) {
+        if self.history.needs_archive(height) {
+            begin_archive_read();
+        }
     }
 }
 
@@ -179,6 +190,7 @@ impl Backend for NodeBackend {
     }
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
+        self.prepare_commit_read(height);
         let commit = self.history.read_commit(height)?;
         Ok(commit.map(|(CertifiedBlock { block, certificate }, output)| StoredBlock {
             block,
@@ -188,10 +200,14 @@ impl Backend for NodeBackend {
     }
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
+        if self.history.needs_archive(height) {
+            begin_archive_read();
+        }
         Ok(self.history.read_certified_header(height)?)
     }
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
+        self.prepare_commit_read(height);
         Ok(self.history.read_output(height)?.map(Arc::new))
     }
 

@@ -45,6 +45,7 @@ mod validators;
 mod windowed_json;
 
 pub use backend::*;
+pub use blocks::begin_archive_read;
 pub use call_queue::{CallQueue, QueuedCall, SUBMISSION_OVERHEAD_BYTES};
 pub use feed::Feed;
 pub use jonquil_mempool::Inserted;

@@ -60,6 +60,8 @@ pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Disk reads that run at once.
 pub const MAX_RUNNING_DISK_READS: usize = 2;
+/// Reads that have turned to an archive, and no longer count as disk reads. Further ones still do.
+pub const MAX_RUNNING_ARCHIVE_READS: usize = 16;
 /// The disk reads of one client that run or compete with those of others. Further ones wait behind them.
 pub const MAX_CLIENT_DISK_READS: usize = 2 * MAX_RUNNING_DISK_READS;
 /// Disk reads that run or wait. Further ones get `RateLimited`.

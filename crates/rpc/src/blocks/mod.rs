@@ -5,6 +5,7 @@ mod cache;
 mod coverage;
 mod lookup;
 mod outlined;
+mod permits;
 mod times;
 
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use jonquil_api::{BlockDetail, BlockResult, Encoded, ErrorKind, RpcError};
 use jonquil_types::Height;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::Instant;
 
 pub use self::activity::ActivitySearch;
@@ -21,10 +22,13 @@ use self::activity::SearchProgress;
 use self::cache::BlockCache;
 use self::coverage::HistoryStart;
 pub use self::lookup::Inclusion;
+use self::permits::ReadPermits;
+pub use self::permits::begin_archive_read;
 use crate::events::EventProver;
 use crate::index::{IndexedBlock, TransactionIndex};
 use crate::limits::{
-    HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_DISK_READS, MAX_RUNNING_RECEIPT_ENCODINGS,
+    HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_ARCHIVE_READS, MAX_RUNNING_DISK_READS,
+    MAX_RUNNING_RECEIPT_ENCODINGS,
 };
 use crate::outbox::Priority;
 use crate::read_pool::ReadPool;
@@ -48,8 +52,9 @@ pub struct BlockStore {
     /// The queues are indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
     disk_queues: [DiskQueue; 2],
     running_encodings: Arc<Semaphore>,
-    replay_lock: tokio::sync::Mutex<()>,
-    window_lock: tokio::sync::Mutex<()>,
+    running_archive_reads: Arc<Semaphore>,
+    replay_lock: Arc<tokio::sync::Mutex<()>>,
+    window_lock: Arc<tokio::sync::Mutex<()>>,
     search_progress: SearchProgress,
     page_pool: ReadPool,
 }
@@ -92,8 +97,9 @@ impl BlockStore {
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             }),
             running_encodings: Arc::new(Semaphore::new(MAX_RUNNING_RECEIPT_ENCODINGS)),
-            replay_lock: tokio::sync::Mutex::default(),
-            window_lock: tokio::sync::Mutex::default(),
+            running_archive_reads: Arc::new(Semaphore::new(MAX_RUNNING_ARCHIVE_READS)),
+            replay_lock: Arc::default(),
+            window_lock: Arc::default(),
             search_progress: SearchProgress::default(),
             page_pool: ReadPool::new("rpc-history", PAGE_READ_THREADS),
         }
@@ -147,7 +153,7 @@ impl BlockStore {
             Some(shares) => shares.competing_disk_reads[priority as usize].acquire().await.ok(),
             None => None,
         };
-        self.run_read(&queue.running_reads, read).await
+        self.run_read(&queue.running_reads, None, read).await
     }
 
     /// Runs `encode` off the runtime. It waits for no disk read, and delays none.
@@ -155,24 +161,29 @@ impl BlockStore {
         self: &Arc<Self>,
         encode: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        self.run_read(&self.running_encodings, encode).await
+        self.run_read(&self.running_encodings, None, encode).await
     }
 
     async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
         permits: &Arc<Semaphore>,
+        guard: Option<OwnedMutexGuard<()>>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         #[cfg(feature = "simulation")]
         if crate::simulation::IS_SIMULATOR_THREAD.get() {
             return read(self);
         }
-        let (running, blocks) = (permits.clone().acquire_owned().await, self.clone());
+        let permits = ReadPermits {
+            _running: permits.clone().acquire_owned().await.ok(),
+            _guard: guard,
+            archive_permits: Some(self.running_archive_reads.clone()),
+        };
+        let blocks = self.clone();
         let task = tokio::task::spawn_blocking(move || {
-            let _running = running;
             // It stays low, so the blocking pool of this runtime suits only background work.
             crate::process::lower_thread_priority();
-            read(&blocks)
+            permits.run_read(|| read(&blocks))
         });
         task.await.map_err(|error| report_disk_error(error.into()))?
     }
@@ -183,8 +194,8 @@ impl BlockStore {
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let _guard = self.replay_lock.lock().await;
-        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, read).await
+        let guard = self.replay_lock.clone().lock_owned().await;
+        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, Some(guard), read).await
     }
 
     /// As [`Self::read_replay`], for the windows of large values. They take turns among themselves, so that any number
@@ -193,8 +204,8 @@ impl BlockStore {
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let _guard = self.window_lock.lock().await;
-        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, read).await
+        let guard = self.window_lock.clone().lock_owned().await;
+        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, Some(guard), read).await
     }
 
     /// Returns the error for a committed height that the block log cannot answer for.

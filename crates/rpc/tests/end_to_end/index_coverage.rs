@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use crate::index_rebuild::iter_written_stores;
 use crate::mock_chain::*;
 use crate::outdated_nodes::fetch_verdict;
+use crate::proxy::RawConnection;
 
 /// This is more than the blocks of one index run.
 const BLOCK_COUNT: u64 = 2100;
@@ -184,4 +185,31 @@ async fn an_unreadable_block_fails_only_the_lookups_whose_windows_it_may_be_in()
         let parameters = json!({"id": id, "validFrom": valid_from});
         assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, expected, "{valid_from}");
     }
+}
+
+#[tokio::test]
+async fn a_hung_archive_delays_no_read_of_a_local_block() {
+    let chain = Chain::new(1);
+    commit_empty_blocks(&chain, BLOCK_COUNT);
+    chain.set_first_reachable_height(Height(10));
+    let node = chain.start_node().await;
+    let gate = node.backend.archive_gate.lock().await;
+    let read_block = async |height: u64| {
+        let (mut connection, parameters) = (
+            RawConnection::connect_to(&node.get_endpoint()).await,
+            json!({"height": height, "detail": "full"}),
+        );
+        connection.call_method("getBlock", parameters).await
+    };
+    let read_local_block = async {
+        wait_until(async || {
+            [1, 2].iter().all(|height| node.backend.read_heights.lock().contains(&Height(*height)))
+        })
+        .await;
+        let reply = read_block(20).await;
+        drop(gate);
+        reply
+    };
+    let (_, _, reply) = tokio::join!(read_block(1), read_block(2), read_local_block);
+    assert_eq!(reply["result"]["height"], 20, "{reply}");
 }

@@ -59,6 +59,8 @@ struct Ledger {
 pub struct MockBackend {
     chain: Arc<Chain>,
     state: RwLock<(State, Option<CertifiedHeader>)>,
+    /// While it is locked, the reads of an unreachable archive hang.
+    pub archive_gate: tokio::sync::Mutex<()>,
     pub block_log: Mutex<BTreeMap<Height, StoredBlock>>,
     pub behavior: Mutex<Behavior>,
     pub submitted_ids: Mutex<Vec<TransactionId>>,
@@ -343,6 +345,7 @@ impl Chain {
         let backend = Arc::new(MockBackend {
             chain: self.clone(),
             state: RwLock::new((self.genesis_state.clone(), None)),
+            archive_gate: Default::default(),
             block_log: Mutex::default(),
             behavior: Mutex::new(Behavior { phase: NodePhase::Active, ..Behavior::default() }),
             submitted_ids: Mutex::default(),
@@ -553,6 +556,9 @@ impl Backend for MockBackend {
             return Err(std::io::Error::other("the block is damaged").into());
         }
         if height < self.chain.ledger.lock().first_reachable_height {
+            if jonquil_rpc::begin_archive_read() {
+                drop(self.archive_gate.blocking_lock());
+            }
             return Err(std::io::Error::from(std::io::ErrorKind::NotConnected).into());
         }
         Ok(self.block_log.lock().get(&height).cloned())
