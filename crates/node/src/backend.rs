@@ -170,6 +170,10 @@ impl Backend for NodeBackend {
         self.history.get_earliest_height().unwrap_or(Height(1))
     }
 
+    fn get_earliest_local_height(&self) -> Height {
+        self.history.blocks.get_earliest_height().unwrap_or(Height(1))
+    }
+
     fn get_earliest_output_height(&self) -> Height {
         // During a restore, the log ends with blocks that are above the state and cannot be read yet.
         let state_height = self.committed_state.read_committed().state.get_height();

@@ -77,6 +77,11 @@ pub trait Backend: Send + Sync + 'static {
         self.get_earliest_height()
     }
 
+    /// Returns the height from which every block is on the node's own disk.
+    fn get_earliest_local_height(&self) -> Height {
+        self.get_earliest_height()
+    }
+
     /// Whether `height` is below the lowest stored height. Called for every use of a cached block.
     fn is_pruned(&self, height: Height) -> bool {
         height < self.get_lowest_height()

@@ -52,9 +52,12 @@ impl BlockStore {
 
     /// Call it after the lookup that it qualifies, with the result of [`Self::begin_lookup`]. In
     /// between, retention may delete blocks and a backfill may add some.
+    ///
+    /// It may return a later block that still precedes `valid_from`, so that a recent window needs no archive.
     pub async fn read_history_start(
         self: &Arc<Self>,
         earliest_height: Result<Height, RpcError>,
+        valid_from: Timestamp,
         priority: Priority,
     ) -> Result<HistoryStart, RpcError> {
         let height = earliest_height?.max(self.get_earliest_height());
@@ -65,15 +68,30 @@ impl BlockStore {
         if cached.height == height {
             return Ok(HistoryStart { follows_damage, ..cached });
         }
+        let local_height = self.backend.get_earliest_local_height();
+        if local_height > height {
+            let local_start = match cached.height == local_height {
+                true => Ok(cached),
+                false => self.load_history_start(local_height, priority).await,
+            };
+            if local_start.as_ref().is_ok_and(|start| start.time < valid_from) {
+                return local_start;
+            }
+        }
+        Ok(HistoryStart { follows_damage, ..self.load_history_start(height, priority).await? })
+    }
+
+    async fn load_history_start(
+        self: &Arc<Self>,
+        height: Height,
+        priority: Priority,
+    ) -> Result<HistoryStart, RpcError> {
         let read_time = move |blocks: &Self| {
             let stored = blocks.backend.read_block(height).map_err(report_disk_error)?;
             Ok(stored.ok_or_else(|| blocks.explain_missing_block(height))?.block.get_header().time)
         };
-        let start = HistoryStart {
-            height,
-            time: self.read_with_priority(priority, read_time).await?,
-            follows_damage,
-        };
+        let time = self.read_with_priority(priority, read_time).await?;
+        let start = HistoryStart { height, time, follows_damage: false };
         *self.history_start.lock() = start;
         Ok(start)
     }

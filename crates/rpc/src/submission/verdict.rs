@@ -101,7 +101,11 @@ impl Submissions {
         let ids = subjects.iter().map(get_search_key).collect();
         let heights = earliest_height.clone().unwrap_or_default()..=height;
         let inclusions = self.blocks.find_inclusions(ids, heights, priority).await;
-        let history_start = self.blocks.read_history_start(earliest_height, priority).await;
+        let absent_subjects =
+            subjects.iter().zip(&inclusions).filter(|(_, inclusion)| matches!(inclusion, Ok(None)));
+        let valid_from =
+            absent_subjects.map(|(subject, _)| subject.get_bounds().0).min().unwrap_or(Timestamp(u64::MAX));
+        let history_start = self.blocks.read_history_start(earliest_height, valid_from, priority).await;
         let decide_verdict = |(subject, inclusion): (&Subject, Result<_, RpcError>)| {
             if let Some(inclusion) = inclusion? {
                 return Ok(Verdict::Confirmed(inclusion));

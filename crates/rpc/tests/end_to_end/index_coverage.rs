@@ -213,3 +213,26 @@ async fn a_hung_archive_delays_no_read_of_a_local_block() {
     let (_, _, reply) = tokio::join!(read_block(1), read_block(2), read_local_block);
     assert_eq!(reply["result"]["height"], 20, "{reply}");
 }
+
+#[tokio::test]
+async fn an_unreachable_archive_fails_no_lookup_of_a_recent_window() {
+    let (chain, now) = (Chain::new(1), Timestamp::read_system_clock());
+    let payment = chain.sign_transfer(1);
+    for age_s in [900, 800, 700, 600, 0] {
+        chain.set_block_time(Some(now - Duration::from_secs(age_s)));
+        chain.commit_block(Vec::new());
+    }
+    chain.set_first_stored_height(Height(2));
+    let node = chain.start_node().await;
+    wait_until(async || node.server.get_feed().get_index_rebuild_height().is_none()).await;
+    chain.set_first_reachable_height(Height(4));
+    let look_up_payment = async |age_s| {
+        let parameters = json!({"id": payment.get_id(), "validFrom": now - Duration::from_secs(age_s)});
+        fetch_verdict(&node, "getTransaction", parameters).await
+    };
+    assert_eq!(look_up_payment(10).await, "unknown");
+    assert_eq!(look_up_payment(750).await, "InternalError");
+    chain.set_first_reachable_height(Height(1));
+    assert_eq!(look_up_payment(750).await, "unknown");
+    assert_eq!(look_up_payment(850).await, "HistoryPruned");
+}

@@ -536,6 +536,10 @@ impl Backend for MockBackend {
         self.block_log.lock().keys().next().copied().unwrap_or(Height(1))
     }
 
+    fn get_earliest_local_height(&self) -> Height {
+        self.get_earliest_height().max(self.chain.ledger.lock().first_reachable_height)
+    }
+
     fn find_block_height(&self, height: Height) -> Height {
         self.block_log.lock().range(..=height).next_back().map_or(Height(0), |(height, _)| *height)
     }
