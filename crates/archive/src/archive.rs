@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
 use crate::damage::{Damage, DamageQueue, IndexDamage};
 use crate::location::{build_damage_error, build_unreachable_error};
+use crate::read_ahead::ReadAheadCache;
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
 
@@ -32,6 +33,7 @@ pub struct Archive {
     failure_times: Mutex<Vec<Option<Instant>>>,
     pub(crate) catalog: BundleCatalog,
     manifests: Mutex<VecDeque<(Hash, Arc<Manifest>)>>,
+    pub(crate) read_ahead_cache: Mutex<ReadAheadCache>,
     /// The copies that were verified once, and then found missing or damaged.
     pub(crate) lost_copy_count: AtomicU64,
     pub(crate) damage_queue: DamageQueue,
@@ -52,6 +54,7 @@ impl Archive {
             locations,
             catalog,
             manifests: Mutex::default(),
+            read_ahead_cache: Mutex::default(),
             lost_copy_count: AtomicU64::new(0),
             damage_queue: DamageQueue::default(),
             failure_count: AtomicU64::new(0),
@@ -144,7 +147,7 @@ impl Archive {
     }
 
     /// Reads an object of bundle `id`, and queues its repair if a copy is lost.
-    fn read_bundle_object<T>(
+    pub(crate) fn read_bundle_object<T>(
         &self,
         id: BundleId,
         path: &str,
@@ -212,8 +215,15 @@ impl Archive {
         let id = BundleId::for_height(height);
         let Some((_, manifest)) = self.read_manifest(id)? else { return Ok(None) };
         let Some(entry) = manifest.find_entry(height) else { return Ok(None) };
-        let path = id.format_path(manifest.object_digests[entry.object_index as usize], DATA_EXTENSION);
-        let decode = |bytes: Bytes| entry.decode_commit(&bytes);
+        let (object_digest, decode) =
+            (manifest.object_digests[entry.object_index as usize], |bytes: Bytes| {
+                entry.decode_commit(&bytes)
+            });
+        let cached_bytes = self.read_ahead_cache.lock().take_bytes(object_digest, &entry.range);
+        if let Some(commit) = cached_bytes.and_then(decode) {
+            return Ok(Some(commit));
+        }
+        let path = id.format_path(object_digest, DATA_EXTENSION);
         self.read_bundle_object(id, &path, Some(entry.range.clone()), decode).map(Some)
     }
 

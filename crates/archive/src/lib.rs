@@ -16,6 +16,7 @@ mod links;
 mod location;
 mod object_location;
 mod pruning;
+mod read_ahead;
 mod secrets;
 mod verification;
 

@@ -662,3 +662,22 @@ fn slow_location_is_awaited_only_if_no_other_has_the_object() {
     chain.assert_commits(&node, 1..=10);
     chain.assert_commits(&chain.start_node(&disk, &locations), 1..=10);
 }
+
+#[test]
+fn sequential_reads_share_requests_and_are_verified() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    node.delete_segments().unwrap();
+    locations[0].damage_object(".data", 0);
+    for height in [1, 400] {
+        node.history.read_certified_header(Height(height)).unwrap();
+    }
+    locations.iter().for_each(|location| *location.read_counts.lock() = [0; 2]);
+    for height in 1..=400 {
+        node.history.archive.as_ref().unwrap().read_ahead(Height(height)).unwrap();
+        chain.assert_commits(&node, height..=height);
+    }
+    // The first block, one window of each bundle, and both copies of the damaged block.
+    assert_eq!(locations.each_ref().map(|location| location.read_counts.lock()[1]), [4, 1]);
+    assert_eq!(node.count_lost_copies(), 1);
+}

@@ -1,9 +1,10 @@
 //! The node as the RPC server sees it.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
-use jonquil_archive::HistoryReader;
+use jonquil_archive::{HistoryReader, is_unreachable};
 use jonquil_engine::{Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
@@ -99,9 +100,15 @@ impl SubmissionSink for Inbox {
 }
 
 impl NodeBackend {
-    fn prepare_commit_read(&self, height: Height) {
-        if self.history.needs_archive(height) {
-            begin_archive_read();
+    fn prepare_commit_read(&self, height: Height) -> io::Result<()> {
+        match &self.history.archive {
+            Some(archive) if self.history.needs_archive(height) && begin_archive_read() => {
+                // The read of a single block may avoid the damage.
+                archive
+                    .read_ahead(height)
+                    .or_else(|error| if is_unreachable(&error) { Err(error) } else { Ok(()) })
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -194,7 +201,7 @@ impl Backend for NodeBackend {
     }
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
-        self.prepare_commit_read(height);
+        self.prepare_commit_read(height)?;
         let commit = self.history.read_commit(height)?;
         Ok(commit.map(|(CertifiedBlock { block, certificate }, output)| StoredBlock {
             block,
@@ -211,7 +218,7 @@ impl Backend for NodeBackend {
     }
 
     fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
-        self.prepare_commit_read(height);
+        self.prepare_commit_read(height)?;
         Ok(self.history.read_output(height)?.map(Arc::new))
     }
 

@@ -1,0 +1,113 @@
+//! Fetches the following blocks of a data object for a client that reads ascending heights. With one round trip for each
+//! block, a stream from a distant bucket would be slower than the chain.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use jonquil_types::{Hash, Height};
+
+use crate::bundle::DATA_EXTENSION;
+use crate::{Archive, BundleId};
+
+const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// For all windows. Beyond it, each block takes its own request.
+const MAX_CACHED_BYTES: usize = 32 << 20;
+/// A window is evicted once it has not been read for this long.
+const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RECENT_HEIGHTS: usize = 64;
+/// A read is sequential if a recent one was at most this far below it.
+const MAX_SEQUENTIAL_DISTANCE: u64 = 8;
+
+/// Consecutive bytes of a data object. Each read verifies its part of them.
+struct Window {
+    object_digest: Hash,
+    offset: u64,
+    bytes: Bytes,
+    used_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadAheadCache {
+    recent_heights: VecDeque<Height>,
+    windows: Vec<Window>,
+}
+
+impl ReadAheadCache {
+    /// Returns `range` of that object. The read of its last block evicts a window.
+    pub fn take_bytes(&mut self, object_digest: Hash, range: &Range<u64>) -> Option<Bytes> {
+        let index = self.find_window(object_digest, range)?;
+        let window = &mut self.windows[index];
+        let (start, end) = ((range.start - window.offset) as usize, (range.end - window.offset) as usize);
+        let bytes = window.bytes.slice(start..end);
+        window.used_at = Instant::now();
+        if end == window.bytes.len() {
+            self.windows.swap_remove(index);
+        }
+        Some(bytes)
+    }
+
+    fn find_window(&self, object_digest: Hash, range: &Range<u64>) -> Option<usize> {
+        self.windows.iter().position(|it| {
+            it.object_digest == object_digest
+                && it.offset <= range.start
+                && range.start <= range.end
+                && range.end <= it.offset + it.bytes.len() as u64
+        })
+    }
+
+    /// Returns whether a lower neighbor of `height` was recorded recently.
+    fn record_height(&mut self, height: Height) -> bool {
+        let is_sequential = self
+            .recent_heights
+            .iter()
+            .any(|recent| (height - MAX_SEQUENTIAL_DISTANCE..height).contains(recent));
+        self.recent_heights.truncate(MAX_RECENT_HEIGHTS - 1);
+        self.recent_heights.push_front(height);
+        is_sequential
+    }
+
+    /// Evicts the idle windows, and returns whether another one fits.
+    fn reserve_window(&mut self) -> bool {
+        self.windows.retain(|window| window.used_at.elapsed() < WINDOW_IDLE_TIMEOUT);
+        self.windows.iter().map(|window| window.bytes.len()).sum::<usize>() < MAX_CACHED_BYTES
+    }
+}
+
+impl Archive {
+    /// Call it before a client's [`Self::read_commit`] of `height`. If that read is sequential, this fetches the block
+    /// together with the following ones.
+    pub fn read_ahead(&self, height: Height) -> io::Result<()> {
+        let id = BundleId::for_height(height);
+        if !self.read_ahead_cache.lock().record_height(height) {
+            return Ok(());
+        }
+        let Some((_, manifest)) = self.read_manifest(id)? else { return Ok(()) };
+        let Some(entry) = manifest.find_entry(height) else { return Ok(()) };
+        let (object_digest, offset) =
+            (manifest.object_digests[entry.object_index as usize], entry.range.start);
+        let end_offsets =
+            manifest.entries.iter().filter(|it| it.object_index == entry.object_index).map(|it| it.range.end);
+        let end_offset =
+            end_offsets.filter(|end| end.saturating_sub(offset) <= MAX_WINDOW_BYTES).max().unwrap_or(0);
+        let mut cache = self.read_ahead_cache.lock();
+        if end_offset <= entry.range.end
+            || cache.find_window(object_digest, &entry.range).is_some()
+            || !cache.reserve_window()
+        {
+            return Ok(());
+        }
+        drop(cache);
+        let path = id.format_path(object_digest, DATA_EXTENSION);
+        let bytes = self.read_bundle_object(id, &path, Some(offset..end_offset), Some)?;
+        self.read_ahead_cache.lock().windows.push(Window {
+            object_digest,
+            offset,
+            bytes,
+            used_at: Instant::now(),
+        });
+        Ok(())
+    }
+}
