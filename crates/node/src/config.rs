@@ -140,6 +140,15 @@ impl ThreadSection {
     }
 }
 
+/// Returns one line with the position, the cause and the key. It quotes no line of `text`, which may have a secret.
+fn describe_toml_error(mut error: toml::de::Error, text: &str) -> anyhow::Error {
+    let prefix = text.as_bytes().get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
+    let line_number = prefix.iter().filter(|byte| **byte == b'\n').count() + 1;
+    error.set_input(None);
+    let message = Vec::from_iter(error.to_string().lines()).join(" ");
+    anyhow::anyhow!("line {line_number}: {}", jonquil_archive::redact_addresses(&message))
+}
+
 impl NodeConfig {
     /// By default, RPC can occupy at most half of a validator's cores, so that no client delays a vote.
     pub fn get_rpc_thread_count(&self) -> usize {
@@ -158,15 +167,12 @@ impl NodeConfig {
         {
             mempool.remove("max_extra_age");
         }
-        Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
-            error.set_input(Some(text));
-            error
-        })
+        Self::deserialize(toml::Deserializer::from(document))
     }
 
     pub fn from_toml(text: &str) -> anyhow::Result<Self> {
-        let config = Self::deserialize_text(strip_byte_order_mark(text))
-            .map_err(|error| anyhow::anyhow!(jonquil_archive::redact_addresses(&error.to_string())))?;
+        let text = strip_byte_order_mark(text);
+        let config = Self::deserialize_text(text).map_err(|error| describe_toml_error(error, text))?;
         config
             .network
             .transport
@@ -199,5 +205,11 @@ mod tests {
                 format!("{:#}", NodeConfig::from_toml(&format!("[storage]\n{line}\n")).unwrap_err());
             assert!(message.contains("line 2") && !message.contains("Secret0123"), "{message}");
         }
+    }
+
+    #[test]
+    fn invalid_value_is_one_line_with_its_key() {
+        let message = NodeConfig::from_toml("[storage]\n\nretained_blocks = '1'\n").unwrap_err().to_string();
+        assert_eq!(message, "line 3: invalid type: string \"1\", expected u64 in `storage.retained_blocks`");
     }
 }
