@@ -138,7 +138,13 @@ impl Command {
             Self::Check(arguments) => {
                 let report = run_async(run_check(&arguments))?;
                 output::print_output(arguments.json, &report, &report)?;
-                check_violation_count(report.violations.len())
+                check_violation_count(report.violations.len())?;
+                let unchecked_count = report.unchecked_confirmation_count;
+                ensure!(
+                    unchecked_count == 0,
+                    "{unchecked_count} confirmations are not checked; add a node or a home with their blocks"
+                );
+                Ok(())
             }
         }
     }

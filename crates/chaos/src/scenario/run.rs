@@ -299,7 +299,7 @@ impl<'a> Run<'a> {
 
         eprintln!("Checking the histories and the chains");
         self.check_process_records();
-        let CheckReport { checked, unchecked, violations } = self.check_histories().await?;
+        let CheckReport { checked, unchecked, violations, .. } = self.check_histories().await?;
         let faults_injected = self.findings.fault_evidence.get(self.main_evidence).copied().unwrap_or(0);
         load.violations.extend(violations);
         load.violations.extend(self.findings.list_violations(self.arguments.ignore_speed));

@@ -89,6 +89,7 @@ impl ConfirmationChecker<'_> {
         findings.checked.push(format!(
             "in the chain at the confirmed height, with the client's receipt: {checked_count} transactions"
         ));
+        findings.unchecked_confirmation_count = unchecked_count;
         if unchecked_count > 0 {
             findings
                 .unchecked

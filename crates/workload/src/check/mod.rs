@@ -94,6 +94,8 @@ pub struct CheckReport {
     pub checked: Vec<String>,
     /// What could not be checked, and why.
     pub unchecked: Vec<String>,
+    /// The confirmations of the histories whose blocks or receipts were not read.
+    pub unchecked_confirmation_count: u64,
     pub violations: Vec<Violation>,
 }
 
@@ -101,6 +103,7 @@ pub struct CheckReport {
 struct Findings {
     checked: Vec<String>,
     unchecked: Vec<String>,
+    unchecked_confirmation_count: u64,
     log: ViolationLog,
 }
 
@@ -174,8 +177,8 @@ pub fn check_records(records: &Records) -> CheckReport {
          show them"
             .into(),
     );
-    let Findings { checked, unchecked, log } = findings;
-    CheckReport { checked, unchecked, violations: log.into_violations() }
+    let Findings { checked, unchecked, unchecked_confirmation_count, log } = findings;
+    CheckReport { checked, unchecked, unchecked_confirmation_count, violations: log.into_violations() }
 }
 
 impl fmt::Display for CheckReport {

@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use jonquil_api::{BlockResult, ErrorKind};
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, VerificationError};
 use jonquil_node::GENESIS_FILE_NAME;
 use jonquil_types::{CertifiedHeader, ChainId, Genesis, Height, ValidatorIndex};
+use tokio::time::{Instant, sleep_until};
 
 use super::homes::{read_changes, read_homes};
 use super::{BlockBody, CheckReport, NodeChain, Records, check_records};
@@ -20,6 +22,10 @@ const CONCURRENT_HEADER_COUNT: usize = 16;
 const CONCURRENT_BODY_COUNT: usize = 16;
 /// Long enough for a full block over a slow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read that a node refuses for its rate is repeated for this long.
+const RATE_LIMIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The concurrent reads share one rate, so a node's hint for one of them is too short.
+const MIN_RATE_LIMIT_DELAY: Duration = Duration::from_millis(50);
 
 /// Runs `jonquil check`. Fails if no chain can be read; a violation is part of the result.
 pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
@@ -150,8 +156,25 @@ fn is_rpc_error(error: &anyhow::Error) -> bool {
     error.downcast_ref::<ClientError>().is_some_and(|error| error.get_rpc_error().is_some())
 }
 
+/// Waits while `node` answers `RateLimited`.
+async fn fetch_block(node: &Client, height: Height, detail: BlockDetail) -> Result<BlockResult, ClientError> {
+    let deadline = Instant::now() + RATE_LIMIT_TIMEOUT;
+    loop {
+        let result = node.fetch_unverified_block(height, detail).await;
+        let error = result.as_ref().err().and_then(ClientError::get_rpc_error);
+        let Some(error) = error.filter(|it| it.kind == ErrorKind::RateLimited && Instant::now() < deadline)
+        else {
+            return result;
+        };
+        sleep_until(
+            deadline.min(Instant::now() + error.retry_after.unwrap_or_default().max(MIN_RATE_LIMIT_DELAY)),
+        )
+        .await;
+    }
+}
+
 async fn fetch_header(node: &Client, height: Height) -> Result<CertifiedHeader> {
-    let block = node.fetch_unverified_block(height, BlockDetail::Header).await?;
+    let block = fetch_block(node, height, BlockDetail::Header).await?;
     let certified = block.certified_header.context("the answer has no certifiedHeader")?.decode_value()?;
     ensure!(certified.header.height == height, "the answer for height {height} has another height");
     Ok(certified)
@@ -161,7 +184,7 @@ async fn fetch_header(node: &Client, height: Height) -> Result<CertifiedHeader> 
 async fn fetch_body(nodes: &[&Client], height: Height) -> Option<(Height, BlockBody)> {
     for attempt in 0..nodes.len() {
         let node = nodes[(height.0 as usize % nodes.len() + attempt) % nodes.len()];
-        let Ok(answer) = node.fetch_unverified_block(height, BlockDetail::Full).await else { continue };
+        let Ok(answer) = fetch_block(node, height, BlockDetail::Full).await else { continue };
         let decode_body = move || {
             let (block, receipts) = answer.contents?.decode_value().ok()?;
             Some(BlockBody::new(&block, Some(&receipts)))
