@@ -218,6 +218,24 @@ fn a_stall_at_the_end_of_the_run_is_a_commit_gap() {
 }
 
 #[test]
+fn an_outage_of_all_polled_nodes_is_a_commit_gap() {
+    let mut restarted_node = observe_node(0, [0, 0], 9, 20);
+    let build_timeline = |height: u64| BlockTimeline {
+        height: Height(height),
+        committed_at: START + convert_millis(height * 200 + 4150),
+        ..Default::default()
+    };
+    restarted_node.record_timelines((25..=35).map(build_timeline).collect());
+    let mut stopped_node = observe_node(0, [0, 0], 99, 54);
+    stopped_node.record_unanswered_poll(START + convert_millis(15_950));
+    let window = RunWindow { started_at: START, measured: START..START + convert_millis(15_000) };
+    for node in [restarted_node, stopped_node] {
+        let figures = NodeFigures::new(&[node], &window);
+        assert_eq!([figures.commit_gap_ms.max, figures.median_node_commit_gap_ms.max], [Some(5000.0); 2]);
+    }
+}
+
+#[test]
 fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
     let build_figures = |latencies: &[u64]| {
         let surge = Some(Surge { rate: 2, start_s: 1, duration_s: 1, ..Surge::default() });

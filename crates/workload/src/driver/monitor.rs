@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use jonquil_client::Client;
-use jonquil_types::Height;
+use jonquil_types::{Height, Timestamp};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -71,9 +71,15 @@ impl NodePoller {
         }
     }
 
-    /// Records nothing if the node does not answer; the next poll covers the interval.
-    async fn poll_node(&mut self) -> Option<()> {
+    async fn poll_node(&mut self) {
         let requested_at = self.clock.read_timestamp();
+        if self.fetch_sample(requested_at).await.is_none() {
+            self.observation.record_unanswered_poll(requested_at);
+        }
+    }
+
+    /// Records nothing if the node does not answer; the next poll covers the interval.
+    async fn fetch_sample(&mut self, requested_at: Timestamp) -> Option<()> {
         let status = fetch_status(&self.node).await.ok()?;
         let round_trip = self.clock.read_timestamp() - requested_at;
         let from_height = *self.next_height.get_or_insert(status.engine.height);

@@ -96,6 +96,8 @@ struct Poll {
 pub struct NodeObservation {
     last_sample: Option<StatusSample>,
     polls: Vec<Poll>,
+    /// When the newest poll without an answer was sent, by the client's clock.
+    unanswered_at: Option<Timestamp>,
     counters: Counters,
     restart_count: u64,
     peak_rss_bytes: u64,
@@ -133,6 +135,10 @@ impl NodeObservation {
         });
         self.peak_rss_bytes = self.peak_rss_bytes.max(sample.peak_rss_bytes);
         self.last_sample = Some(sample);
+    }
+
+    pub fn record_unanswered_poll(&mut self, requested_at: Timestamp) {
+        self.unanswered_at = Some(requested_at);
     }
 
     /// Keeps the first timeline of each height.
@@ -260,8 +266,8 @@ impl NodeFigures {
         let nodes: Vec<_> = observations.iter().filter(|node| !node.polls.is_empty()).collect();
         let mut figures = Self { observed_nodes: nodes.len(), ..Self::default() };
         figures.set_resource_figures(&nodes, &window.measured);
-        figures.set_block_figures(&nodes, window);
-        figures.set_latency_figures(&nodes, window);
+        let outages = figures.set_block_figures(&nodes, window);
+        figures.set_latency_figures(&nodes, window, outages);
         figures
     }
 
@@ -291,8 +297,11 @@ impl NodeFigures {
         self.max_cores_per_validator = cores.into_iter().fold(0.0, f64::max);
     }
 
-    /// Counts each height once, from the node whose commit time is the median.
-    fn set_block_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow) {
+    /// Counts each height once, from the node whose commit time is the median. Returns the gaps that no node can
+    /// report: across the timelines that restarts have discarded, and after the last answer.
+    fn set_block_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow) -> Histogram {
+        let (has_restart, mut outages) =
+            (nodes.iter().any(|node| node.restart_count > 0), Histogram::default());
         let mut heights: BTreeMap<Height, Vec<(Timestamp, &NodeObservation, &BlockTimeline)>> =
             BTreeMap::new();
         for node in nodes {
@@ -317,31 +326,38 @@ impl NodeFigures {
                 body_bytes += u64::from(timeline.body_bytes);
                 transaction_count += u64::from(timeline.transaction_count);
             }
-            let parent =
-                previous_commit.replace((height, time)).filter(|(previous, _)| *previous + 1 == height);
+            let parent = previous_commit.replace((height, time));
+            let has_missing_heights = parent.is_some_and(|(previous, _)| previous + 1 < height);
+            let parent = parent.filter(|_| has_restart || !has_missing_heights);
             let gap = parent.map(|(_, parent_time)| time - parent_time);
             if window.overlaps_gap(time, gap.unwrap_or_default()) {
                 gap.into_iter().for_each(|gap| gaps.record_duration(gap));
+                gap.into_iter().filter(|_| has_missing_heights).for_each(|gap| outages.record_duration(gap));
                 blocks.push(clocks.describe_block(node, timeline, gap));
             }
         }
         self.blocks_around_longest_gap = select_around_longest_gap(&blocks);
         let last_poll_time = nodes.iter().filter_map(|node| Some(node.polls.last()?.client_time)).max();
-        if let Some(((_, commit_time), poll_time)) = previous_commit.zip(last_poll_time)
+        let unanswered_at = nodes.iter().filter_map(|node| node.unanswered_at).max();
+        if let Some(((_, commit_time), poll_time)) = previous_commit.zip(last_poll_time.max(unanswered_at))
             && window.overlaps_gap(poll_time, poll_time - commit_time)
         {
             gaps.record_duration(poll_time - commit_time);
+            if unanswered_at > last_poll_time {
+                outages.record_duration(poll_time - commit_time);
+            }
         }
         self.median_node_commit_gap_ms = gaps.compute_percentiles();
         self.mean_block_bytes = body_bytes / self.blocks.max(1);
         self.mean_block_txs = transaction_count / self.blocks.max(1);
+        outages
     }
 
-    fn set_latency_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow) {
+    fn set_latency_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow, outages: Histogram) {
         let clocks = ProposerClocks::new(nodes);
         let second_count = (window.measured.end - window.started_at).as_secs_f64().ceil() as usize;
         let mut seconds = vec![(Histogram::default(), Histogram::default()); second_count];
-        let (mut all_gaps, mut stages) = (Histogram::default(), BLOCK_STAGES.map(|_| Histogram::default()));
+        let (mut all_gaps, mut stages) = (outages, BLOCK_STAGES.map(|_| Histogram::default()));
         for node in nodes {
             let (mut gaps, mut latencies) = (Histogram::default(), Histogram::default());
             for (end, gap) in node.iter_gaps() {
