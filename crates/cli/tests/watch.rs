@@ -6,8 +6,9 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Instant;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::{Cluster, TIMEOUT, start_cluster};
+use support::{Cluster, TIMEOUT, start_cluster, wait_until, wait_until_active};
 
 #[test]
 fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
@@ -69,4 +70,31 @@ fn watch_keeps_its_height_when_only_an_outdated_node_answers() {
     let (last_height, _) = heights.find(|(_, endpoint)| *endpoint == *localnet.get_endpoints()[3]).unwrap();
     drop(heights);
     assert!(watcher.wait().unwrap().success() && last_height >= later_height);
+}
+
+#[test]
+fn watch_counts_a_stall_during_which_every_endpoint_restarts() {
+    let Cluster { workspace, localnet } = &mut start_cluster();
+    let mut command = workspace.build_command("status --watch --interval 100ms --json");
+    let mut watcher = command.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let mut last_line = lines.next().unwrap();
+    localnet.kill_all().unwrap();
+    lines.by_ref().take_while(|line| line["error"].is_null()).for_each(|line| last_line = line);
+    // The outage lasts for 15 polls, and the watcher sees no node before the chain has resumed.
+    assert!(lines.nth(15).unwrap()["error"].is_string());
+    let process_id = Pid::from_child(&watcher);
+    kill_process(process_id, Signal::STOP).unwrap();
+    localnet.start_all().unwrap();
+    wait_until_active(localnet);
+    let min_height = last_line["height"].as_u64().unwrap() + 30;
+    wait_until("new blocks", || {
+        workspace.run_json("status")[0]["status"]["height"].as_u64() > Some(min_height)
+    });
+    kill_process(process_id, Signal::CONT).unwrap();
+    let line = lines.find(|line| line["error"].is_null()).unwrap();
+    drop(lines);
+    assert!(watcher.wait().unwrap().success());
+    assert!(line["gapMs"].as_u64() > Some(1000) && line["stallCount"].as_u64() > Some(0), "{line}");
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use console::{Term, style};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use jonquil_client::{Client, NodeStatus};
+use jonquil_client::{BlockDetail, Client, NodeStatus};
 use jonquil_types::{BlockTimeline, Header, Height, NodePhase, Round, Timestamp, ValidatorIndex};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, timeout};
@@ -125,21 +125,62 @@ impl Watcher<'_> {
         highest.ok_or_else(|| anyhow!("no endpoint answered for this chain: {}", errors.join("; ")))
     }
 
-    fn build_line(&mut self, observation: &Observation) -> Line {
+    /// Returns the stalls since the previous line by block time, each with its last height, unless the timelines cover
+    /// those blocks. A restart discards them. A range that cannot be read counts as one gap.
+    async fn find_unreported_stalls(&self, observation: &Observation) -> Option<Vec<(Height, Duration)>> {
+        let (Observation { status, header, timelines, .. }, (previous, _)) =
+            (observation, self.progress.as_ref()?);
+        let has_timelines = timelines.first().is_some_and(|first| first.height == previous.height);
+        if has_timelines && status.started_at <= previous.time {
+            return None;
+        }
+        let (mut ranges, mut stalls) = (vec![(previous.clone(), header.clone())], Vec::new());
+        while let Some((first, last)) = ranges.pop() {
+            let inner_count = last.height.0.saturating_sub(first.height.0 + 1);
+            let inner_time =
+                self.client.get_block_interval().saturating_mul(inner_count.try_into().unwrap_or(u32::MAX));
+            let max_gap = (last.time - first.time).saturating_sub(inner_time);
+            if max_gap <= self.get_stall_time() {
+                continue;
+            }
+            let middle_height = first.height + inner_count.div_ceil(2);
+            if inner_count > 0
+                && let Ok(middle) = self.client.get_block(Some(middle_height), BlockDetail::Header).await
+            {
+                let middle = &middle.header.header;
+                ranges.extend([(middle.clone(), last), (first, middle.clone())]);
+            } else {
+                stalls.push((first.height, max_gap));
+            }
+        }
+        // Blocks from before a stall can commit after it, so the stall of the previous line may show at a later height.
+        if let Some((height, _)) = stalls.first_mut().filter(|_| self.stalled_height == Some(previous.height))
+        {
+            *height = previous.height;
+        }
+        Some(stalls)
+    }
+
+    async fn build_line(&mut self, observation: &Observation) -> Line {
         let Observation { endpoint_index, status, header, timelines } = observation;
+        let unreported_stalls = self.find_unreported_stalls(observation).await;
         (self.endpoint_index, self.was_advancing) = (*endpoint_index, self.has_new_block(observation));
         self.progress.take_if(|_| self.was_advancing);
         let (height, seen_at) =
             (header.height, self.progress.get_or_insert_with(|| (header.clone(), Instant::now())).1);
         // The local time since the last new certificate bounds what a node can conceal.
-        let last_commit_time = timelines.last().map_or(header.time, |timeline| timeline.committed_at);
+        let last_commit_time = timelines
+            .last()
+            .filter(|_| unreported_stalls.is_none())
+            .map_or(header.time, |timeline| timeline.committed_at);
         let open_gap = (status.time - last_commit_time).max(seen_at.elapsed());
         let closed_gaps = timelines
             .array_windows()
             .map(|[parent, block]| (parent.height, block.committed_at - parent.committed_at));
+        let closed_gaps = unreported_stalls.unwrap_or_else(|| closed_gaps.collect());
         let is_halted = status.engine.phase == NodePhase::Halted;
         let mut longest_gap = Duration::ZERO;
-        for (last_height, gap) in closed_gaps.chain([(height, open_gap)]) {
+        for (last_height, gap) in closed_gaps.into_iter().chain([(height, open_gap)]) {
             longest_gap = longest_gap.max(gap);
             if gap > self.get_stall_time() && Some(last_height) > self.stalled_height {
                 self.stall_count += u64::from(!is_halted || last_height < height);
@@ -217,7 +258,7 @@ async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<(
         let previous_endpoint_index = watcher.endpoint_index;
         let (value, text) = match watcher.poll_chain().await {
             Ok(observation) => {
-                let line = watcher.build_line(&observation);
+                let line = watcher.build_line(&observation).await;
                 (
                     serde_json::to_value(&line)?,
                     format_line(&line, watcher.endpoint_index != previous_endpoint_index),
