@@ -13,8 +13,9 @@ use parking_lot::{Condvar, Mutex};
 
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
-/// The engine only looks up a gossiped transaction, so this many weigh one unit.
-const GOSSIP_TRANSACTIONS_PER_WEIGHT: usize = 32;
+/// This many gossiped transactions weigh one unit. A relay's full queue then has the minimum weight, and the largest
+/// frame that of a whole batch.
+const GOSSIP_TRANSACTIONS_PER_WEIGHT: usize = 512;
 /// The same for the items of `Message::count_items`.
 const MESSAGE_ITEMS_PER_WEIGHT: usize = 4;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
