@@ -4,7 +4,7 @@ from base64 import b64decode
 from typing import NamedTuple
 
 from formats import Commit, Json, Reader, decode_address, require_valid, verify_events
-from links import find_payer, parse_receipt
+from links import find_payer, find_sender, parse_receipt
 
 FIRST_CHARGES_TOPIC, PAGE_LENGTH = 2**17, 256
 
@@ -22,12 +22,12 @@ def split_fields(data: bytes) -> list[bytes]:
     return fields
 
 
-def parse_charges(page: bytes, index: int) -> Charges | None:
-    """Returns None for a block of rules before version 5."""
+def parse_charges(page: bytes, index: int, is_payer: bool = True) -> Charges | None:
+    """Returns those of the payer, or else of the sponsored sender; None before rules version 5."""
     if not page:
         return None
-    amounts = split_fields(split_fields(page)[index % PAGE_LENGTH])[: len(Charges._fields)]
-    return Charges(*(int.from_bytes(amount, "little") for amount in amounts))
+    amounts = [int.from_bytes(it, "little") for it in split_fields(split_fields(page)[index % PAGE_LENGTH])]
+    return Charges(*amounts[:3]) if is_payer else Charges(refund=sum(amounts[3:4]))
 
 
 def verify_charges(commit: Commit, address: str, batch: Json) -> list[Charges | None]:
@@ -37,10 +37,12 @@ def verify_charges(commit: Commit, address: str, batch: Json) -> list[Charges | 
         verify_events(commit, item["topic"], pages[item["topic"]], item["proof"])
     charges: list[Charges | None] = []
     for item, transaction in zip(batch["confirmations"]["transactions"], batch["transactions"], strict=True):
-        if find_payer(transaction, parse_receipt(item["receipt"])) == decode_address(address):
+        receipt, key = parse_receipt(item["receipt"]), decode_address(address)
+        is_payer = find_payer(transaction, receipt) == key
+        if is_payer or find_sender(transaction, receipt) == key:
             topic = FIRST_CHARGES_TOPIC + item["index"] // PAGE_LENGTH
             require_valid(topic in pages, f"the charges of transaction {item['id']} are missing")
-            charges.append(parse_charges(pages[topic], item["index"]))
+            charges.append(parse_charges(pages[topic], item["index"], is_payer))
         else:
             charges.append(Charges())
     return charges

@@ -110,8 +110,10 @@ def check_charges(history: History) -> Iterator[str]:
     for call, transaction_id, actual in history.charges:
         if transaction_id in history.replay.charges:
             sender, _, sponsor = history.replay.parties[transaction_id]
-            is_payer = (sponsor or sender) == call.parameters["address"]
-            expected = history.replay.charges[transaction_id] if is_payer else Charges()
+            expected = {
+                sender: Charges(refund=history.replay.sponsored_account_refunds[transaction_id]),
+                sponsor or sender: history.replay.charges[transaction_id],
+            }.get(call.parameters["address"], Charges())
             if actual != expected:
                 yield f"{describe_call(call)}: {transaction_id} has {actual}, expected {expected}"
 

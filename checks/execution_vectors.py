@@ -4,7 +4,7 @@ from base64 import b64decode
 from collections import Counter
 from collections.abc import Iterator
 
-from charges import parse_charges
+from charges import Charges, parse_charges
 from exchange_model import State
 from formats import Json, Reader, derive_test_key, encode_address
 from links import parse_receipt
@@ -70,6 +70,11 @@ def list_comparisons(blocks: list[Json]) -> Iterator[tuple[str, Json, Json]]:
                 f"{name}, charges {index}",
                 replay.charges[key],
                 parse_charges(b64decode(block["charges"]), index),
+            )
+            yield (
+                f"{name}, refund of the sponsored account {index}",
+                Charges(refund=replay.sponsored_account_refunds[key]),
+                parse_charges(b64decode(block["charges"]), index, is_payer=False),
             )
         yield f"{name}, events", replay.build_events(height, 0), b64decode(block["events"])
         yield f"{name}, order ends", state.order_ends, parse_order_ends(0, b64decode(block["orderEnds"]))

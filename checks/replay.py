@@ -1,7 +1,7 @@
 """Executes the own transactions in block order on the reference model."""
 
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import groupby
 
 from charges import Charges
@@ -42,6 +42,7 @@ class Replay:
         self.receipts: dict[str, bytes] = {}
         """The results, without their links."""
         self.charges: dict[str, Charges] = {}
+        self.sponsored_account_refunds: Counter[str] = Counter()
         """What the sender has paid, by transaction ID."""
         self.parties: dict[str, tuple[str | None, ...]] = {}
         """The sender, the recipient and the sponsor, by transaction ID."""
@@ -110,6 +111,10 @@ class Replay:
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
             past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
         sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None
+        if sponsor:
+            self.sponsored_account_refunds[transaction.id] = old_deposits[account] - state.sum_deposits(
+                account
+            )
         if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] not in (sender, sponsor):
             recipient = operation["to"]
         self.parties[transaction.id] = sender, recipient, sponsor

@@ -65,3 +65,25 @@ def test_statement_equals_the_balance(tmp_path: Path) -> None:
             account = client.get_account(address)
             totals = {balance.asset: balance.free + balance.held for balance in account.balances}
             assert dict(sum_statement(client, address, account.height)) == totals
+
+
+def test_sponsored_cancel_states_the_refund_of_its_account(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--fee", "1")
+        client = stack.enter_context(localnet.create_client())
+        key, sponsor = localnet.allocate_key(), jonquil.Signer(localnet.allocate_key(), client.chain_id)
+        steps: list[tuple[jonquil.Signer, jonquil.Operation]] = [
+            (sponsor, jonquil.GrantAllowance(account=key.address, limit=10)),
+            (
+                jonquil.Signer(key, client.chain_id),
+                Place(market=0, order_id=1, side="buy", price=1, quantity=1),
+            ),
+            (jonquil.Signer(key, client.chain_id, sponsor=sponsor.address), Cancel(market=0, order_id=1)),
+        ]
+        for signer, operation in steps:
+            assert client.submit_transaction(signer.sign_operation(operation)).failure_reason is None
+        cancel, place = client.get_account_history(key.address).entries
+        assert place.deposit
+        assert (cancel.fee, cancel.deposit, cancel.refund) == (0, 0, place.deposit)
+        entry = client.get_account_history(sponsor.address).entries[0]
+        assert (entry.fee, entry.deposit, entry.refund) == (1, 0, 0)

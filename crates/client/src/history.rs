@@ -29,8 +29,8 @@ pub struct AccountEntry {
     /// The operation and the memo. `None` if the payload is malformed, as the receipt then says.
     pub payload: Option<Payload>,
     pub receipt: Receipt,
-    /// What the account has paid, which is nothing unless it is the payer. `None` for a transaction that it sent before
-    /// rules version 5, whose blocks state no charges.
+    /// What the account has paid, which is nothing unless it is the payer, and what its own transaction has refunded to it.
+    /// `None` for a transaction that it sent before rules version 5, whose blocks state no charges.
     pub charges: Option<Charges>,
     pub link: Link,
 }
@@ -113,10 +113,10 @@ impl Verifier {
             let link = linked.find_link(&transaction, address);
             let link = link.ok_or(VerificationError::WrongSubject("a transaction of another account"))?;
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
-            let charges = if linked.get_payer(&transaction) == address {
+            let charges = if let Some(role) = linked.find_charge_role(&transaction, address) {
                 let page = charge_pages.get(&get_charges_topic(confirmation.index));
                 let page = page.ok_or(VerificationError::MissingMember("charges"))?;
-                Charges::from_page(page, confirmation.index).map_err(QueryError::from)?
+                role.decode_charges(page, confirmation.index).map_err(QueryError::from)?
             } else {
                 Some(Charges::default())
             };

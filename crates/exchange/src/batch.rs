@@ -79,6 +79,7 @@ impl TransactionContext<'_, '_, '_> {
                 let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;
                 self.ledger.pay_fee(step_fees);
                 (self.ledger.order_count_change, self.ledger.deposit_change) = (0, 0);
+                self.ledger.sponsored_account_refund = 0;
                 // A restored order may have a better price than the bound that was found without it.
                 let markets = items.iter().filter_map(Operation::get_market);
                 for market in markets.filter(|market| *market < self.parameters.market_count) {

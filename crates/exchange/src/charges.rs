@@ -34,6 +34,20 @@ pub struct Charges {
     pub refund: u128,
 }
 
+/// Whose charges a reader takes from the record of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChargeRole {
+    Payer,
+    /// The account that a sponsor has paid for. It has only the refunds of its own deposits, from rules version 6.
+    SponsoredAccount,
+}
+
+/// What a block states about one transaction.
+pub(crate) struct ChargeRecord {
+    payer: Charges,
+    sponsored_account_refund: u128,
+}
+
 /// The sum of the fees in one asset that one block has paid to `account`.
 #[serde_as]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -64,25 +78,49 @@ fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 impl Charges {
-    /// `page` is the events of [`get_charges_topic`] for `index`. A block of rules before version 5 has none, which
-    /// gives `None`.
-    pub fn from_page(mut page: &[u8], index: u32) -> Result<Option<Self>, DecodeError> {
+    /// Returns those of the payer. `page` is the events of [`get_charges_topic`] for `index`. A block of rules before
+    /// version 5 has none, which gives `None`.
+    pub fn from_page(page: &[u8], index: u32) -> Result<Option<Self>, DecodeError> {
+        ChargeRole::Payer.decode_charges(page, index)
+    }
+}
+
+impl ChargeRole {
+    /// [`Charges::from_page`] for this role.
+    pub fn decode_charges(self, mut page: &[u8], index: u32) -> Result<Option<Charges>, DecodeError> {
         if page.is_empty() {
             return Ok(None);
         }
         let record = std::iter::from_fn(|| take_field(&mut page)).nth((index % CHARGES_PAGE_LENGTH) as usize);
-        record.and_then(Self::decode_record).map(Some).ok_or(DecodeError("charges"))
+        let record = record.and_then(ChargeRecord::decode_record).ok_or(DecodeError("charges"))?;
+        Ok(Some(match self {
+            Self::Payer => record.payer,
+            Self::SponsoredAccount => {
+                Charges { refund: record.sponsored_account_refund, ..Charges::default() }
+            }
+        }))
     }
+}
 
+impl From<Charges> for ChargeRecord {
+    fn from(payer: Charges) -> Self {
+        Self { payer, sponsored_account_refund: 0 }
+    }
+}
+
+impl ChargeRecord {
     /// An absent field is 0, and further fields are ignored, so that later rules can add some.
     fn decode_record(mut record: &[u8]) -> Option<Self> {
         let mut take_amount =
             || if record.is_empty() { Some(0) } else { decode_amount(take_field(&mut record)?) };
-        Some(Self { fee: take_amount()?.try_into().ok()?, deposit: take_amount()?, refund: take_amount()? })
+        let payer =
+            Charges { fee: take_amount()?.try_into().ok()?, deposit: take_amount()?, refund: take_amount()? };
+        Some(Self { payer, sponsored_account_refund: take_amount()? })
     }
 
-    fn encode_record(self, page: &mut Vec<u8>) {
-        let (start, amounts) = (page.len(), [self.fee.into(), self.deposit, self.refund]);
+    fn encode_record(&self, page: &mut Vec<u8>) {
+        let Charges { fee, deposit, refund } = self.payer;
+        let (start, amounts) = (page.len(), [fee.into(), deposit, refund, self.sponsored_account_refund]);
         let field_count = amounts.iter().rposition(|amount| *amount > 0).map_or(0, |index| index + 1);
         page.push(0);
         for amount in &amounts[..field_count] {
@@ -105,13 +143,14 @@ impl FeeIncome {
 }
 
 impl ChargeList {
-    pub fn push_charges(&mut self, charges: Charges) {
+    pub fn push_charges(&mut self, record: impl Into<ChargeRecord>) {
+        let record = record.into();
         if self.transaction_count.is_multiple_of(CHARGES_PAGE_LENGTH) {
             self.pages.push(Vec::with_capacity(4 * CHARGES_PAGE_LENGTH as usize));
         }
-        charges.encode_record(self.pages.last_mut().expect("the first transaction has added a page"));
+        record.encode_record(self.pages.last_mut().expect("the first transaction has added a page"));
         self.transaction_count += 1;
-        self.fee_sum += u128::from(charges.fee);
+        self.fee_sum += u128::from(record.payer.fee);
     }
 
     /// Adds the topics, which follow those of the markets in `events`.
@@ -143,8 +182,10 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the charges of the current transaction, and resets them for the next.
-    pub(crate) fn take_charges(&mut self) -> Charges {
+    pub(crate) fn take_charges(&mut self) -> ChargeRecord {
         let (fee, change) = (std::mem::take(&mut self.paid_fee), std::mem::take(&mut self.deposit_change));
-        Charges { fee, deposit: change.max(0).unsigned_abs(), refund: change.min(0).unsigned_abs() }
+        let payer =
+            Charges { fee, deposit: change.max(0).unsigned_abs(), refund: change.min(0).unsigned_abs() };
+        ChargeRecord { payer, sponsored_account_refund: std::mem::take(&mut self.sponsored_account_refund) }
     }
 }

@@ -3,7 +3,7 @@
 //! A deposit moves from the free to the held balance of its payer, and back when the entry is deleted. So it changes
 //! neither the supply nor the total of an account, and a refund needs no history entry. See `journal/deposits.md`.
 
-use jonquil_types::Address;
+use jonquil_types::{Address, RulesVersion};
 
 use crate::book::NewOrder;
 use crate::execution::require_condition;
@@ -74,6 +74,8 @@ impl Ledger<'_, '_> {
         });
         if payer.unwrap_or(owner) == self.get_payer() {
             self.deposit_change -= i128::from(amount);
+        } else if payer.unwrap_or(owner) == self.account && self.rules_version >= RulesVersion::V6 {
+            self.sponsored_account_refund += u128::from(amount);
         }
     }
 

@@ -8,7 +8,7 @@ use jonquil_types::{Address, Block, Height, Receipts, RulesVersion, Transaction}
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::tables::append_value;
-use crate::{DecodeError, FailureReason, Link, Operation, Position, Receipt};
+use crate::{ChargeRole, DecodeError, FailureReason, Link, Operation, Position, Receipt};
 
 /// Sizes the buffer of a block's receipts.
 const EXPECTED_RECEIPT_BYTES: usize = 64;
@@ -104,6 +104,15 @@ impl LinkedReceipt {
         self.sponsor_link
             .and(request.get_sponsor())
             .unwrap_or_else(|| request.get_accounts(self.receipt.get_failure_reason()).0)
+    }
+
+    /// Returns `None` unless the charges of `transaction`, whose receipt this is, have a part for `address`.
+    pub fn find_charge_role(&self, transaction: &Transaction, address: Address) -> Option<ChargeRole> {
+        if self.get_payer(transaction) == address {
+            return Some(ChargeRole::Payer);
+        }
+        let get_sender = || Request::new(transaction).get_accounts(self.receipt.get_failure_reason()).0;
+        (self.sponsor_link.is_some() && get_sender() == address).then_some(ChargeRole::SponsoredAccount)
     }
 
     /// Returns `None` unless `transaction`, whose receipt this is, is in the history of `address`.

@@ -68,6 +68,8 @@ pub struct Ledger<'a, 'state> {
     pub paid_fee: u64,
     /// The deposits that the payer has paid in the current transaction, less those refunded to it.
     pub deposit_change: i128,
+    /// The deposits that the current transaction has refunded to `account`, if `sponsor` is its payer.
+    pub sponsored_account_refund: u128,
     /// The balances that the end of the current transaction deletes if they have a deposit and are unused.
     pub emptied_balances: Vec<(Address, AssetId)>,
 }
@@ -108,6 +110,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             fee_account: PublicKey([0; 32]),
             paid_fee: 0,
             deposit_change: 0,
+            sponsored_account_refund: 0,
             emptied_balances: Vec::new(),
         }
     }

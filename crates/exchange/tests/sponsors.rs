@@ -3,6 +3,7 @@
 mod support;
 
 use jonquil_exchange::*;
+use jonquil_types::RulesVersion;
 use support::*;
 
 const ORDER_COUNT: u64 = 50;
@@ -114,4 +115,23 @@ fn account_pays_the_fee_of_a_transfer_or_mint_to_its_sponsor() {
     assert_eq!(Vec::from_iter(receipts.iter().map(|it| *it == Receipt::EMPTY_SUCCESS)), [false, false, true]);
     assert_eq!(chain.run_query(query), initial_allowance);
     assert_eq!(chain.run_query(AccountQuery { address: get_address(2) }).get_balance(0).free, 10 - 5 - 3);
+}
+
+#[test]
+fn sponsored_transaction_states_the_refund_of_its_account_from_rules_version_6() {
+    for (rules_version, expected_refund) in [(RulesVersion::V5, 0), (RulesVersion::V6, 800)] {
+        let mut chain = build_chain(1000);
+        chain.rules_version = rules_version;
+        chain.commit_operations([(2, build_order(ORDER_COUNT, Side::Sell, 9, 1))]);
+        // The account has paid the deposit of the first order, and the sponsor that of the second.
+        let cancels = [ORDER_COUNT, 0, ORDER_COUNT].map(build_cancel);
+        let batches = [&cancels[..], &cancels[..2]].map(|items| build_batch(BatchMode::AllOrNothing, items));
+        let operations = batches.into_iter().chain([build_cancel(1)]);
+        chain.commit_operations(
+            operations.map(|operation| (2, build_sponsored(operation))).collect::<Vec<_>>(),
+        );
+        let list_refunds = |role| [0, 1, 2].map(|index| chain.get_role_charges(role, index).unwrap().refund);
+        assert_eq!(list_refunds(ChargeRole::Payer), [0, 800, 800]);
+        assert_eq!(list_refunds(ChargeRole::SponsoredAccount), [0, expected_refund, 0]);
+    }
 }

@@ -98,18 +98,17 @@ pub fn build_account_batch<'a, E>(
     mut read_topic: impl FnMut(EventTopic) -> Result<(Cow<'a, [u8]>, EventProof), E>,
 ) -> Result<AccountBatch, E> {
     let find_charges_topic = |(index, transaction, receipt): &BlockEntry| {
-        let is_payer =
-            LinkedReceipt::from_bytes(receipt).is_ok_and(|it| it.get_payer(transaction) == address);
-        is_payer.then(|| get_charges_topic(*index as u32))
+        let role = LinkedReceipt::from_bytes(receipt).ok()?.find_charge_role(transaction, address)?;
+        Some((get_charges_topic(*index as u32), role))
     };
-    let topics = BTreeSet::from_iter(entries.iter().filter_map(find_charges_topic));
+    let topics = BTreeSet::from_iter(entries.iter().filter_map(find_charges_topic).map(|(topic, _)| topic));
     let pages = topics
         .into_iter()
         .map(|topic| Ok((topic, read_topic(topic)?)))
         .collect::<Result<BTreeMap<_, _>, E>>()?;
     let decode_entry = |entry @ (index, transaction, receipt): &BlockEntry| {
         let charges = match find_charges_topic(entry) {
-            Some(topic) => Charges::from_page(&pages[&topic].0, *index as u32).ok()?,
+            Some((topic, role)) => role.decode_charges(&pages[&topic].0, *index as u32).ok()?,
             None => Some(Charges::default()),
         };
         Some(DecodedTransaction::new(

@@ -92,7 +92,10 @@ const feeIncomeCoder = defineVerifiedList(
 );
 const chargeRecordsCoder = P.array(null, P.bytes(P.U8));
 const chargeCoder = defineDecoder((reader) => (reader.isEnd() ? 0n : amountCoder.decodeStream(reader)));
-const chargesCoder = defineStruct<Charges>({ fee: chargeCoder, deposit: chargeCoder, refund: chargeCoder });
+const chargeRecordCoder = defineStruct({
+  payer: defineStruct<Charges>({ fee: chargeCoder, deposit: chargeCoder, refund: chargeCoder }),
+  sponsoredAccountRefund: chargeCoder,
+});
 
 export function decodeMarketEvents(bytes: Uint8Array): P.UnwrapCoder<typeof marketEventsCoder> {
   return bytes.length > 0 ? marketEventsCoder.decode(bytes) : { trades: [], levelChanges: [], traders: [] };
@@ -110,8 +113,17 @@ export function getChargesTopic(transactionIndex: number): number {
   return FIRST_CHARGES_TOPIC + Math.floor(transactionIndex / CHARGES_PER_TOPIC);
 }
 
-/** Returns `undefined` for a block before rules version 5, which states no charges. */
-export function decodeCharges(bytes: Uint8Array, transactionIndex: number): Charges | undefined {
+/**
+ * Returns the charges of the payer, or else of the account that a sponsor has paid for. They are `undefined` for a block
+ * before rules version 5, which states none.
+ */
+export function decodeCharges(
+  bytes: Uint8Array,
+  transactionIndex: number,
+  isPayer = true,
+): Charges | undefined {
   const record = chargeRecordsCoder.decode(bytes)[transactionIndex % CHARGES_PER_TOPIC];
-  return record && chargesCoder.decode(record, { allowUnreadBytes: true });
+  if (!record) return undefined;
+  const { payer, sponsoredAccountRefund } = chargeRecordCoder.decode(record, { allowUnreadBytes: true });
+  return isPayer ? payer : { fee: 0n, deposit: 0n, refund: sponsoredAccountRefund };
 }

@@ -24,7 +24,7 @@ import type { CertifiedAnswer } from "./verifier.js";
 export interface AccountEntry {
   confirmation: Confirmation;
   transaction: Transaction;
-  /** What the account has paid. It is `undefined` for a transaction that it sent before rules version 5. */
+  /** What the account has paid, or got back. It is `undefined` for a transaction that it sent before rules version 5. */
   charges: Charges | undefined;
 }
 
@@ -75,12 +75,12 @@ export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
     verifyReceipts(header, batch.confirmations).map((confirmation, batchIndex) => {
       const { index } = confirmation;
       const transaction = verifyTransaction(confirmation, batch.transactions[batchIndex]);
-      const { payer, links } = resolveLinks(transaction, confirmation);
+      const { payer, sender, links } = resolveLinks(transaction, confirmation);
       const link = links.get(address);
       assertVerified(link, `transaction ${transaction.id} is not in the history of ${address}`);
       const topic = getChargesTopic(index);
       const charges =
-        payer === address
+        payer === address || sender === address
           ? decodeCharges(
               verifyTopic(
                 header,
@@ -88,6 +88,7 @@ export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
                 batch.charges.find((page) => page.topic === topic),
               ),
               index,
+              payer === address,
             )
           : { fee: 0n, deposit: 0n, refund: 0n };
       return {
@@ -180,7 +181,7 @@ function resolveLinks(transaction: Transaction, confirmation: Confirmation) {
     [sender, senderLink],
     [payer, sponsorLink ?? senderLink],
   ]);
-  return { payer, links };
+  return { payer, sender, links };
 }
 
 /** Verifies the other members of an answer of `getTransaction`. */

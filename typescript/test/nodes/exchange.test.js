@@ -240,3 +240,14 @@ test("the history of a retired validator set is proven, from the genesis and fro
   expect(await collectItems(newClient.getAccountHistory(user.address))).toEqual(history);
   expect(await collectUpdates(newClient.subscribeBlocks({ fromHeight: 1 }), height)).toHaveLength(height);
 });
+
+test("a sponsored cancel states the refund of the deposit that its account has paid", async () => {
+  const owner = await SigningKey.deriveTestAccount(5);
+  await executeOperations(bank, [{ op: "grant_allowance", account: owner.address, limit: 10n }]);
+  const order = { market: 0, orderId: 1n };
+  await executeOperations(owner, [{ op: "place", ...order, side: "buy", price: 1n, quantity: 1n }]);
+  await executeOperations(owner, [{ op: "cancel", ...order }], { sponsor: bank.address });
+  const [cancel, place] = await collectItems(client.getAccountHistory(owner.address));
+  expect(place.charges.deposit).toBeGreaterThan(0n);
+  expect(cancel.charges).toEqual({ fee: 0n, deposit: 0n, refund: place.charges.deposit });
+});

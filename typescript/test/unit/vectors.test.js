@@ -281,6 +281,12 @@ describe("history.json", () => {
 describe("execution.json", () => {
   const { blocks } = readVectors("execution");
 
+  test("decodes the refund of a sponsored account", () => {
+    const page = decodeBase64(blocks.find(({ name }) => name.startsWith("a sponsored cancel")).charges);
+    expect(decodeCharges(page, 2)).toEqual({ fee: 1n, deposit: 0n, refund: 0n });
+    expect(decodeCharges(page, 2, false)).toEqual({ fee: 0n, deposit: 0n, refund: 24n });
+  });
+
   test.each(blocks)("decodes $name", ({ transactions, events, charges }) => {
     const receipts = transactions.map((item, index) => {
       expect(Transaction.fromBase64(item.transaction).payload).toEqual(parsePayload(item.payload));

@@ -6,7 +6,7 @@ use jonquil_exchange::{
     get_order_ends_topic,
 };
 use jonquil_types::testing::sign_transaction;
-use jonquil_types::{ParameterChange, Transaction, encode_value};
+use jonquil_types::{ParameterChange, RulesVersion, Transaction, encode_value};
 use serde_json::{Value, json};
 
 use crate::proofs::Fixture;
@@ -58,6 +58,18 @@ fn list_blocks() -> Vec<(&'static str, Vec<Submission>, Vec<Setting>)> {
                 as_sponsored(build_order(1, "sell", 5000, 100, "gtc")),
                 as_sponsored(build_order(2, "sell", 5000, 100, "gtc")),
                 build_submission(SPONSOR, json!({"op": "revoke_allowance", "account": get_address(TAKER)})),
+                as_sponsored(json!({"op": "cancel", "market": 0, "orderId": "1"})),
+            ],
+            vec![],
+        ),
+        (
+            "a sponsored cancel, whose deposit returns to the account",
+            vec![
+                build_submission(
+                    SPONSOR,
+                    json!({"op": "grant_allowance", "account": get_address(TAKER), "limit": "30"}),
+                ),
+                as_taker(build_order(1, "sell", 5000, 100, "gtc")),
                 as_sponsored(json!({"op": "cancel", "market": 0, "orderId": "1"})),
             ],
             vec![],
@@ -117,7 +129,7 @@ fn execution_vectors_are_current() {
         let signed = submissions.iter().zip(&mut nonces).map(|(it, nonce)| sign_submission(it, nonce));
         let change = (!settings.is_empty())
             .then(|| ParameterChange { block_interval_us: None, settings: encode_settings(&settings) });
-        fixture = fixture.commit_change(signed.collect(), change.clone());
+        fixture = fixture.commit_change(signed.collect(), change.clone(), RulesVersion::V6);
         let Fixture { block, output, state, .. } = &fixture;
         let describe_transaction = |(index, transaction): (usize, &Transaction)| {
             json!({"payload": submissions[index].1, "transaction": Base64::from_bytes(transaction.as_bytes()),

@@ -88,15 +88,19 @@ impl Fixture {
     }
 
     pub fn commit_child(&self, transactions: Vec<Transaction>) -> Self {
-        self.commit_change(transactions, None)
+        self.commit_change(transactions, None, RulesVersion::V5)
     }
 
     /// Execution checks neither the epoch nor the approvals of a change.
-    pub fn commit_change(&self, transactions: Vec<Transaction>, parameters: Option<ParameterChange>) -> Self {
+    pub fn commit_change(
+        &self,
+        transactions: Vec<Transaction>,
+        parameters: Option<ParameterChange>,
+        rules_version: RulesVersion,
+    ) -> Self {
         let change = parameters.map(|it| ValidatorChange::from_parameters(&GENESIS.to_committee(), it));
         let validator_change = change.map(|change| Arc::new(SignedChange { change, approvals: Vec::new() }));
-        let metadata =
-            BlockMetadata { rules_version: RulesVersion::V5, validator_change, ..Default::default() };
+        let metadata = BlockMetadata { rules_version, validator_change, ..Default::default() };
         let (parent, parent_id) = (self.block.get_header(), self.block.get_id());
         let (height, time) = (parent.height + 1, parent.time + GENESIS.block_interval);
         let position = BlockPosition { height, parent_id, time, ..Default::default() };

@@ -236,8 +236,12 @@ impl Chain {
 
     /// Returns the charges of the transaction at `index` in the last block.
     pub fn get_charges(&self, index: u32) -> Option<Charges> {
+        self.get_role_charges(ChargeRole::Payer, index)
+    }
+
+    pub fn get_role_charges(&self, role: ChargeRole, index: u32) -> Option<Charges> {
         let events = &self.last_output.as_deref().unwrap().receipts.events;
-        Charges::from_page(events.get_events(get_charges_topic(index)), index).unwrap()
+        role.decode_charges(events.get_events(get_charges_topic(index)), index).unwrap()
     }
 
     pub fn list_order_ends(&self, market: MarketId) -> Vec<OrderEnd> {
