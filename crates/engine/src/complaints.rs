@@ -71,6 +71,8 @@ pub(crate) struct Complaints {
     /// The duration is in heights.
     base_duration: u64,
     validator_count: usize,
+    /// The index of each validator, by the mesh index under which the pool knows it as an origin.
+    origin_indexes: BTreeMap<ValidatorIndex, ValidatorIndex>,
     /// Hides from proposers which transactions are sampled.
     seed: u64,
     announcement_delays: DelayWindow,
@@ -100,6 +102,9 @@ impl Complaints {
         Self {
             base_duration: compute_penalty_rotations(context.height_window) * rotation_heights,
             validator_count: validators.get_count(),
+            origin_indexes: (validators.iter_indexes())
+                .filter_map(|index| Some((context.get_peer_table().get_mesh_index(index)?, index)))
+                .collect(),
             seed: context.get_seed(),
             announcement_delays: delays.clone(),
             repair_delays: delays,
@@ -124,7 +129,10 @@ impl Complaints {
         let (height, proposer) = (block.get_height(), block.get_header().proposer);
         let mut sample = Sample::new(block, mempool, self.seed);
         // An entry from an earlier epoch can have an origin outside the set.
-        sample.transactions.retain(|it| it.availability.origin.to_usize() < self.validator_count);
+        sample.transactions.retain_mut(|it| {
+            let origin = &mut it.availability.origin;
+            self.origin_indexes.get(origin).map(|index| *origin = *index).is_some()
+        });
         // In an overload, the work limits of equal validators differ by a factor of almost three.
         if let Some(Observation { selection_times: Some(selection_times), work_limit, .. }) = &observation
             && sample.has_room(work_limit / 2)

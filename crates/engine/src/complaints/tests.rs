@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use jonquil_mempool::MempoolConfig;
 use jonquil_types::testing::{
-    build_genesis, derive_validator_key, sign_session_transaction, sign_transaction,
+    build_added_validator, build_genesis, certify_empty_block, derive_validator_key,
+    sign_session_transaction, sign_transaction,
 };
 use jonquil_types::{
-    BlockPosition, ChainId, Hash, Now, Priority, SessionPosition, Timestamp, Transaction, ValidatorHistory,
-    verify_transactions,
+    BlockPosition, ChainId, Hash, Now, Priority, SessionPosition, Timestamp, Transaction, ValidatorChange,
+    ValidatorHistory, verify_transactions,
 };
 
 use super::*;
@@ -41,10 +42,25 @@ fn sign_session() -> Vec<Transaction> {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_rotated_keys(0)
+    }
+
+    /// The first `rotated_count` validators have replaced their keys, and have the mesh indexes from 4 on.
+    fn with_rotated_keys(rotated_count: u16) -> Self {
         let (genesis, now) = (build_genesis(0, 4, BLOCK_INTERVAL, Hash::default()), Now::default());
-        let history = Arc::new(ValidatorHistory::from_genesis(&genesis));
-        let table =
-            PeerTable::new(history, derive_validator_key(0, ValidatorIndex(0)).get_public_key(), Height(0));
+        let mut history = ValidatorHistory::from_genesis(&genesis);
+        for index in 0..rotated_count {
+            let build_validator = |index| build_added_validator(0, index, format!("host-{index}:1"));
+            let (committee, removed) = (history.get_latest(), vec![build_validator(index).public_key]);
+            let change = ValidatorChange::new(committee, removed, vec![build_validator(index + 4)]);
+            let height = Height(u64::from(index) + 1);
+            history.add_block(&certify_empty_block(0, committee, height, Some(change))).unwrap();
+        }
+        let table = PeerTable::new(
+            Arc::new(history),
+            derive_validator_key(0, ValidatorIndex(3)).get_public_key(),
+            Height(0),
+        );
         let complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
         let classify = |payload: &[u8]| {
             if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
@@ -164,6 +180,22 @@ fn timely_block_that_omits_cancels_is_blamed_only_with_more_than_f_origins() {
     assert!(!is_proposal_blamed(&transactions, &[3], &transactions[40..]));
     assert!(!is_proposal_blamed(&transactions, &[0, 2, 3], &transactions));
     assert!(!is_proposal_blamed(&transactions, &[0, 2, 3], &[]), "whole batches may have been too late");
+}
+
+#[test]
+fn omissions_count_only_for_current_origins_after_a_key_rotation() {
+    for (origins, expected) in [([4, 5, 6], true), ([0, 1, 2], false)] {
+        let (mut fixture, transactions) =
+            (Fixture::with_rotated_keys(3), sign_transactions(0..90, b"cancel"));
+        fixture.insert_from_origins(&transactions, &origins);
+        fixture.commit_block(&[], Duration::ZERO);
+        fixture.commit_block(&transactions, Duration::ZERO);
+        assert_eq!(
+            fixture.complaints.has_complaint(SUSPECT, fixture.height),
+            expected,
+            "origins {origins:?}"
+        );
+    }
 }
 
 #[test]
