@@ -4,6 +4,7 @@ use jonquil_types::Address;
 
 use crate::budget::{ALIAS_SKIP_COUNT, Step};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::order_index::IdRange;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::Order;
 use crate::tables::OrderKey;
@@ -83,18 +84,18 @@ impl Ledger<'_, '_> {
         (order_count, next_order_id)
     }
 
-    /// Returns up to `count` orders from `start_id` on, which omit none of `market`.
+    /// Returns up to `count` orders of `range`, which omit none of `market`.
     fn list_candidates(
         &mut self,
         owner: Address,
         market: Option<MarketId>,
-        start_id: OrderId,
+        range: IdRange,
         count: usize,
     ) -> Vec<(OrderId, Order)> {
         let Some(market) = market.filter(|_| self.read_order_count(owner).has_index) else {
-            return self.list_orders(owner, start_id, count);
+            return self.list_orders(owner, range, count);
         };
-        let ids = self.list_indexed_ids(owner, market, start_id, count);
+        let ids = self.list_indexed_ids(owner, market, range, count);
         self.tables
             .orders
             .prefetch_keys(self.overlay, &Vec::from_iter(ids.iter().map(|id| OrderKey(owner, *id))));
@@ -112,11 +113,8 @@ impl Ledger<'_, '_> {
         // An item without steps must not read a whole batch.
         let count = (self.budget.count_available_steps(Step::Cancel) as usize)
             .clamp(MIN_CANDIDATE_COUNT, PREFETCH_BATCH_LENGTH);
-        let candidates = self.list_candidates(owner, market, start_id, count + 1);
+        let candidates = self.list_candidates(owner, market, (start_id, end_id), count + 1);
         for (index, (order_id, order)) in candidates.into_iter().enumerate() {
-            if end_id.is_some_and(|end_id| order_id >= end_id) {
-                break;
-            }
             let is_selected = market.is_none_or(|market| market == order.level.market);
             let is_full = index == count;
             // Earlier rules have no index that bounds the orders of other markets.
@@ -132,5 +130,32 @@ impl Ledger<'_, '_> {
             selection.orders.extend(is_selected.then_some((order_id, order)));
         }
         selection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_state::{OverlayBuilder, State};
+
+    use super::*;
+    use crate::schema::{OrderCount, build_index_key};
+    use crate::tables::OrderCountKey;
+
+    #[test]
+    fn selection_reads_no_order_from_end_id_on() {
+        let state = State::from_entries([([0], [0])]).unwrap();
+        let mut overlay = OverlayBuilder::new(&state);
+        let mut ledger = Ledger::new(&mut overlay);
+        let (owner, order_count) = (ledger.account, OrderCount { count: 1, has_index: true });
+        ledger
+            .tables
+            .order_counts
+            .update_value(ledger.overlay, &OrderCountKey(owner), |it| *it = Some(order_count));
+        // The index names a missing order, so a read of that order panics.
+        ledger.put_entry(&build_index_key(owner, 0, 50), &());
+        assert_eq!(
+            ledger.cancel_all_orders(owner, Some(0), 1, Some(50), OrderEndReason::Cancelled),
+            (0, None)
+        );
     }
 }

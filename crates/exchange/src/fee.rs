@@ -172,12 +172,12 @@ impl Ledger<'_, '_> {
         search: &mut RemovalSearch,
     ) -> Option<OrderId> {
         match market {
-            None => self.list_orders(self.account, start_id, 1).pop().map(|(order_id, _)| order_id),
+            None => self.list_orders(self.account, (start_id, None), 1).pop().map(|(order_id, _)| order_id),
             Some(market) if self.read_order_count(self.account).has_index => {
-                self.list_indexed_ids(self.account, market, start_id, 1).pop()
+                self.list_indexed_ids(self.account, market, (start_id, None), 1).pop()
             }
             Some(market) => {
-                let read_orders = || self.list_orders(self.account, 0, MAX_UNINDEXED_ORDERS as usize);
+                let read_orders = || self.list_orders(self.account, (0, None), MAX_UNINDEXED_ORDERS as usize);
                 let mut orders = search.unindexed_orders.get_or_insert_with(read_orders).iter();
                 orders.find(|(id, order)| *id >= start_id && order.level.market == market).map(|(id, _)| *id)
             }

@@ -17,21 +17,25 @@ use crate::{MarketId, OrderId};
 /// Open orders that an account can have between transactions without an index.
 pub const MAX_UNINDEXED_ORDERS: u32 = 64;
 
+/// The first ID, and the ID after the last one unless the range is unbounded.
+pub(crate) type IdRange = (OrderId, Option<OrderId>);
+
 fn decode_order_id(key: &[u8]) -> OrderId {
     OrderId::from_be_bytes(get_key_suffix(key).expect(SCHEMA_INVARIANT))
 }
 
 impl Ledger<'_, '_> {
-    /// Returns up to `count` orders of `owner` in all markets, by ascending ID from `start_id` on.
+    /// Returns up to `count` orders of `owner` in all markets, by ascending ID from `start_id` on and below `end_id`.
     pub(crate) fn list_orders(
         &mut self,
         owner: Address,
-        start_id: OrderId,
+        (start_id, end_id): IdRange,
         count: usize,
     ) -> Vec<(OrderId, Order)> {
         let (prefix, start) = (build_order_prefix(owner), build_order_key(owner, start_id));
         let entries = self.tables.orders.iter_prefix(self.overlay, (&prefix, &start), OrderKey::decode_key);
-        entries.take(count).map(|(OrderKey(_, order_id), order)| (order_id, order)).collect()
+        let orders = entries.take(count).map(|(OrderKey(_, order_id), order)| (order_id, order));
+        orders.take_while(|(order_id, _)| end_id.is_none_or(|end_id| *order_id < end_id)).collect()
     }
 
     #[inline]
@@ -49,7 +53,7 @@ impl Ledger<'_, '_> {
             *value = (count > 0).then_some(OrderCount { count, has_index: has_index || needs_index });
         });
         if needs_index {
-            for (order_id, order) in self.list_orders(owner, 0, usize::MAX) {
+            for (order_id, order) in self.list_orders(owner, (0, None), usize::MAX) {
                 self.put_entry(&build_index_key(owner, order.level.market, order_id), &());
             }
         }
@@ -85,15 +89,16 @@ impl Ledger<'_, '_> {
         }
     }
 
-    /// Returns up to `count` IDs from `start_id` on. `owner` has an index.
+    /// Returns up to `count` IDs from `start_id` on and below `end_id`. `owner` has an index.
     pub(crate) fn list_indexed_ids(
         &mut self,
         owner: Address,
         market: MarketId,
-        start_id: OrderId,
+        (start_id, end_id): IdRange,
         count: usize,
     ) -> Vec<OrderId> {
         let (prefix, start) = (build_index_prefix(owner, market), build_index_key(owner, market, start_id));
-        self.overlay.iter_prefix(&prefix, &start).take(count).map(|(key, _)| decode_order_id(key)).collect()
+        let ids = self.overlay.iter_prefix(&prefix, &start).take(count).map(|(key, _)| decode_order_id(key));
+        ids.take_while(|order_id| end_id.is_none_or(|end_id| *order_id < end_id)).collect()
     }
 }
