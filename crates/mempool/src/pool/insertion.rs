@@ -15,6 +15,9 @@ use super::{AdmissionError, Inserted, Mempool};
 
 /// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
 const EXPIRIES_PER_INSERTION: usize = 2;
+/// After an audit has resumed an entry here, this many blocks may lack it: the undecided ones, and those until the next
+/// audit of each proposer.
+const RESUMPTION_HEIGHT_COUNT: u64 = 16;
 /// How far the clock of an origin may be ahead of the local clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// A transaction is post-dated if it arrives more than this long before its `valid_from`.
@@ -281,7 +284,10 @@ impl Mempool {
                 self.queues.entries[slot].location = Location::Suspended;
             }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
-            (Location::Suspended, false) => self.enqueue_slot(slot),
+            (Location::Suspended, false) => {
+                self.queues.entries[slot].blocked_height = self.committed_height + RESUMPTION_HEIGHT_COUNT;
+                self.enqueue_slot(slot);
+            }
             _ => {}
         }
     }

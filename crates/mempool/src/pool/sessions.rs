@@ -11,7 +11,7 @@ use super::{Mempool, PREFETCH_COUNT};
 pub struct Availability {
     pub origin: ValidatorIndex,
     pub arrived_at: MonotonicTime,
-    /// Up to this height it may have waited for a predecessor that has committed since.
+    /// Up to this height it may have waited for its funds, or for a predecessor that has committed since.
     pub blocked_height: Height,
 }
 

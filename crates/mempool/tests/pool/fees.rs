@@ -356,3 +356,17 @@ fn audit_survives_a_removal_that_gives_another_audited_skip_a_post_dated_success
     fixture.run_audits_until(2000);
     assert_eq!(fixture.pool.select_at(30_000, 9), strip_verification(&call[2..]));
 }
+
+#[test]
+fn transaction_that_an_audit_resumes_was_not_available_to_earlier_blocks() {
+    let (mut fixture, transaction) = (FeeFixture::new(&[]), sign_payload(1, 0, HIGH));
+    fixture.pool.insert_new(&transaction);
+    fixture.pool.mempool.remove_unpaid(&[transaction.get_id()], build_now(0).monotonic);
+    let position = BlockPosition { height: Height(100), time: build_time(1), ..Default::default() };
+    fixture.pool.mempool.commit_block(&Block::new(position, Default::default(), Vec::new()));
+    fixture.balances.insert(derive_address(1), FEE);
+    fixture.run_audits_until(300);
+    assert_eq!(fixture.pool.mempool.get_selectable_count(), 1);
+    let availability = fixture.pool.mempool.get_availability(&transaction.get_id()).unwrap();
+    assert!(availability.blocked_height > Height(100), "{availability:?}");
+}
