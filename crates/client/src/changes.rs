@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_api::Encoded;
-use jonquil_exchange::{ChainParameters, QUOTE_ASSET, Setting, decode_settings};
+use jonquil_api::{BlockDetail, Encoded};
+use jonquil_exchange::{ChainParameters, IGNORED_SETTINGS_TOPIC, QUOTE_ASSET, Setting, decode_settings};
 use jonquil_types::{
-    Committee, Hash, ParameterChange, PublicKey, Signature, SignedChange, SigningKey, Validator,
-    ValidatorChange, ValidatorIndex,
+    Committee, Hash, ParameterChange, PublicKey, RulesVersion, Signature, SignedChange, SigningKey,
+    Validator, ValidatorChange, ValidatorIndex,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -209,17 +209,28 @@ impl Client {
         format_change(change, Some(self.fetch_validator_changes().await?.get_latest()), Some(&current))
     }
 
-    /// Execution ignores a whole change if it needs an empty book that has got an order since its submission.
-    async fn check_applied_change(&self, change: &ParameterChange, next: &Committee) -> Result<()> {
-        let actual = self.wait_for_parameters().await?.value;
-        // Settings are idempotent. A later change may have replaced them.
-        let is_applied = actual.clone().apply_change(change).is_ok_and(|it| it.markets == actual.markets);
+    /// Returns whether the settings of `change` have applied in the block that began the epoch of `next`. That block
+    /// states it from rules version 6 on. Otherwise only the state of that epoch does.
+    async fn verify_applied_settings(&self, change: &ParameterChange, next: &Committee) -> Result<bool> {
+        if change.settings.is_empty() {
+            return Ok(true);
+        }
+        let (actual, height) = (self.wait_for_parameters().await?.value, next.first_height - 1);
+        let cause = match self.get_block(Some(height), BlockDetail::Full).await.map(|block| block.contents) {
+            Ok(Some((block, receipts))) if block.get_rules_version() >= RulesVersion::V6 => {
+                return Ok(receipts.events.get_events(IGNORED_SETTINGS_TOPIC).is_empty());
+            }
+            Ok(_) => "precedes rules version 6".to_owned(),
+            Err(error) if error.is_fork() => return Err(error.into()),
+            Err(error) => format!("is unavailable ({error})"),
+        };
         ensure!(
-            is_applied || self.get_verifier().get_epoch() > next.epoch,
-            "the change is committed, but only its block interval applies, because a market that had to be empty got an \
-             order; close that market and propose again"
+            self.fetch_validator_changes().await?.get_epoch() == next.epoch,
+            "the change is committed, but it is unknown whether its settings have applied: its block {height} {cause}, \
+             and a later change exists; compare the current parameters"
         );
-        Ok(())
+        // Settings are idempotent, and those that are ignored would have changed a market.
+        Ok(actual.clone().apply_change(change).is_ok_and(|it| it.markets == actual.markets))
     }
 
     /// Verifies the approvals, submits the change, and returns the committee of the epoch that it began.
@@ -241,7 +252,11 @@ impl Client {
         let next = proof.change.build_next_committee(committee, height)?;
         if let Some(parameters) = &proof.change.parameters {
             self.raise_highest_height(height);
-            self.check_applied_change(parameters, &next).await?;
+            ensure!(
+                self.verify_applied_settings(parameters, &next).await?,
+                "the change is committed, but only its block interval applies, because a market that had to be empty got \
+                 an order; close that market and propose again"
+            );
         }
         Ok(next)
     }

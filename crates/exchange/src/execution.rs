@@ -19,8 +19,9 @@ use crate::schema::{
     DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY,
 };
 use crate::{
-    AssetId, Charges, FailureReason, Market, MarketId, Operation, OrderEndReason, OrderId, Parameters,
-    PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload, iter_named_accounts,
+    AssetId, Charges, FailureReason, IGNORED_SETTINGS_TOPIC, Market, MarketId, Operation, OrderEndReason,
+    OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload,
+    iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -130,10 +131,11 @@ impl Exchange {
             }
         }
         let incomes = ledger.has_version_5().then(|| ledger.collect_fees(&charges));
+        let mut has_ignored_settings = false;
         if !ledger.is_version_1() {
             ledger.close_cancel_log();
             if let Some(change) = block.get_metadata().get_parameter_change() {
-                ledger.change_parameters(change);
+                has_ignored_settings = !ledger.change_parameters(change);
             }
         }
         let mut receipts = receipts.into_receipts();
@@ -142,6 +144,9 @@ impl Exchange {
                 charges.write_events(&incomes, events);
             }
         });
+        if has_ignored_settings && ledger.rules_version >= RulesVersion::V6 {
+            receipts.events.push_topic(IGNORED_SETTINGS_TOPIC, vec![1]);
+        }
         ledger.tables.write_values(ledger.overlay);
         receipts
     }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::{OverlayBuilder, State, VerifiedRange};
-use jonquil_types::{Address, ParameterChange};
+use jonquil_types::{Address, EventTopic, ParameterChange};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
@@ -17,6 +17,8 @@ use crate::{
     MAX_PRICE_SCALE, Market, MarketId, MarketRules, MarketSizes, MarketStatus, Query, RangeRequest,
 };
 
+/// From rules version 6 on, its events are the byte 1 if the block has ignored the settings of its change.
+pub const IGNORED_SETTINGS_TOPIC: EventTopic = 4 << MarketId::BITS;
 pub const MAX_SYMBOL_LENGTH: usize = 12;
 /// One whole unit then still fits the 64 bits of an amount.
 pub const MAX_DECIMALS: u8 = 18;
@@ -253,22 +255,23 @@ pub fn apply_genesis_settings(state: State, settings: &[Setting]) -> Result<Stat
 
 impl Ledger<'_, '_> {
     /// Invalid settings, which only a quorum can have approved, are ignored as a whole. The block interval applies
-    /// regardless, because consensus follows it.
-    pub(crate) fn change_parameters(&mut self, change: &ParameterChange) {
+    /// regardless, because consensus follows it. Returns whether the settings apply.
+    pub(crate) fn change_parameters(&mut self, change: &ParameterChange) -> bool {
         if let Some(interval_us) = change.block_interval_us {
             self.put_entry(BLOCK_INTERVAL_KEY, &interval_us);
         }
         let old = self.read_chain_parameters();
-        let Ok(new) = old.clone().apply_change(change) else { return };
+        let Ok(new) = old.clone().apply_change(change) else { return false };
         let mut settings = decode_settings(&change.settings).into_iter().flatten();
         if (!self.has_version_5() && settings.any(|setting| setting.needs_version_5()))
             || old
                 .check_listed_markets(&new, |market| !self.list_market_orders(market, 1).is_empty())
                 .is_err()
         {
-            return;
+            return false;
         }
         self.write_parameters(&old, &new);
+        true
     }
 
     fn write_parameters(&mut self, old: &ChainParameters, new: &ChainParameters) {

@@ -1,11 +1,15 @@
 //! A market that does not exist is an error, and the library takes no node's word on which exist.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::ClientError;
-use jonquil_exchange::{AssetDefinition, MarketSizes, Setting, encode_settings};
-use jonquil_types::testing::approve_change;
-use jonquil_types::{ParameterChange, ValidatorChange};
+use jonquil_client::{ClientError, changes};
+use jonquil_exchange::{
+    AssetDefinition, MarketSizes, Operation, Setting, Side, TimeInForce, encode_settings,
+};
+use jonquil_rpc::Backend;
+use jonquil_types::testing::{approve_change, derive_validator_key};
+use jonquil_types::{ParameterChange, RulesVersion, ValidatorChange, write_json_file};
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
@@ -104,4 +108,51 @@ async fn denial_of_a_market_is_reported_only_with_a_proof() {
     }
     let client = chain.build_client(&[start_proxy(node.get_endpoint(), deny_once, |_| ()).await]);
     assert_eq!(client.get_order_book(1, 10).await.unwrap().value.market, 1);
+}
+
+#[tokio::test]
+async fn repeated_submission_reports_whether_that_change_has_applied() {
+    for rules_version in [RulesVersion::V5, RulesVersion::V6] {
+        let (chain, directory) = (Chain::new(4), tempfile::tempdir().unwrap());
+        *chain.rules_version.lock() = rules_version;
+        let node = chain.start_node().await;
+        let client = chain.build_client(&[node.get_endpoint()]);
+        // Returns the path of the change, followed by those of its approvals.
+        let commit_change = |settings: &[Setting], transactions| {
+            let committee = node.backend.get_validator_history().get_latest().clone();
+            let parameters = ParameterChange { block_interval_us: None, settings: encode_settings(settings) };
+            let change = ValidatorChange::from_parameters(&committee, parameters);
+            let mut paths = vec![directory.path().join(change.epoch.to_string())];
+            write_json_file(&paths[0], &change).unwrap();
+            for index in committee.validators.iter_indexes() {
+                let approval = changes::approve_change(&change, &derive_validator_key(chain.seed, index));
+                paths.push(paths[0].with_extension(index.to_string()));
+                write_json_file(paths.last().unwrap(), &approval).unwrap();
+            }
+            node.backend.submit_validator_change(Arc::new(approve_change(chain.seed, &committee, change)));
+            chain.commit_block(transactions);
+            chain.commit_block(Vec::new());
+            paths
+        };
+        let assert_outcome = async |paths: &[std::path::PathBuf], expected: &str| {
+            let result = client.submit_change_files(&paths[0], &paths[1..]).await;
+            let outcome = result.map_or_else(|error| error.to_string(), |_| "succeeded".to_owned());
+            assert!(outcome.contains(expected), "version {rules_version}: {outcome}");
+        };
+        let set_tick = |tick_size| Setting::Market(MarketSizes { market: 2, tick_size, lot_size: 1 });
+        let asset = Setting::Asset(3, AssetDefinition { symbol: "GOLD".into(), ..Default::default() });
+        let listing = commit_change(&[asset, set_tick(10), Setting::PriceScale(2, 10)], Vec::new());
+        assert_outcome(&listing, "succeeded").await;
+
+        let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
+        let bid = Operation::Place { market: 2, order_id: 1, side, price: 20, quantity: 1, time_in_force };
+        let ignored =
+            commit_change(&[set_tick(20)], vec![chain.build_signer(1).sign_operation(bid, &[]).unwrap()]);
+        assert_outcome(&ignored, "only its block interval applies").await;
+
+        commit_change(&[Setting::MaxAccountOrders(7)], Vec::new());
+        let has_event = rules_version == RulesVersion::V6;
+        assert_outcome(&ignored, if has_event { "only its block interval" } else { "is unknown" }).await;
+        assert_outcome(&listing, if has_event { "succeeded" } else { "is unknown" }).await;
+    }
 }
