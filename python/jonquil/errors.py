@@ -39,6 +39,10 @@ class NoResponseError(JonquilError):
     """The node gave no valid response in time. It may have received the request."""
 
 
+class OutdatedCheckpointError(JonquilError):
+    """No endpoint has a recent block, so the validator set that it proves may have been replaced."""
+
+
 class ExpiryTimeoutError(JonquilError):
     """Neither inclusion nor expiry could be verified within `expiry_timeout`."""
 

@@ -125,13 +125,18 @@ export class Client {
     return this.#reader.findTransaction({ id, validFrom }, verifyDetails);
   }
 
-  /** Returns the validators of the block after the latest one. */
-  async getValidators(): Promise<{ epoch: number; firstHeight: number; validators: readonly Validator[] }> {
+  /** Returns the validators of the block after the latest one, which has `header`. */
+  async getValidators(): Promise<{
+    header: BlockHeader;
+    epoch: number;
+    firstHeight: number;
+    validators: readonly Validator[];
+  }> {
     const { pool, verifier } = this.#reader;
-    await this.getBlock();
+    const header = await this.getBlock();
     await pool.tryEndpoints((endpoint) => verifier.fetchChanges(endpoint));
     const { epoch, firstHeight, validators } = verifier.committee;
-    return { epoch, firstHeight, validators: structuredClone(validators) };
+    return { header, epoch, firstHeight, validators: structuredClone(validators) };
   }
 
   getParameters(): Promise<Verified<ChainParameters>> {
@@ -140,9 +145,10 @@ export class Client {
     );
   }
 
-  /** Call it again after a parameter change. */
-  async getUnits(): Promise<Units> {
-    return new Units((await this.getParameters()).value);
+  /** Call it again after a parameter change. `header` is that of the parameters. */
+  async getUnits(): Promise<Units & { readonly header: BlockHeader }> {
+    const { header, value } = await this.getParameters();
+    return Object.assign(new Units(value), { header });
   }
 
   async getBalances(address: Address): Promise<Verified<queries.Balance[]>> {

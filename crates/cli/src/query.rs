@@ -247,18 +247,10 @@ fn print_verified(session: &Session, answer: &Verified<impl Serialize>, text: St
 
 /// Prints the result of a read of the latest state, which is that of `header`.
 fn print_latest(session: &Session, header: &VerifiedHeader, mut value: Value, text: String) -> Result<()> {
-    let (Header { height, time, .. }, is_outdated) = (&header.header, session.client.is_outdated(header));
-    (value["height"], value["time"], value["outdated"]) = (json!(height), json!(time), json!(is_outdated));
-    if is_outdated {
-        warn_outdated_block(header);
-    }
+    let Header { height, time, .. } = &header.header;
+    // The session sets `outdated` if the read was.
+    (value["height"], value["time"], value["outdated"]) = (json!(height), json!(time), json!(false));
     session.print_result(&value, text)
-}
-
-pub fn warn_outdated_block(header: &VerifiedHeader) {
-    let (height, age) =
-        (header.get_height(), (Timestamp::read_system_clock() - header.header.time).as_secs());
-    eprintln!("warning: block {height} is {age} s old; the chain has stalled, or no endpoint is up to date");
 }
 
 async fn show_account(session: &Session, name: AccountName) -> Result<()> {
@@ -322,10 +314,7 @@ async fn export_history(session: &Session, arguments: &PageArguments) -> Result<
     }
     let read_page =
         |cursor| session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT);
-    let Verified { header, value: mut page } = read_page(arguments.cursor).await?;
-    if arguments.cursor.is_none() && session.client.is_outdated(&header) {
-        warn_outdated_block(&header);
-    }
+    let mut page = read_page(arguments.cursor).await?.value;
     // Read after the newest entries, so that they cover every asset of those.
     let units = Arc::new(session.get_output_units().await?);
     session.print_result(&Value::Null, COLUMN_NAMES.join(","))?;

@@ -1,5 +1,6 @@
 //! What the commands that call a node share: the client, the stored height and the naming of accounts.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -8,7 +9,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use clap::Args;
 use jonquil_client::units::{UnitError, Units};
-use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, build_next_window};
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, VerifiedHeader, build_next_window};
 use jonquil_exchange::MarketId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
@@ -73,12 +74,25 @@ fn get_progress(client: &Client) -> (Height, Epoch) {
     (client.get_highest_height(), client.get_verifier().get_epoch())
 }
 
+pub fn warn_outdated_block(header: &VerifiedHeader) {
+    let (height, age) =
+        (header.get_height(), (Timestamp::read_system_clock() - header.header.time).as_secs());
+    eprintln!("warning: block {height} is {age} s old; the chain has stalled, or no endpoint is up to date");
+}
+
+/// An error, such as an unknown market, may also come from an outdated read.
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.report_outdated_read();
+    }
+}
+
 impl Session {
     pub fn new(options: &SessionOptions) -> Result<Self> {
         let genesis = Genesis::read_file(&options.genesis)?;
         let trusted_checkpoint = options.checkpoint.as_deref().map(read_json_file).transpose()?;
         let config = ClientConfig { trusted_checkpoint, ..options.tls.build_config() };
-        let client = Client::new(&genesis, &options.endpoints, config)?;
+        let client = Client::new(&genesis, &options.endpoints, config)?.with_read_tracking();
         let get_default_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("jonquil"));
         let directory = options.state_dir.clone().or_else(get_default_directory);
         let directory = directory.context("the user has no home directory; pass --state-dir")?;
@@ -159,11 +173,21 @@ impl Session {
     }
 
     /// Stores the highest verified height before it prints, so that no later call shows an older state.
+    /// If a read since the previous result was outdated, it warns, and sets the member `outdated`.
     pub fn print_result(&self, value: &Value, text: impl Display) -> Result<()> {
         let stored = self.store_progress();
+        let mut value = Cow::Borrowed(value);
+        if self.report_outdated_read() && value.is_object() {
+            value.to_mut()["outdated"] = true.into();
+        }
         // A confirmation is printed even if the file cannot be written: the payment has happened.
-        print_output(self.is_json, value, text)?;
+        print_output(self.is_json, &*value, text)?;
         stored
+    }
+
+    /// Warns and returns `true` if a read since the previous call was outdated.
+    fn report_outdated_read(&self) -> bool {
+        self.client.take_outdated_header().inspect(|header| warn_outdated_block(header)).is_some()
     }
 
     /// Names the height file if the stored height may be the cause of `error`.

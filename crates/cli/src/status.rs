@@ -53,7 +53,9 @@ async fn fetch_status(client: Client) -> Result<(NodeStatus, Option<Header>)> {
         "the node runs chain {}, not that of the genesis file",
         status.chain_id
     );
-    let block = client.with_min_height(Height(0)).get_block(None, BlockDetail::Header).await;
+    // The phase reports this node's lag, so the view keeps it from the session's warning about all endpoints.
+    let block =
+        client.with_read_tracking().with_min_height(Height(0)).get_block(None, BlockDetail::Header).await;
     let header = block.ok().map(|block| block.header.header.clone());
     client.raise_highest_height(header.as_ref().map_or(Height(0), |header| header.height));
     Ok((status, header))

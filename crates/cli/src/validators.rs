@@ -11,7 +11,7 @@ use jonquil_client::changes::describe_change_offline;
 use jonquil_client::set_proposals::{SetProposal, list_warnings};
 use jonquil_node::{load_keyless_home, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
-use jonquil_types::{Committee, PublicKey};
+use jonquil_types::{Committee, PublicKey, ValidatorHistory};
 use serde_json::{Value, json};
 
 use crate::approvals::{
@@ -31,7 +31,7 @@ pub enum ValidatorsCommand {
     /// Print the verified current set, and who votes, proposes and is down
     #[command(after_help = "Example:\n  jonquil validators list --save-checkpoint checkpoint.json")]
     List {
-        /// Also write the set as a trusted checkpoint, for --checkpoint
+        /// Also write the set as a trusted checkpoint, for --checkpoint. Fails unless an endpoint has a recent block
         #[arg(long, value_name = "FILE")]
         save_checkpoint: Option<PathBuf>,
         #[command(flatten)]
@@ -103,19 +103,32 @@ fn format_activity(report: &ActivityReport) -> String {
     format!("last {} blocks, as one node sees them\n{table}failures to a stall: {margin}", report.block_count)
 }
 
-async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> Result<()> {
-    let (history, report) =
-        join(session.client.get_validator_history(), session.client.get_validator_activity()).await;
-    let history = match history {
-        // A node that has started in a stall serves no block, but knows who is down.
-        Err(error) if report.is_ok() && checkpoint_path.is_none() && error.get_rpc_error().is_some() => {
+/// Returns the sets that the endpoints prove, and whether they lack a block that shows the age of the last. A node that
+/// has started in a stall serves no block, but has the proofs.
+async fn read_history(session: &Session) -> Result<(Arc<ValidatorHistory>, bool)> {
+    match session.client.get_validator_history().await {
+        Err(error) if error.get_rpc_error().is_some() => {
+            let history = session.client.fetch_validator_changes().await?;
             eprintln!("warning: the set may be outdated: {error}");
-            session.client.fetch_validator_changes().await?
+            Ok((history, true))
         }
-        result => result?,
+        result => Ok((result?, false)),
+    }
+}
+
+async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> Result<()> {
+    let read_committee = async {
+        let Some(path) = checkpoint_path else {
+            let (history, lacks_block) = read_history(session).await?;
+            return anyhow::Ok((history.get_latest().clone(), lacks_block));
+        };
+        let committee = session.client.fetch_checkpoint().await?;
+        write_json_file(path, &*committee)?;
+        Ok((committee, false))
     };
-    checkpoint_path.map(|path| write_json_file(path, &**history.get_latest())).transpose()?;
-    let (mut value, mut text) = format_committee(history.get_latest());
+    let (result, report) = join(read_committee, session.client.get_validator_activity()).await;
+    let (committee, lacks_block) = result?;
+    let (mut value, mut text) = format_committee(&committee, lacks_block);
     let report =
         report.inspect_err(|error| eprintln!("warning: cannot read the validators' activity: {error}")).ok();
     value["activity"] = json!(report);
@@ -123,12 +136,12 @@ async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> R
     session.print_result(&value, text)
 }
 
-fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
-    let (value, text) = format_committee(committee);
+fn print_committee(session: &Session, committee: &Committee, is_outdated: bool) -> Result<()> {
+    let (value, text) = format_committee(committee, is_outdated);
     session.print_result(&value, text)
 }
 
-fn format_committee(committee: &Committee) -> (Value, String) {
+fn format_committee(committee: &Committee, is_outdated: bool) -> (Value, String) {
     let Committee { epoch, epoch_id, first_height, validators, .. } = committee;
     let entries = || validators.iter_indexes().zip(validators.as_slice());
     let rows = entries().map(|(index, it)| {
@@ -150,10 +163,11 @@ fn format_committee(committee: &Committee) -> (Value, String) {
             "governanceKey": it.governance_key})
         })
         .collect();
-    (
-        json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list}),
-        format!("epoch {epoch} ({epoch_id}) from height {first_height}, quorum {quorum}\n{table}"),
-    )
+    let mut value = json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list});
+    if is_outdated {
+        value["outdated"] = json!(true);
+    }
+    (value, format!("epoch {epoch} ({epoch_id}) from height {first_height}, quorum {quorum}\n{table}"))
 }
 
 pub fn format_governance_key(key: Option<PublicKey>) -> String {
@@ -184,14 +198,20 @@ async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Resu
 }
 
 async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<PathBuf>) -> Result<()> {
-    let (home, history) = (load_keyless_home(directory)?, session.client.fetch_validator_changes().await?);
+    let (home, (_, lacks_block)) = (load_keyless_home(directory)?, read_history(session).await?);
+    // A block that is not yet outdated may still precede a change that another endpoint has.
+    let history = session.client.fetch_validator_changes().await?;
     let chain_id = session.client.get_chain_id();
     ensure!(home.genesis.compute_chain_id() == chain_id, "{} belongs to another chain", directory.display());
     if let Some(path) = checkpoint {
         let trusted: Committee = read_json_file(&path)?;
         let is_reached =
             history.find_committee(trusted.epoch).is_some_and(|found| found.matches_checkpoint(&trusted));
-        ensure!(is_reached, "the change proofs of the endpoint do not lead to the set in {}", path.display());
+        ensure!(
+            is_reached,
+            "the change proofs of the endpoints do not lead to the set in {}",
+            path.display()
+        );
     }
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
     bind_chain(&*disk, chain_id)?;
@@ -201,7 +221,7 @@ async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<
         Arc::make_mut(&mut merged).add_proof(proof)?;
     }
     store.insert_proofs(merged.get_proofs().iter().map(Arc::as_ref))?;
-    print_committee(session, merged.get_latest())
+    print_committee(session, merged.get_latest(), lacks_block)
 }
 
 pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
@@ -216,7 +236,7 @@ pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
         ValidatorsCommand::Sign(arguments) => sign_change(&arguments),
         ValidatorsCommand::Submit(arguments) => {
             let (session, committee) = submit_change(&arguments).await?;
-            print_committee(&session, &committee)
+            print_committee(&session, &committee, false)
         }
         ValidatorsCommand::Import { home, mut session } => {
             // A node needs every proof from the genesis on.

@@ -13,8 +13,7 @@ use serde_json::{Value, json};
 use crate::account_entries::{format_entries, format_order_end};
 use crate::operation_text::format_terms;
 use crate::output::ignore_closed_output;
-use crate::query::warn_outdated_block;
-use crate::session::{AccountName, Session, SessionOptions};
+use crate::session::{AccountName, Session, SessionOptions, warn_outdated_block};
 use crate::transaction::receipt::format_fill_fees;
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil watch account 1 --from-height 1200 --json";
@@ -211,6 +210,8 @@ impl Printer<'_> {
                 (value["height"], value["time"]) = (json!(height), json!(header.header.time));
                 value["outdated"] = json!(is_outdated);
                 let text: String = lines.iter().map(|line| format!("{height}  {line}\n")).collect();
+                // Only the stream decides whether a line is outdated.
+                self.session.client.take_outdated_header();
                 self.session.print_result(&value, text)?;
                 self.count -= 1;
             }

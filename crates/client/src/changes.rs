@@ -206,7 +206,7 @@ impl Client {
     /// Describes a change of the current epoch, with its amounts also in display units.
     pub async fn describe_change(&self, change: &ValidatorChange) -> Result<String> {
         let current = self.get_parameters().await?.value;
-        format_change(change, Some(self.fetch_validator_changes().await?.get_latest()), Some(&current))
+        format_change(change, Some(self.fetch_changes_from_first().await?.get_latest()), Some(&current))
     }
 
     /// Returns whether the settings of `change` have applied in the block that began the epoch of `next`. That block
@@ -258,6 +258,8 @@ impl Client {
                  an order; close that market and propose again"
             );
         }
+        // The result is proven, whatever the age of the reads that led to it.
+        self.take_outdated_header();
         Ok(next)
     }
 }

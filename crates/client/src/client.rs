@@ -20,7 +20,7 @@ use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
 use crate::session::registry::ClientRegistration;
 use crate::unsent::get_signing_count;
-use crate::{ClientConfig, ClientError, EndpointAddress, Verifier};
+use crate::{ClientConfig, ClientError, EndpointAddress, VerifiedHeader, Verifier};
 
 /// Clones and views share connections, endpoint health and the highest verified height. Every
 /// method that contacts a node must be called inside a Tokio runtime.
@@ -37,6 +37,8 @@ pub struct Client {
     min_height: Option<Height>,
     /// Reads require it in addition to `min_height` or the highest verified height.
     required_height: Height,
+    /// Set by [`Self::with_read_tracking`].
+    pub(crate) outdated_header: Option<Arc<Mutex<Option<Arc<VerifiedHeader>>>>>,
 }
 
 pub(crate) struct Context {
@@ -163,6 +165,7 @@ impl Client {
             purpose: Purpose::Interactive,
             min_height: None,
             required_height: Height(0),
+            outdated_header: None,
         })
     }
 

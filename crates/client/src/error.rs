@@ -2,6 +2,7 @@
 
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::MarketId;
+use jonquil_types::Height;
 
 use crate::VerificationError;
 
@@ -38,6 +39,11 @@ pub enum ClientError {
     ExpiryTimeout,
     #[error("the change was not committed within change_timeout; it may still be")]
     ChangeTimeout,
+    #[error(
+        "the newest block that an endpoint proves, at height {height}, is outdated, so its validator set may have been \
+         replaced: the chain has stalled, no endpoint is current, or the clock is ahead"
+    )]
+    OutdatedCheckpoint { height: Height },
     #[error("the trusted checkpoint belongs to another chain than the genesis file")]
     ForeignCheckpoint,
     #[error("a confirmation is outside the validity window of its transaction, so its signers are faulty")]

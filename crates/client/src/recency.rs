@@ -57,9 +57,36 @@ impl Client {
         self.context.is_outdated_time(block_time)
     }
 
-    /// Runs `read`, which reads at the latest height. Repeats it if its answer is outdated, and another endpoint or
-    /// another backend of a load balancer is newer.
+    /// Returns a view that records its outdated reads of the latest state, and those of its clones, for
+    /// [`Self::take_outdated_header`]. That also covers the methods whose result has no header.
+    pub fn with_read_tracking(&self) -> Self {
+        let mut client = self.clone();
+        client.outdated_header = Some(Arc::default());
+        client
+    }
+
+    /// Returns the header of the last outdated read of this view since the previous call, if there was one.
+    pub fn take_outdated_header(&self) -> Option<Arc<VerifiedHeader>> {
+        self.outdated_header.as_ref()?.lock().take()
+    }
+
+    /// Runs `read`, which reads at the latest height. Every read of the latest state must pass through this method.
     pub(crate) async fn read_recent<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        read: impl Fn(Self) -> F,
+        get_header: impl Fn(&T) -> &Arc<VerifiedHeader>,
+    ) -> Result<T, ClientError> {
+        let answer = self.read_newest(read, &get_header).await?;
+        if let Some(record) = &self.outdated_header
+            && self.is_outdated(get_header(&answer))
+        {
+            *record.lock() = Some(get_header(&answer).clone());
+        }
+        Ok(answer)
+    }
+
+    /// Repeats `read` if its answer is outdated, and another endpoint or another backend of a load balancer is newer.
+    async fn read_newest<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         read: impl Fn(Self) -> F,
         get_header: impl Fn(&T) -> &Arc<VerifiedHeader>,

@@ -7,12 +7,13 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use jonquil_api::{
     ActivityReport, BlockDetail, Encoded, GetValidatorChangesParameters, SendValidatorChangeParameters,
     ValidatorChangesResult, methods,
 };
 use jonquil_exchange::ChainParameters;
-use jonquil_types::{CertificateError, ChangeProof, Epoch, SignedChange, ValidatorHistory};
+use jonquil_types::{CertificateError, ChangeProof, Committee, Epoch, SignedChange, ValidatorHistory};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Purpose;
@@ -98,11 +99,21 @@ impl Endpoint {
 }
 
 impl Client {
-    /// Returns the validator sets up to that of the block after the latest one.
+    /// Returns the validator sets up to that of the block after the latest one, which may be outdated.
     pub async fn get_validator_history(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
         self.get_block(None, BlockDetail::Header).await?;
         // That block may itself be the last of its epoch.
-        self.fetch_validator_changes().await
+        self.fetch_changes_from_first().await
+    }
+
+    /// Returns the current set, for `ClientConfig::trusted_checkpoint`. Fails if the latest block is outdated.
+    pub async fn fetch_checkpoint(&self) -> Result<Arc<Committee>, ClientError> {
+        let client = self.with_read_tracking();
+        let history = client.get_validator_history().await?;
+        match client.take_outdated_header() {
+            Some(header) => Err(ClientError::OutdatedCheckpoint { height: header.get_height() }),
+            None => Ok(history.get_latest().clone()),
+        }
     }
 
     /// Not verified: who votes, proposes and is down, according to the first validator that answers, or else the first follower.
@@ -119,8 +130,23 @@ impl Client {
         result.or_else(|error| follower_report.into_inner().ok_or(error))
     }
 
-    /// Adds the proofs of the first node that answers, whatever its height, and returns all known sets.
+    /// Adds the proofs of every endpoint, whatever its height, and returns all known sets. It needs no block, so it also
+    /// works in a stall, and waits for the timeouts of silent endpoints. Fails if none answers.
     pub async fn fetch_validator_changes(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
+        let fetch_from = async |index| self.with_endpoint_order(&[index]).fetch_changes_from_first().await;
+        let results = join_all(self.route.order.iter().copied().map(fetch_from)).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        if let Some(error) = errors.iter().find(|error| error.is_fork()) {
+            return Err(error.clone());
+        } else if errors.len() < self.route.order.len() {
+            return Ok(self.get_verifier().get_history());
+        }
+        let error = errors.into_iter().reduce(|earlier, error| error.select_informative(Some(earlier)));
+        Err(error.unwrap_or(ClientError::NoEndpoints))
+    }
+
+    /// [`Self::fetch_validator_changes`] from only the first node that answers, which may be outdated.
+    pub(crate) async fn fetch_changes_from_first(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
         let verifier = self.get_verifier();
         let verify =
             |result: ValidatorChangesResult| add_proofs(verifier, &result).map(|()| Some(result.epoch));
@@ -137,7 +163,7 @@ impl Client {
         let (verifier, epoch) = (self.get_verifier(), signed.change.epoch);
         let parameters = SendValidatorChangeParameters { change: Encoded::from_value(signed) };
         let submit_until_committed = async {
-            self.fetch_validator_changes().await?;
+            self.fetch_changes_from_first().await?;
             // Each node in turn comes first, because one may accept the change and then withhold it.
             let (mut turns, mut is_accepted) = (self.route.order.iter().cycle(), false);
             loop {
@@ -152,7 +178,7 @@ impl Client {
                 // That is also the answer once another change has ended the epoch.
                 let rpc_error = result.as_ref().err().and_then(ClientError::get_rpc_error);
                 if rpc_error.is_some_and(|error| error.kind == ErrorKind::InvalidParams) {
-                    _ = client.fetch_validator_changes().await;
+                    _ = client.fetch_changes_from_first().await;
                 }
                 match result {
                     Ok(()) => is_accepted = true,

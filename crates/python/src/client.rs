@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures_util::TryFutureExt;
+use futures_util::FutureExt;
 use jonquil_client::set_proposals::list_warnings;
 use jonquil_client::{
     BlockDetail, Client, ClientConfig, ClientError, HistoryRange, Outcome, Verified, changes,
@@ -97,21 +97,18 @@ impl NativeClient {
     }
 
     /// [`Self::start_call`] for a read of the latest state, which warns if that is outdated.
-    fn start_read<T: Send + 'static, F: Future<Output = Result<Verified<T>, ClientError>> + Send + 'static>(
+    fn start_read<T: ToPython + Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         py: Python<'_>,
         read_state: impl FnOnce(Client) -> F,
-    ) -> PyResult<Call>
-    where
-        Verified<T>: ToPython,
-    {
+    ) -> PyResult<Call> {
         self.start_call(py, |client| {
+            let client = client.with_read_tracking();
             read_state(client.clone())
-                .map_ok(move |value| ReadResult { is_outdated: client.is_outdated(&value.header), value })
+                .map(move |value| ReadResult { is_outdated: client.take_outdated_header().is_some(), value })
         })
     }
 
-    /// Only the first page is a read of the latest state.
     fn start_page_read<
         T: Send + 'static,
         F: Future<Output = Result<Verified<T>, ClientError>> + Send + 'static,
@@ -130,10 +127,8 @@ impl NativeClient {
         if limit == 0 {
             return Err(build_value_error("limit must be at least 1, found 0"));
         }
-        match cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()? {
-            None => self.start_read(py, |client| read_page(client, address, None)),
-            cursor => self.start_call(py, |client| read_page(client, address, cursor)),
-        }
+        let cursor = cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()?;
+        self.start_read(py, |client| read_page(client, address, cursor))
     }
 
     fn start_stream<S: UpdateSource, F: Future<Output = Result<S, ClientError>> + Send + 'static>(
@@ -242,7 +237,7 @@ impl NativeClient {
                 valid_from_us.map(|time| convert_argument("valid_from_us", time)).transpose()?,
             ),
         };
-        self.start_call(py, async move |client| client.get_transaction_details(id, valid_from).await)
+        self.start_read(py, async move |client| client.get_transaction_details(id, valid_from).await)
     }
 
     /// Return the verified transactions of the block at `height`, in block order, with their results and fees.
@@ -324,7 +319,7 @@ impl NativeClient {
 
     /// Return the converter for the verified symbols, decimals and price scales. A parameter change outdates it.
     fn get_units(&self, py: Python<'_>) -> PyResult<Call> {
-        self.start_call(py, async move |client| client.get_units().await)
+        self.start_read(py, async move |client| client.get_units().await)
     }
 
     /// Validate `settings` against the current parameters, write the change to `output`, and describe it.
@@ -336,7 +331,7 @@ impl NativeClient {
         settings: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<Call> {
         let proposal = build_proposal(settings)?;
-        self.start_call(py, async move |client| {
+        self.start_read(py, async move |client| {
             let (change, _) =
                 client.propose_parameter_change(|current| proposal.build_change(current)).await?;
             write_json_file(&output, &change)?;
@@ -357,7 +352,7 @@ impl NativeClient {
         governance_keys: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<Call> {
         let proposal = build_set_proposal(&add, remove, governance_keys)?;
-        self.start_call(py, async move |client| {
+        self.start_read(py, async move |client| {
             let (change, committee) = client.propose_validator_change(&proposal).await?;
             write_json_file(&output, &change)?;
             let mut text = changes::describe_change_offline(&change, Some(&committee))?;
@@ -368,14 +363,14 @@ impl NativeClient {
 
     /// `describe_change` for a change of the current epoch, with its amounts also in verified display units.
     fn describe_change(&self, py: Python<'_>, change: PathBuf) -> PyResult<Call> {
-        self.start_call(py, async move |client| {
+        self.start_read(py, async move |client| {
             client.describe_change(&changes::read_json_file(&change)?).await
         })
     }
 
     /// Submit the file `change` with the files `approvals`, wait for its commit, and return the new parameters.
     fn submit_change(&self, py: Python<'_>, change: PathBuf, approvals: Vec<PathBuf>) -> PyResult<Call> {
-        self.start_call(py, async move |client| {
+        self.start_read(py, async move |client| {
             client.submit_change_files(&change, &approvals).await?;
             anyhow::Ok(client.wait_for_parameters().await?)
         })
@@ -391,20 +386,15 @@ impl NativeClient {
     ) -> PyResult<Call> {
         check_block_height(height)?;
         let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
-        self.start_call(py, async move |client| {
-            let block = client.get_block(height.map(Height), detail).await;
-            block.map(|value| ReadResult {
-                is_outdated: height.is_none() && client.is_outdated(&value.header),
-                value,
-            })
-        })
+        self.start_read(py, async move |client| client.get_block(height.map(Height), detail).await)
     }
 
     /// Return the latest verified validator set as JSON, to be saved for the option `trusted_checkpoint`.
+    ///
+    /// It raises `OutdatedCheckpointError` if the latest block is outdated.
     fn fetch_checkpoint(&self, py: Python<'_>) -> PyResult<Call> {
         self.start_call(py, async move |client| {
-            let history = client.get_validator_history().await?;
-            Ok::<_, ClientError>(serde_json::json!(history.get_latest()).to_string())
+            client.fetch_checkpoint().await.map(|committee| serde_json::json!(committee).to_string())
         })
     }
 
@@ -465,7 +455,7 @@ impl NativeClient {
     /// Return the last height whose block time is at most `time`, or 0. An integer is Unix microseconds.
     fn get_height_at_time(&self, py: Python<'_>, time: &Bound<'_, PyAny>) -> PyResult<Call> {
         let time = convert_time("time", time)?;
-        self.start_call(py, async move |client| {
+        self.start_read(py, async move |client| {
             client.get_height_at_time(time).await.map(|answer| answer.value)
         })
     }

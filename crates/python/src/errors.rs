@@ -50,6 +50,9 @@ impl ToPython for ClientError {
             Self::ExpiryTimeout | Self::ChangeTimeout => {
                 return build_exception(py, "ExpiryTimeoutError", &message);
             }
+            Self::OutdatedCheckpoint { .. } => {
+                return build_exception(py, "OutdatedCheckpointError", &message);
+            }
             Self::OutsideWindow | Self::InvalidSignature => {
                 return build_exception(py, "VerificationError", &message);
             }

@@ -6,6 +6,7 @@ mod cluster;
 mod descriptors;
 mod epochs;
 mod fees;
+mod outdated_reads;
 mod parameters;
 mod proxy;
 mod read_barrier;
