@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt::Display;
+use std::fs::File;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -19,7 +20,7 @@ use serde_json::Value;
 use crate::change_store::{load_changes, remove_orphaned_changes, store_changes};
 use crate::files::read_json_file;
 use crate::launcher::DEFAULT_ENDPOINT;
-use crate::number_store::update_number;
+use crate::number_store::{update_and_lock_number, update_number};
 use crate::output::print_output;
 
 #[derive(Debug, Args)]
@@ -68,6 +69,12 @@ pub struct Session {
     /// The files hold at least this height and this epoch, so a stream does not open them for each line.
     stored_progress: Cell<(Height, Epoch)>,
     is_json: bool,
+}
+
+/// No other command with the same state directory reserves a window until this is dropped.
+pub struct ReservedWindow {
+    pub window: ValidityWindow,
+    _lock: File,
 }
 
 fn get_progress(client: &Client) -> (Height, Epoch) {
@@ -149,14 +156,16 @@ impl Session {
     }
 
     /// Returns a window that starts after that of every earlier command with this state directory.
-    pub fn reserve_window(&self) -> Result<ValidityWindow> {
-        let now = Timestamp::read_system_clock();
-        let mut window = build_next_window(Timestamp(0), now);
-        update_number(&self.get_state_path("valid_from"), |last_valid_from| {
-            window = build_next_window(Timestamp(last_valid_from), now);
-            window.valid_from.0
+    pub fn reserve_window(&self) -> Result<ReservedWindow> {
+        let mut window = None;
+        // The clock is read under the lock, so that a long wait for it does not look like a step back.
+        let (_, lock) = update_and_lock_number(&self.get_state_path("valid_from"), |last_valid_from| {
+            window
+                .insert(build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock()))
+                .valid_from
+                .0
         })?;
-        Ok(window)
+        Ok(ReservedWindow { window: window.expect("the update has run"), _lock: lock })
     }
 
     fn store_progress(&self) -> Result<()> {

@@ -419,13 +419,14 @@ async fn run_operation(
     }
     let (operation, units) = session.convert_input(|units| build_operation(&session, units)).await?;
     let memo = options.memo.unwrap_or_default();
-    let window = session.reserve_window()?;
+    let reserved = session.reserve_window()?;
+    let window = reserved.window;
     // As in the library, a signer that does not submit signs version 1, which any relay can decode.
     let transaction = match options.sign_only {
         true => signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
         false => signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
     };
-    let trailing_cancels = sign_trailing_cancels(&session, &signer, window.valid_from, &operation)?;
+    let trailing_cancels = sign_trailing_cancels(&session, &signer, reserved, &operation)?;
     if options.sign_only {
         let encoded = encode_transaction(&transaction);
         return session.print_result(&json!({"id": transaction.get_id(), "transaction": encoded}), &encoded);

@@ -203,3 +203,23 @@ fn checked_port_is_free_while_another_thread_starts_processes() {
     }
     spawner.join().unwrap();
 }
+
+#[test]
+fn concurrent_commands_sign_no_trailing_cancel() {
+    let workspace = Workspace::new();
+    workspace.run_json("testnet --hosts localhost --output-dir net --accounts 100 --genesis-only");
+    let place =
+        |order_id| format!("place --market 0 --order-id {order_id} --side buy --price 1 --quantity 1");
+    for round in 0..40 {
+        let operations =
+            (8 * round..8 * round + 8).flat_map(|order_id| ["cancel-all".to_owned(), place(order_id)]);
+        let processes = Vec::from_iter(operations.map(|operation| {
+            let arguments = format!("tx {operation} --account 1 --sign-only --endpoints 127.0.0.1:1");
+            workspace.build_command(&arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+        }));
+        for output in processes.into_iter().map(|process| process.wait_with_output().unwrap()) {
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() && !message.contains("clock was ahead"), "{message}");
+        }
+    }
+}

@@ -17,8 +17,7 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, ValidityWindow, write_json_file};
 
 use super::encode_transaction;
-use crate::number_store::lock_file;
-use crate::session::Session;
+use crate::session::{ReservedWindow, Session};
 
 /// Adds the orders of `operation` to the log in `path`, and returns the log without them.
 fn record_orders(path: &Path, valid_from: Timestamp, operation: &Operation) -> Result<OrderLog> {
@@ -37,14 +36,15 @@ fn record_orders(path: &Path, valid_from: Timestamp, operation: &Operation) -> R
     Ok(stored)
 }
 
-/// Records the orders of `operation`, and returns and reports the trailing cancels that it needs.
+/// Records the orders of `operation`, and returns and reports the trailing cancels that it needs. It runs under the
+/// lock of `reserved`, so an order with a later `valid_from` is not that of a concurrent command.
 pub fn sign_trailing_cancels(
     session: &Session,
     signer: &TransactionSigner,
-    valid_from: Timestamp,
+    reserved: ReservedWindow,
     operation: &Operation,
 ) -> Result<Vec<Transaction>> {
-    let _lock = lock_file(&session.get_state_path("valid_from"))?;
+    let valid_from = reserved.window.valid_from;
     let path = session.get_state_path(&format!("{}.{}.orders", signer.get_address(), signer.get_account()));
     let mut log = record_orders(&path, valid_from, operation)
         .with_context(|| format!("state file {}", path.display()))?;
