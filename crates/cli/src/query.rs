@@ -237,7 +237,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
             show_block(session, height.map(Height), select_detail(transactions, full)).await
         }
     };
-    result.map_err(|error| session.explain_error(error))
+    session.explain_result(result).await
 }
 
 fn print_verified(session: &Session, answer: &Verified<impl Serialize>, text: String) -> Result<()> {

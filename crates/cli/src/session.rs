@@ -7,8 +7,9 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
+use futures_util::future::join_all;
 use jonquil_client::units::{UnitError, Units};
 use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, VerifiedHeader, build_next_window};
 use jonquil_exchange::MarketId;
@@ -63,6 +64,7 @@ impl FromStr for AccountName {
 
 pub struct Session {
     pub client: Client,
+    endpoint_count: usize,
     genesis: Genesis,
     height_path: PathBuf,
     changes_path: PathBuf,
@@ -112,7 +114,15 @@ impl Session {
         let changes_path = directory.join(format!("{trusted_id}.changes"));
         load_changes(&changes_path, client.get_verifier())?;
         let stored_progress = Cell::new(get_progress(&client));
-        Ok(Self { changes_path, stored_progress, client, genesis, height_path, is_json: options.json })
+        Ok(Self {
+            endpoint_count: options.endpoints.len(),
+            changes_path,
+            stored_progress,
+            client,
+            genesis,
+            height_path,
+            is_json: options.json,
+        })
     }
 
     /// Returns the result of `convert` and the units that it received. Only a symbol needs the network: input
@@ -120,8 +130,7 @@ impl Session {
     pub async fn convert_input<T>(&self, convert: impl Fn(&Units) -> Result<T>) -> Result<(T, Units)> {
         match convert(&Units::default()) {
             Err(error) if error.downcast_ref().is_some_and(UnitError::is_lookup_failure) => {
-                let units =
-                    self.client.get_units().await.map_err(|error| self.explain_error(error.into()))?;
+                let units = self.explain_result(self.client.get_units().await).await?;
                 Ok((convert(&units)?, units))
             }
             result => Ok((result?, Units::default())),
@@ -199,16 +208,27 @@ impl Session {
         self.client.take_outdated_header().inspect(|header| warn_outdated_block(header)).is_some()
     }
 
-    /// Names the height file if the stored height may be the cause of `error`.
-    pub fn explain_error(&self, error: anyhow::Error) -> anyhow::Error {
-        match error.downcast_ref().and_then(ClientError::get_rpc_error) {
-            Some(rpc_error) if rpc_error.kind == ErrorKind::NodeBehind => anyhow::anyhow!(
-                "{error}. The highest verified height is {}; if the chain was recreated, delete {} and {}",
-                self.client.get_highest_height(),
-                self.height_path.display(),
-                self.changes_path.display()
-            ),
-            _ => error,
+    /// Names the state files if the stored height may be the cause of an error: every node that answers is below it.
+    pub async fn explain_result<T>(&self, result: Result<T, impl Into<anyhow::Error>>) -> Result<T> {
+        let error = match result {
+            Ok(value) => return Ok(value),
+            Err(error) => error.into(),
+        };
+        let rpc_error = error.downcast_ref().and_then(ClientError::get_rpc_error);
+        if rpc_error.is_none_or(|rpc_error| rpc_error.kind != ErrorKind::NodeBehind) {
+            return Err(error);
         }
+        let fetch_status = async |index| self.client.with_endpoint_order(&[index]).get_status().await;
+        let statuses = join_all((0..self.endpoint_count).map(fetch_status)).await;
+        let node_height = statuses.into_iter().flatten().map(|status| status.engine.height).max();
+        let highest_height = self.client.get_highest_height();
+        if node_height.is_none_or(|height| height >= highest_height) {
+            return Err(error);
+        }
+        bail!(
+            "{error}. The highest verified height is {highest_height}; if the chain was recreated, delete {} and {}",
+            self.height_path.display(),
+            self.changes_path.display()
+        )
     }
 }

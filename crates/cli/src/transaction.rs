@@ -391,8 +391,7 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
 }
 
 async fn find_delegation(session: &Session, account: Address, key: Address) -> Result<Delegation> {
-    let answer =
-        session.client.get_trade_keys(account).await.map_err(|error| session.explain_error(error.into()))?;
+    let answer = session.explain_result(session.client.get_trade_keys(account).await).await?;
     answer.value.find_delegation(key).with_context(|| format!("{key} is not a trade key of {account}"))
 }
 

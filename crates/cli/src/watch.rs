@@ -94,7 +94,7 @@ pub async fn run_watch(command: WatchCommand) -> Result<()> {
         needs_units: !matches!(command, Blocks(_)),
     };
     let result = watch_topic(printer, &command, options.from_height.map(Height)).await;
-    ignore_closed_output(result).map_err(|error| session.explain_error(error))
+    session.explain_result(ignore_closed_output(result)).await
 }
 
 async fn watch_topic(

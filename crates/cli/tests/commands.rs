@@ -223,3 +223,19 @@ fn concurrent_commands_sign_no_trailing_cancel() {
         }
     }
 }
+
+#[test]
+fn state_files_are_named_only_if_every_node_is_below_their_height() {
+    let Cluster { workspace, .. } = &mut start_cluster();
+    workspace.endpoints.truncate(workspace.endpoints.find(',').unwrap());
+    workspace.run_json("query account 1");
+    let output = workspace.run_command("query block 1000000");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("NodeBehind") && !message.contains("delete"), "{message}");
+
+    let mut paths =
+        std::fs::read_dir(workspace.get_path("state")).unwrap().map(|entry| entry.unwrap().path());
+    std::fs::write(paths.find(|path| path.extension() == Some("height".as_ref())).unwrap(), "1000000")
+        .unwrap();
+    workspace.assert_failure("query account 1", "if the chain was recreated, delete");
+}
