@@ -134,6 +134,10 @@ class MarketMaker:
             for entry in update.items:
                 if entry.confirmation.failure_reason is not None or entry.transaction.memo == self.memo:
                     continue
+                # The stream also has the transactions of the accounts that this one sponsors.
+                delegation = entry.transaction.delegation
+                if (delegation.account if delegation else entry.transaction.signer) != self.options.account:
+                    continue
                 operation = entry.transaction.operation
                 items = operation.items if isinstance(operation, jonquil.Batch) else [operation]
                 if any(isinstance(item, jonquil.ScheduleCancel) for item in items):

@@ -152,3 +152,22 @@ def test_final_cancel_is_repeated_after_a_refusal(client: Client, signer: Signer
     maker.last_expiry_us = confirmation.time_us
     asyncio.run(maker.cancel_orders())
     assert refusing_client.submit_transaction.await_count == 2
+
+
+def test_deadline_of_a_sponsored_account_does_not_stop_the_sponsor(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    owner = Signer(localnet.allocate_trader(client), client.chain_id)
+    user = Signer(localnet.allocate_key(), client.chain_id, sponsor=owner.address)
+    client.submit_transaction(owner.sign_operation(jonquil.GrantAllowance(account=user.address, limit=10**6)))
+    with start_market_maker(localnet, owner, tmp_path / "trade.key", "--price", 1000) as process:
+        wait_until(lambda: client.get_open_orders(owner.address).orders)
+        deadline = jonquil.ScheduleCancel(deadline_us=time.time_ns() // 1000 + 60 * 10**6)
+        confirmation = client.submit_transaction(user.sign_operation(deadline))
+        assert confirmation.failure_reason is None
+
+        def count_later_entries() -> int:
+            return len(client.get_account_history(owner.address, from_height=confirmation.height).entries)
+
+        wait_until(lambda: process.poll() is not None or count_later_entries() > 20)
+        assert process.poll() is None
