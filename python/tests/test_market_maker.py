@@ -154,20 +154,26 @@ def test_final_cancel_is_repeated_after_a_refusal(client: Client, signer: Signer
     assert refusing_client.submit_transaction.await_count == 2
 
 
-def test_deadline_of_a_sponsored_account_does_not_stop_the_sponsor(
-    localnet: Localnet, client: Client, tmp_path: Path
-) -> None:
-    owner = Signer(localnet.allocate_trader(client), client.chain_id)
-    user = Signer(localnet.allocate_key(), client.chain_id, sponsor=owner.address)
-    client.submit_transaction(owner.sign_operation(jonquil.GrantAllowance(account=user.address, limit=10**6)))
-    with start_market_maker(localnet, owner, tmp_path / "trade.key", "--price", 1000) as process:
-        wait_until(lambda: client.get_open_orders(owner.address).orders)
-        deadline = jonquil.ScheduleCancel(deadline_us=time.time_ns() // 1000 + 60 * 10**6)
-        confirmation = client.submit_transaction(user.sign_operation(deadline))
-        assert confirmation.failure_reason is None
+def test_deadline_of_a_sponsored_account_does_not_stop_the_sponsor(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms", "--fee", "1")
+        client = stack.enter_context(localnet.create_client())
+        owner = Signer(localnet.allocate_trader(client), client.chain_id)
+        user = Signer(localnet.allocate_key(), client.chain_id, sponsor=owner.address)
+        client.submit_transaction(
+            owner.sign_operation(jonquil.GrantAllowance(account=user.address, limit=10**6))
+        )
+        with start_market_maker(localnet, owner, tmp_path / "trade.key", "--price", 1000) as process:
+            wait_until(lambda: client.get_open_orders(owner.address).orders)
+            deadline = jonquil.ScheduleCancel(deadline_us=time.time_ns() // 1000 + 60 * 10**6)
+            confirmation = client.submit_transaction(user.sign_operation(deadline))
+            assert confirmation.failure_reason is None
 
-        def count_later_entries() -> int:
-            return len(client.get_account_history(owner.address, from_height=confirmation.height).entries)
+            def has_later_quotes() -> bool:
+                answer = client.get_open_orders(owner.address)
+                return answer.height > confirmation.height + 20 and bool(answer.orders)
 
-        wait_until(lambda: process.poll() is not None or count_later_entries() > 20)
-        assert process.poll() is None
+            wait_until(lambda: process.poll() is not None or has_later_quotes())
+            assert process.poll() is None
+            page = client.get_account_history(owner.address, to_height=confirmation.height)
+            assert user.address in [entry.transaction.signer for entry in page.entries]
