@@ -1,5 +1,5 @@
-//! Lets a follower leave a snapshot whose sources are slow. No other upstream may have its chunks, and each chunk that
-//! arrives in time prevents the abort of a stalled restore.
+//! Lets a follower leave a snapshot whose sources are slow. No other upstream may have its chunks or its history, and each
+//! item that arrives in time prevents the abort of a stalled restore.
 //!
 //! A probe of one chunk does not show the throughput of a fast link, so a switch may gain nothing. Each switch more than
 //! doubles the estimate of the upstream that caused it, so neither a slow link nor a faulty upstream causes many.

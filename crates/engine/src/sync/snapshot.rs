@@ -82,6 +82,8 @@ struct Restore {
     /// The senders of valid chunks. One that connected after the choice is not among `sources`.
     chunk_senders: BTreeSet<ValidatorIndex>,
     pace: ChunkPace,
+    /// Counts the blocks of the history in place of chunks.
+    history_pace: ChunkPace,
     history: SnapshotHistory,
     /// Set until the peers have answered, if a gap lies between the tip and the history.
     tip_check: Option<TipCheck>,
@@ -102,12 +104,21 @@ impl Restore {
         self.manifest.checkpoint.header.height
     }
 
-    /// Returns the connected upstreams that have this checkpoint, and the others that have reached its height.
+    /// Returns the connected upstreams that have what is missing, and the others that have reached the checkpoint's height.
+    /// The sources choose the history, so a sender of chunks may lack it.
     fn partition_upstreams(&self, context: &Context) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
+        let has_history = self.count_missing_blocks() == 0;
         let (sources, mut alternatives): (Vec<_>, Vec<_>) = (context.peers.list_connected().into_iter())
-            .partition(|peer| self.sources.contains(peer) || self.chunk_senders.contains(peer));
+            .partition(|peer| {
+                self.sources.contains(peer) || has_history && self.chunk_senders.contains(peer)
+            });
         alternatives.retain(|peer| context.peers.get_peer(*peer).progress.height > self.get_height());
         (sources, alternatives)
+    }
+
+    fn count_missing_blocks(&self) -> u32 {
+        let heights = self.history.get_missing_heights();
+        (*heights.end() + 1 - heights.start().0).0.try_into().unwrap_or(u32::MAX)
     }
 
     fn count_missing_chunks(&self) -> u32 {
@@ -218,7 +229,7 @@ impl SnapshotSync {
         match &self.stage {
             Stage::Restoring(restore)
                 if context.role == Role::Follower
-                    && restore.count_missing_chunks() > 0
+                    && restore.count_missing_chunks().max(restore.count_missing_blocks()) > 0
                     && context.now.monotonic - restore.pace.restore_started_at >= PROBE_DELAY =>
             {
                 restore.partition_upstreams(context).1
@@ -229,20 +240,20 @@ impl SnapshotSync {
 
     fn leave_slow_sources(&mut self, downloader: &Downloader, context: &mut Context) {
         let Stage::Restoring(restore) = &mut self.stage else { return };
-        // The blocks of the history go first, and any upstream can send them.
-        if !restore.history.get_missing_heights().is_empty() {
+        if restore.tip_check.is_some() {
             return;
         }
-        let missing_count = restore.count_missing_chunks();
-        let Some(chunk_duration) = restore.pace.update_sample(missing_count, context.now.monotonic) else {
-            return;
+        // The blocks of the history go first.
+        let (missing_count, total_count, pace) = match restore.count_missing_blocks() {
+            0 => (restore.count_missing_chunks(), restore.manifest.chunk_count, &mut restore.pace),
+            block_count => (block_count, block_count, &mut restore.history_pace),
         };
+        let Some(item_duration) = pace.update_sample(missing_count, context.now.monotonic) else { return };
         let (sources, mut alternatives) = restore.partition_upstreams(context);
         // If the own link is the bottleneck, the chunks of an alternative are as slow.
-        let max_time = MAX_SLOW_START_DURATION.max(chunk_duration / 2);
+        let max_time = MAX_SLOW_START_DURATION.max(item_duration / 2);
         alternatives.retain(|peer| downloader.get_chunk_time(*peer).is_some_and(|time| time < max_time));
-        let [remaining, total] =
-            [missing_count, restore.manifest.chunk_count].map(|count| chunk_duration * count);
+        let [remaining, total] = [missing_count, total_count].map(|count| item_duration * count);
         if let Some(peer) = self.estimates.select_alternative(&sources, &alternatives, remaining, total) {
             self.distrusted_peers.remove(&peer);
             self.abort_restore(context);
@@ -363,6 +374,7 @@ impl SnapshotSync {
             next_chunk_index: 0,
             chunk_senders: BTreeSet::new(),
             pace: ChunkPace::new(context.now.monotonic),
+            history_pace: ChunkPace::new(context.now.monotonic),
             initial_proven_height: context.get_proven_height(),
         };
         self.set_stage(Stage::Restoring(Box::new(restore)), RESTORE_TIMEOUT, context);

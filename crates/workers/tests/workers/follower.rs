@@ -208,6 +208,22 @@ fn follower_leaves_the_snapshot_of_an_upstream_that_slows_down() {
 }
 
 #[test]
+fn follower_leaves_a_snapshot_whose_history_only_a_slow_upstream_has() {
+    let mut chain = Chain::with_spacing(295, 10, Duration::from_secs(1));
+    chain.config.checkpoint_interval = NonZeroU64::new(29);
+    let slow_source_disk = chain.build_disk(293);
+    (chain.config.checkpoint_interval, chain.config.retained_blocks) = (NonZeroU64::new(28), Some(0));
+    let mut source = chain.boot_node(&chain.build_disk(293));
+    let mut simulation =
+        Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[SlowHistory, Honest], 20));
+    simulation.slow_source = Some(chain.boot_node(&slow_source_disk));
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    simulation.follow_source(&mut source, 295);
+    simulation.run_for(&mut source, Duration::from_secs(20));
+    assert_eq!(simulation.node.get_checked_height(), 295);
+}
+
+#[test]
 fn follower_on_a_slow_link_finishes_its_first_restore_although_the_checkpoints_differ() {
     let mut chain = Chain::new(44, 120_000);
     let [mut source, mut newer_source] = [35, 40]

@@ -15,6 +15,7 @@ use crate::harness::{Chain, Node};
 
 const MAX_DELAY_MS: u64 = 40;
 const SLOW_CHUNK_INTERVAL: Duration = Duration::from_secs(2);
+const PADDED_HISTORY_START: u64 = 60;
 const EXPENSIVE_PAYLOAD: &[u8] = b"expensive";
 
 /// How an upstream alters the feed of the honest source.
@@ -35,6 +36,9 @@ pub enum Behavior {
     FalseChunkCount,
     /// Answers from `Simulation::slow_source`, with one chunk per `SLOW_CHUNK_INTERVAL` after `undelayed_chunk_count`.
     SlowChunks,
+    /// Answers from `Simulation::slow_source`, with a history from `PADDED_HISTORY_START`, and sends each of its blocks
+    /// only `SLOW_CHUNK_INTERVAL` after the previous one.
+    SlowHistory,
     /// Serves other certified blocks below `Options::trusted_height`.
     ForgedAncestors,
 }
@@ -228,6 +232,22 @@ impl<'a> Simulation<'a> {
             (Behavior::ForgedAncestors, SyncRequest::Block(height)) if height < self.trusted_height => {
                 let block = self.chain.build_block(height.0, b"forged");
                 SyncResponse::Block(self.chain.certify_block(block, Hash::default()))
+            }
+            (Behavior::SlowHistory, SyncRequest::Block(height))
+                if self.now.monotonic
+                    < MonotonicTime(0) + SLOW_CHUNK_INTERVAL * (height - PADDED_HISTORY_START).0 as u32 =>
+            {
+                SyncResponse::BlockUnavailable { height, earliest_height: Height(1) }
+            }
+            (Behavior::SlowHistory, _) => {
+                let mut response = self.slow_source.as_mut().unwrap().workers.serving.handle_request(request);
+                if let SyncResponse::Manifest(Some(manifest)) = &mut response {
+                    let (manifest, first) =
+                        (Arc::make_mut(manifest), self.chain.get_block(PADDED_HISTORY_START));
+                    (manifest.history_header, manifest.history_certificate) =
+                        (first.block.get_header().clone(), first.certificate);
+                }
+                response
             }
             (Behavior::SlowChunks, _) => {
                 if matches!(request, SyncRequest::Chunk { .. }) {
