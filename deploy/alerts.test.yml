@@ -78,3 +78,18 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{instance="a"}', value: 1}
+  - name: missing history is lost only once the backfill is no longer pending
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_backfill_missing_blocks{job="jonquil", instance="a"}', values: 7+0x90}
+      - {series: 'jonquil_backfill_missing_tiles{job="jonquil", instance="a"}', values: 0+0x90}
+      - {series: 'jonquil_backfill_pending{job="jonquil", instance="a"}', values: 0+0x90}
+      - {series: 'jonquil_backfill_missing_blocks{job="jonquil", instance="b"}', values: 0+0x90}
+      - {series: 'jonquil_backfill_missing_tiles{job="jonquil", instance="b"}', values: 1+0x90}
+      - {series: 'jonquil_backfill_pending{job="jonquil", instance="b"}', values: 1+0x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="HistoryLost", instance="a"}', value: 1}
+          - {labels: '{alertname="BackfillStuck", instance="b"}', value: 1}

@@ -112,11 +112,21 @@ groups:
           summary: An archived object is missing or damaged. The log names it.
           runbook: docs/operations.md#archive-faults
       - alert: BackfillStuck
-        expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
+        expr: >-
+          (jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
+          or jonquil_backfill_missing_tiles > 0 and changes(jonquil_backfill_missing_tiles[10m]) == 0)
+          unless jonquil_backfill_pending == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The node lacks old blocks or receipts, and no peer supplies them.
+          summary: The node lacks old blocks, receipts or tiles, and waits for a peer or an archive that may have them.
+          runbook: docs/operations.md#missing-blocks
+      - alert: HistoryLost
+        expr: jonquil_backfill_missing_blocks + jonquil_backfill_missing_tiles > 0 and jonquil_backfill_pending == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The node lacks old blocks, receipts or tiles, and neither its archives nor any peer has them.
           runbook: docs/operations.md#missing-blocks
       - alert: DatagramFallback
         expr: jonquil_link_transport{transport="fallback"} == 1

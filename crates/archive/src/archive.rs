@@ -11,6 +11,7 @@ use bytes::Bytes;
 use jonquil_storage::BundleCatalog;
 use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Height, hash_parts};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
 use crate::damage::{Damage, DamageQueue, IndexDamage};
@@ -72,6 +73,10 @@ impl Archive {
 
     pub fn record_failure(&self) {
         self.failure_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn get_archived_heights(&self) -> RangeSet<Height> {
+        self.catalog.get_heights()
     }
 
     /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only

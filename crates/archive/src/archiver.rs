@@ -95,7 +95,7 @@ impl Archiver {
                         result => result?,
                     }
                 }
-                // It has no intact copy, so its deletion loses nothing.
+                // Its deletion loses no intact copy, and the backfill fetches every height that the catalog lacks.
                 Err(jonquil_storage::StorageError::Damaged { .. }) => None,
                 result => result.map_err(io::Error::other)?,
             };
@@ -158,6 +158,10 @@ impl Archiver {
         if end_height > first_kept_height {
             return Ok(false);
         }
+        let sequences = self
+            .blocks
+            .list_segments_within(first_id.get_heights().start..end_height)
+            .map_err(io::Error::other)?;
         for id in (first_id.0..=last_id.0).map(BundleId) {
             if self.archive.catalog.get_heights().overlaps(&id.get_heights())
                 && let Err(error) = self.repair_copies(id)
@@ -168,9 +172,7 @@ impl Archiver {
             // This compares each copy with the block log. The digests of an imported manifest prove nothing.
             self.upload_bundle(id, true)?;
         }
-        self.blocks
-            .remove_blocks_within(first_id.get_heights().start..end_height)
-            .map_err(io::Error::other)?;
+        self.blocks.remove_listed_segments(&sequences).map_err(io::Error::other)?;
         Ok(true)
     }
 

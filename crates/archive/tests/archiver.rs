@@ -28,6 +28,8 @@ struct Chain {
     retired_height: Height,
 }
 
+type WriteHook = Box<dyn FnOnce() + Send>;
+
 /// Clones share the objects.
 #[derive(Clone, Default)]
 struct MemoryLocation {
@@ -39,6 +41,8 @@ struct MemoryLocation {
     /// Each request also counts as an operation of this disk, so that one crash point stops both.
     disk: SimulatedDisk,
     damages_writes: bool,
+    /// Runs during the next write of a manifest.
+    write_hook: Arc<Mutex<Option<WriteHook>>>,
     /// Whether a read with the short timeout fails.
     is_slow: bool,
     /// The reads that have failed for that reason, and the others.
@@ -48,6 +52,7 @@ struct MemoryLocation {
 struct Node {
     history: HistoryReader,
     archiver: Archiver,
+    log: BlockLog,
 }
 
 impl fmt::Display for MemoryLocation {
@@ -84,6 +89,9 @@ impl Location for MemoryLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.count_request()?;
         self.unreadable_paths.lock().remove(path);
+        if let Some(hook) = self.write_hook.lock().take_if(|_| path.ends_with(".manifest")) {
+            hook();
+        }
         self.objects
             .lock()
             .insert(path.into(), if self.damages_writes { flip_middle_bit(&bytes) } else { bytes });
@@ -209,7 +217,7 @@ impl Chain {
             is_valid.then(|| retired.iter().map(|it| it.header.height).collect())
         };
         let archiver = Archiver::new(archive.clone(), blocks.clone(), Box::new(check_headers), 0);
-        Node { history: HistoryReader { blocks, archive: Some(archive) }, archiver }
+        Node { history: HistoryReader { blocks, archive: Some(archive) }, archiver, log }
     }
 
     fn assert_commits(&self, node: &Node, heights: RangeInclusive<u64>) {
@@ -680,4 +688,18 @@ fn sequential_reads_share_requests_and_are_verified() {
     // The first block, one window of each bundle, and both copies of the damaged block.
     assert_eq!(locations.each_ref().map(|location| location.read_counts.lock()[1]), [4, 1]);
     assert_eq!(node.count_lost_copies(), 1);
+}
+
+#[test]
+fn block_that_is_backfilled_during_a_deletion_stays_until_it_is_archived() {
+    let (chain, location) = (Chain::new(0), MemoryLocation::default());
+    let node = chain.start_node(&chain.build_disk(101), std::slice::from_ref(&location));
+    let (mut writer, (certified, output)) = (node.log.create_backfill_writer(), chain.commits[99].clone());
+    *location.write_hook.lock() = Some(Box::new(move || {
+        writer.append_commit(&certified, &output).unwrap();
+        writer.seal_segment().unwrap();
+    }));
+    node.delete_segments().unwrap();
+    assert!(node.get_local_height() > BUNDLE_BLOCK_COUNT);
+    chain.assert_commits(&node, 100..=LAST_HEIGHT);
 }

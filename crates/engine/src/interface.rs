@@ -120,6 +120,8 @@ pub struct BackfillReport {
     /// The highest missing height, or 0.
     pub missing_height: Height,
     pub missing_count: u64,
+    /// Whether a missing height waits for an import from the archive, or for uploads that make room on the disk.
+    pub awaits_archive: bool,
     /// Set for `BackfillJob::StorePage` and `BackfillJob::ResumePage`.
     pub verdict: Option<PageVerdict>,
     /// The next tile of the block accumulator to fetch.

@@ -48,6 +48,8 @@ struct Harness {
     is_seeking_blocks: bool,
     target_height: Height,
     is_caught_up: bool,
+    /// The worker then offers no target.
+    awaits_archive: bool,
     now: MonotonicTime,
     /// The peer and the offset of each request.
     requests: Vec<(Peer, u32)>,
@@ -77,6 +79,7 @@ impl Harness {
             is_seeking_blocks: false,
             target_height: Height(0),
             is_caught_up: true,
+            awaits_archive: false,
             now: MonotonicTime(0),
             requests: Vec::new(),
         }
@@ -141,6 +144,7 @@ impl Harness {
             }
         };
         self.target_height = match self.is_seeking_blocks {
+            _ if self.awaits_archive => Height(0),
             true => self.missing_blocks.range(..=limit).next_back().copied().unwrap_or_default(),
             false => self.find_missing_height(limit),
         };
@@ -149,6 +153,7 @@ impl Harness {
             target_height: self.target_height,
             missing_height: self.find_missing_height(Height(u64::MAX)),
             missing_count: self.missing_heights.len() as u64,
+            awaits_archive: self.awaits_archive,
             verdict,
             ..BackfillReport::default()
         }
@@ -343,6 +348,21 @@ fn possible_holder_keeps_the_backfill_pending_until_it_is_excluded() {
         harness.missing_heights.insert(Height(200_000));
         harness.run_for(60);
         assert_eq!(harness.get_progress(), (100_001, true), "{absent:?}");
+    }
+}
+
+#[test]
+fn pass_that_awaits_the_archive_counts_as_no_denial() {
+    let mut harness = Harness {
+        awaits_archive: true,
+        ..Harness::new([EMPTY_PEER, Peer::Disconnected, EMPTY_PEER], 1000, 5)
+    };
+    for awaits_archive in [true, false] {
+        harness.awaits_archive = awaits_archive;
+        for _ in 0..200 {
+            harness.run_for(1);
+            assert_eq!(harness.get_progress(), (5, true));
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Connects the archive of `storage.archives` to a node, and runs the archiver on a thread of its own.
 
+use std::cell::Cell;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
 use jonquil_types::{Hash, Height};
-use jonquil_workers::Workers;
+use jonquil_workers::{ImportProgress, Workers};
 use parking_lot::Mutex;
 
 use crate::Home;
@@ -67,8 +68,10 @@ impl ArchiveService {
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
         let archive = self.archive.clone();
+        let import_progress = workers.backfill.attach_archive(move || archive.get_archived_heights());
+        let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(archiver, &archive, &deletion_height, &stop_signal);
+            run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);
             Ok(())
         })
     }
@@ -84,12 +87,15 @@ impl Drop for ArchiveService {
 fn run_archiver(
     mut archiver: Archiver,
     archive: &Archive,
+    import_progress: &ImportProgress,
     deletion_height: &Mutex<Height>,
     stop_signal: &Receiver<()>,
 ) {
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
     let started_at = Instant::now();
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
+    // The number of the running search is set only while that search has had no error.
+    let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
     let tasks: [(&str, Task); 7] = [
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
@@ -98,9 +104,21 @@ fn run_archiver(
             Ok(select_delay(it.delete_next_segment(first_kept_height)?, POLL_INTERVAL))
         }),
         ("list the archive", &|it| {
-            it.start_import().map(|()| (started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
+            if is_import_idle.replace(false) {
+                let number = import_progress.start_search();
+                it.start_import()?;
+                search_number.set(Some(number));
+            }
+            Ok((started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
         }),
-        ("import blocks", &|it| Ok(select_delay(it.import_next_bundle()?, POLL_INTERVAL))),
+        ("import blocks", &|it| {
+            let has_more_work = it.import_next_bundle().inspect_err(|_| search_number.set(None))?;
+            if !has_more_work {
+                is_import_idle.set(true);
+                search_number.take().into_iter().for_each(|number| import_progress.finish_search(number));
+            }
+            Ok(select_delay(has_more_work, POLL_INTERVAL))
+        }),
         ("repair the archive", &|it| Ok(select_delay(it.repair_next_damage()?, POLL_INTERVAL))),
         ("audit the archive", &|it| it.audit_next_bundle().map(|()| AUDIT_INTERVAL)),
     ];

@@ -5,19 +5,22 @@
 //! peers must confirm it instead. The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
 use jonquil_storage::{
     AccumulatorReader, AccumulatorStore, BackfillWriter, BlockLog, BlockReader, ChangeProofStore,
-    StorageResult,
+    CheckpointStore, StorageResult,
 };
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{
-    BlockId, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Header, Height, RulesVersion,
+    BlockId, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Header, Height, RulesVersion, TileId,
 };
+use rangemap::RangeSet;
 
 use crate::included_results::IncludedResults;
+use crate::kept_heights::{HeightPolicy, ImportProgress, KeptHeights, count_heights};
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::tile_scan::TileScan;
@@ -52,9 +55,9 @@ pub struct BackfillWorker {
     leaves: AccumulatorReader,
     tile_scan: TileScan,
     scrubber: Scrubber,
-    retained_blocks: Option<u64>,
-    /// Whether heights below the lowest stored one count as missing.
-    extends_history: bool,
+    policy: HeightPolicy,
+    /// Replaced at the start of each job.
+    kept_heights: KeptHeights,
     /// Below it, a certificate alone proves nothing.
     trusted_height: Height,
     /// The last height whose certificate retired keys can forge, as of the start of the current job.
@@ -97,6 +100,7 @@ impl BackfillWorker {
         log: &BlockLog,
         change_proofs: ChangeProofStore,
         accumulator: AccumulatorStore,
+        checkpoints: CheckpointStore,
         config: &StorageConfig,
         seed: u64,
     ) -> Self {
@@ -108,8 +112,8 @@ impl BackfillWorker {
             accumulator,
             tile_scan: TileScan::default(),
             scrubber: Scrubber::new(log.get_reader(), seed),
-            retained_blocks: config.retained_blocks,
-            extends_history: true,
+            policy: HeightPolicy::new(log.get_reader().clone(), checkpoints, config.retained_blocks),
+            kept_heights: KeptHeights::default(),
             trusted_height: Height(0),
             retired_height: Height(0),
             included_results: IncludedResults::default(),
@@ -149,9 +153,30 @@ impl BackfillWorker {
         }
     }
 
-    /// Fetches nothing below the lowest stored height.
+    /// Fetches nothing below the lowest stored or archived height.
     pub fn limit_to_stored_range(&mut self) {
-        self.extends_history = false;
+        self.policy.extends_history = false;
+    }
+
+    /// Makes each height that `get_archived_heights` lacks missing, whatever the retention. Only the first call counts.
+    pub fn attach_archive(
+        &self,
+        get_archived_heights: impl Fn() -> RangeSet<Height> + Send + Sync + 'static,
+    ) -> Arc<ImportProgress> {
+        self.policy.archived_heights.get_or_init(|| Box::new(get_archived_heights));
+        self.policy.import_progress.clone()
+    }
+
+    /// Fetches every gap of the archive, although nothing uploads the blocks.
+    pub(crate) fn ignore_upload_backlog(&mut self) {
+        self.policy.limits_upload_backlog = false;
+    }
+
+    fn record_tile_attempt(&mut self, id: TileId, has_gained_hashes: bool, is_last: bool) {
+        self.tile_scan.record_attempt(id, has_gained_hashes, is_last);
+        if has_gained_hashes {
+            self.policy.import_progress.request_search();
+        }
     }
 
     /// Fetches a block below `height`, whose signers a trusted checkpoint has retired, only by its ID.
@@ -163,19 +188,20 @@ impl BackfillWorker {
         let mut verdict = None;
         self.retired_height =
             self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
-        self.leaves = self.accumulator.create_reader();
+        (self.leaves, self.kept_heights) = (self.accumulator.create_reader(), self.policy.compute_heights());
         match job {
             BackfillJob::StoreTile { id, hashes } => {
-                self.tile_scan.record_attempt(id, self.accumulator.insert_hashes(id, hashes)?, false)
+                self.record_tile_attempt(id, self.accumulator.insert_hashes(id, hashes)?, false)
             }
             BackfillJob::RebuildTile(id) => {
                 let has_gained_hashes =
                     self.accumulator.rebuild_tile(id, |height| read_decision(&self.blocks, height))?;
-                self.tile_scan.record_attempt(id, has_gained_hashes, true);
+                self.record_tile_attempt(id, has_gained_hashes, true);
             }
             BackfillJob::SeekTile => self.tile_scan.start_pass(),
             BackfillJob::Scan => {
                 self.tile_scan = TileScan::default();
+                self.policy.import_progress.request_search();
                 self.seek_target(Height(0))?;
                 self.blocks.probe_segments()?;
             }
@@ -204,10 +230,9 @@ impl BackfillWorker {
                 })
             }
         }
-        let (first_height, last_height) = (self.get_first_height(), self.get_last_height());
-        let missing_count = self.blocks.count_missing_heights(first_height, last_height);
-        let missing_height =
-            if missing_count == 0 { Height(0) } else { self.blocks.find_missing_height(last_height) };
+        let KeptHeights { missing, awaits_archive, .. } = self.policy.compute_heights();
+        let (missing_count, missing_height) =
+            (count_heights(&missing), missing.last().map_or(Height(0), |range| range.end - 1));
         if self.target.is_none() {
             self.kind = PageKind::Commits;
             self.log_missing_heights(missing_count, missing_height);
@@ -218,6 +243,8 @@ impl BackfillWorker {
             target_height,
             missing_height,
             missing_count,
+            // The job may have passed over heights that can be fetched by now.
+            awaits_archive: awaits_archive || self.kept_heights.awaits_archive,
             verdict,
             missing_tile,
             missing_tile_count: self.tile_scan.get_missing_count(),
@@ -247,13 +274,11 @@ impl BackfillWorker {
         self.blocks.get_last_height().unwrap_or_default()
     }
 
-    /// Returns the lowest height that this node keeps.
-    fn get_first_height(&self) -> Height {
-        let retained_height =
-            self.retained_blocks.map_or(Height(0), |block_count| self.get_last_height() - block_count) + 1;
-        match self.extends_history {
-            true => retained_height,
-            false => retained_height.max(self.blocks.get_lowest_height().unwrap_or_default()),
+    /// Returns the heights that the current part of the pass may fetch. No archive takes a block without its receipts.
+    fn get_fetchable_heights(&self) -> &RangeSet<Height> {
+        match self.kind {
+            PageKind::Commits => &self.kept_heights.fetchable,
+            PageKind::Blocks => &self.kept_heights.local,
         }
     }
 
@@ -298,13 +323,11 @@ impl BackfillWorker {
             PageKind::Commits => self.blocks.find_missing_height(limit),
             PageKind::Blocks => self.blocks.find_missing_block_height(limit),
         };
-        let (first_height, mut height) = (self.get_first_height(), find_candidate(limit));
+        let mut height = find_candidate(limit);
         // A read may have failed only once.
-        while height >= first_height && !self.is_missing(height) {
-            height = find_candidate(height - 1);
-        }
-        if height < first_height {
-            return None;
+        while !self.is_missing(height) {
+            let lower_range = self.get_fetchable_heights().iter().rfind(|range| range.start < height)?;
+            height = find_candidate(lower_range.end.min(height) - 1);
         }
         // Damage tends to span heights, of which a read has found only one.
         while height < limit && self.is_missing(height + 1) {
@@ -315,6 +338,9 @@ impl BackfillWorker {
 
     /// Reads the commit, if it is stored.
     fn is_missing(&self, height: Height) -> bool {
+        if !self.get_fetchable_heights().contains(&height) {
+            return false;
+        }
         match self.kind {
             PageKind::Commits => {
                 self.blocks.verify_commit(height).is_none() && !self.blocks.is_available(height)
@@ -327,7 +353,6 @@ impl BackfillWorker {
 
     /// Stores the entries up to the first that is invalid, unproven or not missing. `is_confirmed` concerns the next entry.
     fn store_page(&mut self, mut page: OpenPage, mut is_confirmed: bool) -> Result<PageVerdict, WorkerError> {
-        let first_height = self.get_first_height();
         while let Some(target) = self.target {
             let mut remainder = &page.bytes[page.offset..];
             let entry = decode_entry(self.kind, &mut remainder).ok();
@@ -367,7 +392,7 @@ impl BackfillWorker {
             }
             (page.offset, page.block_count) = (page.bytes.len() - remainder.len(), page.block_count + 1);
             let height = target.height - 1;
-            if height < first_height || !self.is_missing(height) {
+            if !self.is_missing(height) {
                 self.seek_target(height)?;
                 break;
             }

@@ -261,6 +261,7 @@ pub fn boot_workers<A: Application>(
             &block_log,
             change_proofs.clone(),
             accumulator,
+            checkpoints.clone(),
             config,
             parameters.seed,
         ),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
 use jonquil_storage::{
-    AccumulatorStore, BlockLog, BlockReader, ChangeProofStore, CheckpointStore, Disk, HeaderArchive,
-    StorageResult, bind_chain, rewrite_small_files, skip_file_fault,
+    AccumulatorStore, BlockLog, BlockReader, BundleCatalog, ChangeProofStore, CheckpointStore, Disk,
+    HeaderArchive, StorageResult, bind_chain, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::{Genesis, Height};
 
@@ -36,7 +36,10 @@ pub fn import_blocks(
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), genesis)?;
-    let accumulator = load_accumulator(&disk)?;
+    let checkpoints = CheckpointStore::open_store(disk.clone())?;
+    let accumulator = load_accumulator(&disk, &checkpoints)?;
+    let catalog =
+        (!config.archives.is_empty()).then(|| BundleCatalog::open_catalog(disk.clone())).transpose()?;
     let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
     // After a start at a lower height, the gap that caused it lies above the commit that was written last.
     log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
@@ -45,7 +48,11 @@ pub fn import_blocks(
     copy_tiles(&accumulator, &source_tiles, [log.get_reader(), &source])?;
     let mut headers = HeaderReader::new(source.clone(), archive);
     let mut pages = PageServer::new(source.clone());
-    let mut worker = BackfillWorker::new(&log, change_proofs, accumulator, config, 0);
+    let mut worker = BackfillWorker::new(&log, change_proofs, accumulator, checkpoints, config, 0);
+    if let Some(catalog) = catalog {
+        worker.attach_archive(move || catalog.get_heights());
+        worker.ignore_upload_backlog();
+    }
     worker.set_trusted_height(trusted_height);
     worker.handle_job(BackfillJob::Scan)?;
     // No scrub has found the damage yet.
@@ -71,9 +78,8 @@ pub fn import_blocks(
 }
 
 /// Returns the accumulator of the newest readable checkpoint, or else that of the genesis.
-fn load_accumulator(disk: &Arc<dyn Disk>) -> StorageResult<AccumulatorStore> {
-    let (store, checkpoints) =
-        (AccumulatorStore::new(disk.clone()), CheckpointStore::open_store(disk.clone())?);
+fn load_accumulator(disk: &Arc<dyn Disk>, checkpoints: &CheckpointStore) -> StorageResult<AccumulatorStore> {
+    let store = AccumulatorStore::new(disk.clone());
     for height in checkpoints.list_heights() {
         let Some(checkpoint) = skip_file_fault(checkpoints.open_checkpoint(height))? else { continue };
         if let Some(certified) = &checkpoint.get_metadata().certified

@@ -14,6 +14,7 @@ mod growth;
 mod headers;
 mod import;
 mod included_results;
+mod kept_heights;
 mod logs;
 mod open_checkpoints;
 mod page;
@@ -34,6 +35,7 @@ pub use execution::{CommittedBlock, CommittedState, ExecutionOutcome, ExecutionW
 pub use fees::FeeWorker;
 pub use growth::{GrowthEstimate, estimate_growth};
 pub use import::{ImportReport, import_blocks};
+pub use kept_heights::ImportProgress;
 pub use logs::{BlockLogWorker, VoteLogWorker};
 pub use prover::BlockProver;
 pub use serving::ServingWorker;

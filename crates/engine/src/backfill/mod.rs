@@ -94,6 +94,8 @@ pub struct Backfill {
     pacing: TokenBucket,
     next_scrub_at: MonotonicTime,
     invalid_page_count: u64,
+    /// The missing heights and tiles when the backfill was last not pending.
+    lost_count: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -183,17 +185,40 @@ impl Backfill {
         }
     }
 
+    /// Until the scan has ended, any height may be missing.
+    fn get_scanned_report(&self) -> Option<BackfillReport> {
+        self.report.filter(|_| self.has_requested_scan)
+    }
+
+    fn is_pending(&self) -> bool {
+        let may_get_height = |report: BackfillReport| {
+            report.missing_count > 0 && (report.awaits_archive || !self.search.is_exhausted())
+        };
+        self.tiles.is_pending() || self.get_scanned_report().is_none_or(may_get_height)
+    }
+
+    /// Logs what no possible holder has, once and whenever it grows.
+    fn log_loss(&mut self) {
+        let Some(report) = self.report.filter(|_| !self.is_pending()) else { return };
+        let (block_count, tile_count) = (report.missing_count, self.tiles.missing_count);
+        if std::mem::replace(&mut self.lost_count, block_count + tile_count) < self.lost_count {
+            tracing::error!(
+                block_count,
+                tile_count,
+                highest_height = %report.missing_height,
+                "history is lost: no peer or archive has the missing blocks, receipts or tiles"
+            );
+        }
+    }
+
     pub fn add_counters(&self, counters: &mut Counters, executed_height: Height) {
-        // Until the scan has ended, any height may be missing.
-        let report = self.report.filter(|_| self.has_requested_scan);
-        let is_pending = self.tiles.is_pending()
-            || report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
+        let report = self.get_scanned_report();
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,
             backfill_missing_blocks: report.map_or(0, |report| report.missing_count),
             backfill_missing_tiles: self.tiles.missing_count,
-            backfill_pending: is_pending.into(),
+            backfill_pending: self.is_pending().into(),
         }
         .add_counters(counters);
     }
@@ -201,6 +226,7 @@ impl Backfill {
     /// Call it until it returns `None`: on each tick, and after each `handle_response` and `finish_job`.
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         self.enter_epoch(context.epoch);
+        self.log_loss();
         if let Some(action) = self.poll_tile_action(context) {
             return Some(action);
         }
@@ -252,7 +278,9 @@ impl Backfill {
             return Some(BackfillAction::RunJob(BackfillJob::SeekBlocks));
         }
         if let Some(holders) = self.search.finish_pass(context.now) {
-            self.awaited_holders = Some(holders.clone());
+            // Such a pass may have asked no peer.
+            let old_holders = self.awaited_holders.take().filter(|_| report.awaits_archive);
+            self.awaited_holders = Some(holders | &old_holders.unwrap_or_default());
         }
         if report.missing_count == 0 {
             self.awaited_holders = Some(BTreeSet::new());
@@ -376,6 +404,7 @@ impl Backfill {
             let has_stored_commit =
                 report.verdict.is_some() && report.target_height != previous.target_height;
             has_stored_commit
+                || previous.awaits_archive && !report.awaits_archive
                 || report.missing_count > previous.missing_count
                 || report.missing_height > previous.missing_height
         });

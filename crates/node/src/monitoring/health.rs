@@ -32,6 +32,7 @@ pub(super) struct Health {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum NodeRole {
     Validator,
+    /// It has `follower.archive` or `storage.archives`.
     ArchiveFollower,
     /// No operator relies on its copy of the history.
     Follower,

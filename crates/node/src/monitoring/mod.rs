@@ -154,7 +154,9 @@ impl MonitoringServer {
             is_stopping: AtomicBool::new(false),
             role: match &home.config.follower {
                 None => NodeRole::Validator,
-                Some(follower) if follower.archive => NodeRole::ArchiveFollower,
+                Some(follower) if follower.archive || !home.config.storage.archives.is_empty() => {
+                    NodeRole::ArchiveFollower
+                }
                 Some(_) => NodeRole::Follower,
             },
             resources: ResourceMetrics::default(),

@@ -41,6 +41,10 @@ impl BlockReader {
         self.catalog.read().available_heights.contains(&height)
     }
 
+    pub fn get_available_heights(&self) -> RangeSet<Height> {
+        self.catalog.read().available_heights.clone()
+    }
+
     /// Returns the highest available height up to `height`, or 0 if there is none.
     pub fn find_available_height(&self, height: Height) -> Height {
         find_included_height(&self.catalog.read().available_heights, height)

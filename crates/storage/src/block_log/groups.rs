@@ -250,13 +250,27 @@ impl BlockReader {
 
     /// Deletes the sealed segments that lie wholly below `height`.
     pub fn remove_blocks_below(&self, height: Height) -> StorageResult<()> {
-        self.remove_blocks_within(Height(0)..height)
+        self.remove_listed_segments(&self.list_segments_within(Height(0)..height)?)
     }
 
-    /// Deletes the sealed segments that lie wholly within `heights`.
-    pub fn remove_blocks_within(&self, heights: Range<Height>) -> StorageResult<()> {
-        let ids = self.catalog.read().sealed.find_groups(heights.clone());
-        ids.into_iter().try_for_each(|id| self.remove_group_blocks(id, &heights))
+    /// Returns the sequences of the sealed segments that lie wholly within `heights`.
+    pub fn list_segments_within(&self, heights: Range<Height>) -> StorageResult<BTreeSet<u64>> {
+        let (ids, mut sequences) = (self.catalog.read().sealed.find_groups(heights.clone()), BTreeSet::new());
+        for id in ids {
+            self.load_group(id)?;
+            let catalog = self.catalog.read();
+            let segments = catalog.sealed.get_segments(id).iter();
+            let segments = segments
+                .filter(|range| heights.start <= range.first_height && range.last_height < heights.end);
+            sequences.extend(segments.map(|range| range.sequence));
+        }
+        Ok(sequences)
+    }
+
+    /// Takes a result of `list_segments_within`, and so spares what the backfill has stored since.
+    pub fn remove_listed_segments(&self, sequences: &BTreeSet<u64>) -> StorageResult<()> {
+        let ids = BTreeSet::from_iter(sequences.iter().copied().map(GroupId::for_sequence));
+        ids.into_iter().try_for_each(|id| self.remove_group_blocks(id, sequences))
     }
 
     /// Returns the heights of the shortest sealed segment that begins at the lowest height.
@@ -266,14 +280,10 @@ impl BlockReader {
         Ok(sealed.filter_map(|(range, _)| range.to_heights()).min_by_key(|heights| heights.end))
     }
 
-    fn remove_group_blocks(&self, id: GroupId, heights: &Range<Height>) -> StorageResult<()> {
-        self.load_group(id)?;
+    fn remove_group_blocks(&self, id: GroupId, sequences: &BTreeSet<u64>) -> StorageResult<()> {
         let (guard, mut catalog) = (self.group_lock.lock(), self.catalog.write());
-        let (removed, kept): (Vec<SegmentRange>, Vec<_>) = catalog
-            .sealed
-            .get_segments(id)
-            .iter()
-            .partition(|range| heights.start <= range.first_height && range.last_height < heights.end);
+        let (removed, kept): (Vec<SegmentRange>, Vec<_>) =
+            catalog.sealed.get_segments(id).iter().partition(|range| sequences.contains(&range.sequence));
         let Some(group) = catalog.sealed.groups.get_mut(&id).filter(|_| !removed.is_empty()) else {
             return Ok(());
         };

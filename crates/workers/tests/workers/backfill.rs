@@ -8,6 +8,8 @@ use jonquil_storage::{BundleCatalog, ReadFault, SimulatedDisk};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
 use jonquil_workers::{ImportReport, WorkerError, import_blocks};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::harness::*;
 
@@ -476,4 +478,99 @@ fn unreadable_height_is_never_denied() {
             assert_eq!(next_height, Height(expected), "{request:?}");
         }
     }
+}
+
+fn build_heights(ranges: &[(u64, u64)]) -> RangeSet<Height> {
+    ranges.iter().map(|(first, last)| Height(*first)..Height(last + 1)).collect()
+}
+
+/// Returns a peer with every block, and a restored disk. `chain` then retains only the last 20 blocks.
+fn build_disks_with_retention(chain: &mut Chain) -> (SimulatedDisk, SimulatedDisk) {
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    (chain.config.retained_blocks, chain.config.archives) = (Some(20), vec!["archive".into()]);
+    let disk = build_restored_disk(chain, &mut chain.boot_node(&peer_disk), 0);
+    (peer_disk, disk)
+}
+
+#[test]
+fn gaps_of_the_archive_are_backfilled_below_the_retention() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let (mut peer, archived) = (chain.boot_node(&peer_disk), [(4, 8), (15, 18)]);
+    for (is_limited, expected) in [(false, &[(1, 3), (9, 14), (19, 45)][..]), (true, &[(9, 14), (19, 45)])] {
+        let mut node = chain.boot_node(&disk.take_snapshot());
+        node.workers.backfill.attach_archive(move || build_heights(&archived));
+        if is_limited {
+            node.workers.backfill.limit_to_stored_range();
+        }
+        backfill_from(&mut node, &mut peer).unwrap();
+        assert_eq!(node.workers.block_reader.get_available_heights(), build_heights(expected));
+        assert_eq!(scrub_log(&mut node), 0);
+    }
+}
+
+#[test]
+fn missing_height_awaits_a_search_of_the_archive() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let disk = build_disks_with_retention(&mut chain).1;
+    let mut backfill = chain.boot_node(&disk).workers.backfill;
+    let progress = backfill.attach_archive(RangeSet::new);
+    let earlier_search = progress.start_search();
+    assert!(backfill.handle_job(BackfillJob::Scan).unwrap().awaits_archive);
+    for (search, awaits_archive) in [(earlier_search, true), (progress.start_search(), false)] {
+        progress.finish_search(search);
+        let report = backfill.handle_job(BackfillJob::Scrub).unwrap();
+        assert_eq!((report.missing_count, report.awaits_archive), (LAST_HEIGHT, awaits_archive));
+    }
+}
+
+#[test]
+fn gap_of_the_archive_waits_while_the_upload_backlog_is_full() {
+    const LAST_HEIGHT: u64 = 17_000;
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (1000.try_into().ok(), 100_000);
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    chain.config.retained_blocks = Some(20);
+    let mut peer = chain.boot_node(&peer_disk);
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 0));
+    let archived = Arc::new(Mutex::new(RangeSet::new()));
+    let progress = node.workers.backfill.attach_archive({
+        let archived = archived.clone();
+        move || archived.lock().clone()
+    });
+    for is_paused in [true, false] {
+        backfill_from(&mut node, &mut peer).unwrap();
+        progress.finish_search(progress.start_search());
+        let report = node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap();
+        assert_eq!((report.missing_count > 0, report.awaits_archive), (is_paused, is_paused));
+        *archived.lock() = node.workers.block_reader.get_available_heights();
+    }
+}
+
+#[test]
+fn import_fills_the_gaps_of_the_archive() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let catalog = BundleCatalog::open_catalog(disk.to_shared()).unwrap();
+    catalog.insert_bundle((0, Height(1)..Height(257)), Hash::default(), build_heights(&[(1, 10)])).unwrap();
+    let report =
+        import_blocks(disk.to_shared(), peer_disk.to_shared(), &chain.genesis, &chain.config, Height(0));
+    assert_eq!(report.unwrap(), ImportReport { imported_count: LAST_HEIGHT - 10, missing_count: 0 });
+}
+
+#[test]
+fn damage_in_the_history_of_a_checkpoint_is_repaired_below_the_retention() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    (chain.config.retained_blocks, chain.config.segment_bytes) = (Some(1), 1);
+    let (mut peer, disk) = (chain.boot_node(&peer_disk), chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&disk);
+    // Only the older checkpoint needs the first height.
+    for height in [30, 38] {
+        damage_file(&disk, &find_segment_file(&disk, height - 1, ".log"));
+    }
+    assert_eq!(scrub_log(&mut node), 2);
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!([30, 38].iter().all(|height| read_entry(&node, *height) == read_entry(&peer, *height)));
+    assert_eq!(chain.boot_node(&disk).get_checked_height(), LAST_HEIGHT);
 }

@@ -1,0 +1,158 @@
+//! Decides which heights the backfill must have in the block log.
+//!
+//! They are those of `retained_blocks`, those that a start from a checkpoint reads, and every one that the archive lacks.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+use jonquil_storage::{BlockReader, CheckpointStore};
+use jonquil_types::Height;
+use rangemap::RangeSet;
+
+/// The fetch of the archive's gaps pauses at this many unarchived blocks below the retention, or at `retained_blocks` if
+/// that is more. They would otherwise fill the disk while uploads fail.
+const MIN_UPLOAD_BACKLOG: u64 = 1 << 14;
+
+/// Whether the archiver has searched the archives for bundles to import since the node could last verify more of them.
+#[derive(Default)]
+pub struct ImportProgress {
+    requested_search: AtomicU64,
+    finished_search: AtomicU64,
+}
+
+impl ImportProgress {
+    /// Call it before a search, and pass the result to `finish_search` if the search has had no error.
+    pub fn start_search(&self) -> u64 {
+        self.requested_search.load(SeqCst)
+    }
+
+    pub fn finish_search(&self, search_number: u64) {
+        self.finished_search.store(search_number, SeqCst);
+    }
+
+    pub(crate) fn request_search(&self) {
+        self.requested_search.fetch_add(1, SeqCst);
+    }
+
+    fn is_finished(&self) -> bool {
+        self.finished_search.load(SeqCst) == self.requested_search.load(SeqCst)
+    }
+}
+
+pub(crate) type ArchivedHeights = Box<dyn Fn() -> RangeSet<Height> + Send + Sync>;
+
+pub(crate) struct HeightPolicy {
+    blocks: BlockReader,
+    checkpoints: CheckpointStore,
+    retained_blocks: Option<u64>,
+    /// Whether heights below the lowest stored or archived one count.
+    pub(crate) extends_history: bool,
+    pub(crate) limits_upload_backlog: bool,
+    pub(crate) archived_heights: OnceLock<ArchivedHeights>,
+    pub(crate) import_progress: Arc<ImportProgress>,
+    /// The lowest height that this process has found stored or archived. A later loss must not raise it.
+    lowest_height: Height,
+    /// The heights of the checkpoints, and the first height that each needs. Both are newest first.
+    required_heights: (Vec<Height>, Vec<Height>),
+}
+
+/// The state of the block log and the archive at one moment.
+#[derive(Default)]
+pub(crate) struct KeptHeights {
+    /// The heights that the block log keeps whatever the archive has.
+    pub(crate) local: RangeSet<Height>,
+    /// `local`, and those gaps of the archive that may be fetched now.
+    pub(crate) fetchable: RangeSet<Height>,
+    pub(crate) missing: RangeSet<Height>,
+    /// Whether an import may still supply a missing height, or uploads must make room for one.
+    pub(crate) awaits_archive: bool,
+}
+
+pub(crate) fn count_heights(heights: &RangeSet<Height>) -> u64 {
+    heights.iter().map(|range| range.end.0 - range.start.0).sum()
+}
+
+fn build_range(first_height: Height, last_height: Height) -> RangeSet<Height> {
+    Some(first_height.max(Height(1))..last_height + 1).filter(|range| !range.is_empty()).into_iter().collect()
+}
+
+fn subtract_heights(left: &RangeSet<Height>, right: &RangeSet<Height>) -> RangeSet<Height> {
+    left.iter().flat_map(|range| right.gaps(range)).collect()
+}
+
+impl HeightPolicy {
+    pub(crate) fn new(
+        blocks: BlockReader,
+        checkpoints: CheckpointStore,
+        retained_blocks: Option<u64>,
+    ) -> Self {
+        Self {
+            blocks,
+            checkpoints,
+            retained_blocks,
+            extends_history: true,
+            limits_upload_backlog: true,
+            archived_heights: OnceLock::new(),
+            import_progress: Arc::default(),
+            lowest_height: Height(u64::MAX),
+            required_heights: Default::default(),
+        }
+    }
+
+    pub(crate) fn compute_heights(&mut self) -> KeptHeights {
+        // In this order, because a block is committed, then archived, then deleted, and an import records before it ends.
+        let (last_height, is_imported) =
+            (self.blocks.get_last_height().unwrap_or_default(), self.import_progress.is_finished());
+        let available = self.blocks.get_available_heights();
+        let archived = self.archived_heights.get().map(|get_heights| get_heights());
+        let (stored_height, earliest_height) =
+            (self.blocks.get_lowest_height(), self.blocks.get_earliest_height().unwrap_or(last_height + 1));
+        let mut first_height = match self.retained_blocks {
+            Some(block_count) => {
+                (last_height - block_count + 1).min(self.find_required_height(earliest_height))
+            }
+            None => Height(1),
+        };
+        if !self.extends_history {
+            first_height = first_height.max(stored_height.unwrap_or_default());
+        }
+        let local = build_range(first_height, last_height);
+        let Some(archived) = archived else {
+            let missing = subtract_heights(&local, &available);
+            return KeptHeights { fetchable: local.clone(), local, missing, awaits_archive: false };
+        };
+        let lowest_heights = stored_height.into_iter().chain(archived.first().map(|range| range.start));
+        self.lowest_height = lowest_heights.fold(self.lowest_height, Height::min);
+        let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
+        let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);
+        let max_backlog = self.retained_blocks.unwrap_or(u64::MAX).max(MIN_UPLOAD_BACKLOG);
+        let is_paused = self.limits_upload_backlog && count_heights(&(&gaps & &available)) >= max_backlog;
+        // The replacement of a damaged block adds little to the backlog.
+        let fetchable_gaps =
+            &gaps & &build_range(if is_paused { earliest_height } else { Height(1) }, last_height);
+        let (missing, fetchable) =
+            (subtract_heights(&(&local | &gaps), &available), &local | &fetchable_gaps);
+        let awaits_archive =
+            !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
+        KeptHeights { local, fetchable, missing, awaits_archive }
+    }
+
+    /// Returns the lowest height that a start may read. `earliest_height` begins the newest run of stored blocks, and
+    /// no start passes a gap below it from an older checkpoint or from the genesis.
+    fn find_required_height(&mut self, earliest_height: Height) -> Height {
+        let heights = self.checkpoints.list_heights();
+        if heights != self.required_heights.0 {
+            let read_required_height = |height: &Height| {
+                Some(self.checkpoints.open_checkpoint(*height).ok()?.get_metadata().get_required_height())
+            };
+            self.required_heights =
+                (heights.clone(), heights.iter().filter_map(read_required_height).collect());
+        }
+        match &self.required_heights.1[..] {
+            [] => earliest_height,
+            [newest, older @ ..] => {
+                older.last().map_or(*newest, |oldest| earliest_height.max(*oldest).min(*newest))
+            }
+        }
+    }
+}
