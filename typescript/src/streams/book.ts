@@ -13,8 +13,9 @@ const MIN_KNOWN_LEVEL_COUNT = MAX_BOOK_DEPTH / 2;
 export async function* iterateBook(reader: Reader, market: number, signal?: AbortSignal): Stream<OrderBook> {
   while (!signal?.aborted) {
     const { header: first, value: book } = await reader.readState(queryOrderBook(market, MAX_BOOK_DEPTH));
-    // The caller may sort or truncate its copy.
-    const copyBook = () => ({ ...book, bids: [...book.bids], asks: [...book.asks] });
+    // The caller may change its copy.
+    const copyLevels = (levels: PriceLevel[]) => levels.map((level) => ({ ...level }));
+    const copyBook = () => ({ ...book, bids: copyLevels(book.bids), asks: copyLevels(book.asks) });
     yield { header: first, value: copyBook() };
     for await (const { header, value } of iterateTopic(
       reader,

@@ -251,3 +251,15 @@ test("a sponsored cancel states the refund of the deposit that its account has p
   expect(place.charges.deposit).toBeGreaterThan(0n);
   expect(cancel.charges).toEqual({ fee: 0n, deposit: 0n, refund: place.charges.deposit });
 });
+
+test("a caller's edit of a book does not reach the later ones", async () => {
+  const bid = { op: "place", market: 1, orderId: 1n, side: "buy", price: 1n, quantity: 10n };
+  await executeOperations(await SigningKey.deriveTestAccount(6), [bid]);
+  const books = await client.subscribeBook(1);
+  for (let index = 0; index < 3; index++) {
+    const [level] = (await books.next()).value.value.bids;
+    expect(level.quantity).toBe(10n);
+    level.quantity++;
+  }
+  await books.return();
+});
