@@ -55,11 +55,29 @@ export async function* iterateTopic<T>(
         lackingHeight.add(endpoint);
       failedAt ??= performance.now();
       if (!pool.isExhausted(tried.add(endpoint))) continue;
-      if (pool.isExhausted(lackingHeight) || performance.now() - failedAt > settings.streamTimeoutMs)
-        throw error;
-      await sleepFor(RETRY_DELAY_MS);
+      if (pool.isExhausted(lackingHeight)) throw error;
+      if (await waitForParent(reader, nextHeight, signal)) failedAt = undefined;
+      else if (performance.now() - failedAt > settings.streamTimeoutMs) throw error;
+      else await sleepFor(RETRY_DELAY_MS);
     }
   }
+}
+
+/**
+ * Waits for the block before `height`, without which no node accepts the subscription, for as long as the chain
+ * advances. Returns whether it has seen a current block.
+ */
+async function waitForParent(reader: Reader, height: number, signal?: AbortSignal): Promise<boolean> {
+  let hasCurrentBlock = false;
+  while (reader.verifier.highestHeight + 1 < height && !signal?.aborted) {
+    if (hasCurrentBlock) await sleepFor(RETRY_DELAY_MS);
+    const latest = await reader.getLatestHeader().catch((error) => {
+      if (isFatalError(error)) throw error;
+    });
+    if (!latest || reader.isOutdated(latest)) break;
+    hasCurrentBlock = true;
+  }
+  return hasCurrentBlock;
 }
 
 async function* iterateSubscription<T>(

@@ -272,6 +272,23 @@ describe("a stream", () => {
     );
   });
 
+  test("waits for a future height while the chain advances, and throws in a stall", async () => {
+    const node = await startNode(chain, {
+      getBlock: () => (isStalled ? chain.tip : chain.commitBlock()).answer,
+      subscribeBlocks({ fromHeight }, { sendNotification }) {
+        if (fromHeight > chain.tip.height + 1) throw buildRpcError("NodeBehind");
+        sendNotification({ block: (chain.blocks[fromHeight - 1] ?? chain.commitBlock()).answer });
+      },
+    });
+    let isStalled = false;
+    const client = createClient([node], { streamTimeoutMs: 1 });
+    const readUpdate = async (fromHeight) => (await client.subscribeBlocks({ fromHeight })).next();
+    expect((await readUpdate(10)).value.header.height).toBe(10);
+    isStalled = true;
+    advanceClock(60_000);
+    await expect(readUpdate(1000)).rejects.toThrow("NodeBehind");
+  });
+
   test("ends at its signal, and throws when the client closes", async () => {
     const node = await startStreamNode();
     const [client, controller] = [createClient([node]), new AbortController()];
