@@ -26,6 +26,27 @@ const MIN_CATCH_UP_RATE = 2;
 /** A node sends `idle` on the stream of an account after this much silence. */
 const IDLE_INTERVAL_MS = 2000;
 
+/** How far one node is behind a catch-up. It outlives a subscription, which the node can end at will. */
+class CatchUpMonitor {
+  #endpoint?: Endpoint;
+  #deficitMs = 0;
+  #blockTime = 0;
+
+  /** Throws if `endpoint` has exceeded its deficit. A later attempt then starts with none. */
+  checkEndpoint(endpoint: Endpoint): void {
+    if (endpoint !== this.#endpoint) [this.#endpoint, this.#deficitMs] = [endpoint, 0];
+    if (this.#deficitMs <= MAX_CATCH_UP_DEFICIT_MS) return;
+    this.#deficitMs = 0;
+    throw new NoResponseError("the stream is outdated, and does not catch up");
+  }
+
+  recordUpdate({ time }: BlockHeader, waitMs: number, isOutdated: boolean): void {
+    const allowedMs = (time - this.#blockTime) / 1000 / MIN_CATCH_UP_RATE;
+    this.#deficitMs = isOutdated ? Math.max(0, this.#deficitMs + waitMs - allowedMs) : 0;
+    this.#blockTime = time;
+  }
+}
+
 export async function* iterateTopic<T>(
   reader: Reader,
   topic: Topic<T>,
@@ -35,12 +56,13 @@ export async function* iterateTopic<T>(
   const { pool, settings } = reader;
   const tried = new Set<Endpoint>();
   const lackingHeight = new Set<Endpoint>();
+  const monitor = new CatchUpMonitor();
   let nextHeight = fromHeight;
   let failedAt: number | undefined;
   while (!signal?.aborted) {
     const endpoint = pool.selectEndpoint(tried);
     try {
-      for await (const update of iterateSubscription(reader, topic, endpoint, nextHeight, signal)) {
+      for await (const update of iterateSubscription(reader, topic, endpoint, nextHeight, monitor, signal)) {
         if (signal?.aborted) return;
         nextHeight = update.header.height + 1;
         failedAt = undefined;
@@ -85,6 +107,7 @@ async function* iterateSubscription<T>(
   topic: Topic<T>,
   endpoint: Endpoint,
   fromHeight: number,
+  monitor: CatchUpMonitor,
   signal?: AbortSignal,
 ): Stream<T> {
   const { requestTimeoutMs } = reader.settings;
@@ -92,8 +115,8 @@ async function* iterateSubscription<T>(
   const closeSubscription = () => subscription.close();
   signal?.addEventListener("abort", closeSubscription);
   try {
-    let previous: BlockHeader | undefined;
-    for (let deficitMs = 0; deficitMs <= MAX_CATCH_UP_DEFICIT_MS;) {
+    for (let nextHeight = fromHeight; ;) {
+      monitor.checkEndpoint(endpoint);
       const startedAt = performance.now();
       const notification = await subscription.receiveNotification(
         requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs,
@@ -101,20 +124,11 @@ async function* iterateSubscription<T>(
       const waitMs = performance.now() - startedAt;
       if (!notification) return;
       if (notification.error) throw new RpcError(notification.error);
-      const update = await topic.verifyNotification(
-        reader,
-        notification,
-        endpoint,
-        previous ? previous.height + 1 : fromHeight,
-      );
-      const progressMs = (update.header.time - (previous?.time ?? 0)) / 1000;
-      deficitMs = reader.isOutdated(update.header)
-        ? Math.max(0, deficitMs + waitMs - progressMs / MIN_CATCH_UP_RATE)
-        : 0;
-      previous = update.header;
+      const update = await topic.verifyNotification(reader, notification, endpoint, nextHeight);
+      monitor.recordUpdate(update.header, waitMs, reader.isOutdated(update.header));
+      nextHeight = update.header.height + 1;
       yield update;
     }
-    throw new NoResponseError("the stream is outdated, and does not catch up");
   } finally {
     signal?.removeEventListener("abort", closeSubscription);
     subscription.close();

@@ -1,6 +1,6 @@
 /** Reads, streams and validator set changes, with nodes that lie or lag. */
 
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import {
   ClientClosedError,
   ConflictingCertificatesError,
@@ -287,6 +287,22 @@ describe("a stream", () => {
     isStalled = true;
     advanceClock(60_000);
     await expect(readUpdate(1000)).rejects.toThrow("NodeBehind");
+  });
+
+  test("leaves a slow node that overflows each subscription", async () => {
+    for (let index = 0; index < 20; index++) chain.commitBlock();
+    advanceClock(60_000);
+    const readTime = performance.now.bind(performance);
+    const slow = await startNode(chain, {
+      subscribeBlocks({ fromHeight }, { sendNotification }) {
+        sendNotification({ block: chain.blocks[fromHeight - 1].answer, padding: ",".repeat(1 << 20) });
+      },
+    });
+    const clock = vi.spyOn(performance, "now");
+    clock.mockImplementation(() => readTime() + 3000 * slow.countCalls("subscribeBlocks"));
+    onTestFinished(() => clock.mockRestore());
+    await expectAllHeights(createClient([slow, await startStreamNode()]).subscribeBlocks({ fromHeight: 1 }));
+    expect(slow.countCalls("subscribeBlocks")).toBeLessThan(8);
   });
 
   test("ends at its signal, and throws when the client closes", async () => {
