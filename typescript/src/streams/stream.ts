@@ -7,7 +7,7 @@ import type { Endpoint } from "../transport/endpoint.js";
 import { RETRY_DELAY_MS } from "../transport/pool.js";
 import { sleepFor } from "../utilities.js";
 import type { Verified } from "../verification/verifier.js";
-import { Subscription } from "./subscription.js";
+import { NotificationTimeoutError, Subscription } from "./subscription.js";
 import type { Topic } from "./topics.js";
 
 export type Stream<T> = AsyncGenerator<Verified<T>, void>;
@@ -59,13 +59,29 @@ export async function* iterateTopic<T>(
   const monitor = new CatchUpMonitor();
   let nextHeight = fromHeight;
   let failedAt: number | undefined;
+  let timeoutFactor = 1;
+  // A large notification needs longer on a slow link, and a browser does not show its arriving bytes.
+  const getTimeoutMs = () => {
+    const minTimeoutMs = settings.requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs;
+    const remainingMs = (failedAt ?? -Infinity) + settings.streamTimeoutMs - performance.now();
+    return Math.max(minTimeoutMs, Math.min(minTimeoutMs * timeoutFactor, remainingMs));
+  };
   while (!signal?.aborted) {
     const endpoint = pool.selectEndpoint(tried);
     try {
-      for await (const update of iterateSubscription(reader, topic, endpoint, nextHeight, monitor, signal)) {
+      for await (const update of iterateSubscription(
+        reader,
+        topic,
+        endpoint,
+        nextHeight,
+        monitor,
+        getTimeoutMs,
+        signal,
+      )) {
         if (signal?.aborted) return;
         nextHeight = update.header.height + 1;
         failedAt = undefined;
+        timeoutFactor = 1;
         tried.clear();
         lackingHeight.clear();
         yield update;
@@ -75,6 +91,7 @@ export async function* iterateTopic<T>(
       const error = endpoint.reportError(cause);
       if (error instanceof UnprovableBlockError || (error instanceof RpcError && error.retry !== "later"))
         lackingHeight.add(endpoint);
+      if (error instanceof NotificationTimeoutError) timeoutFactor *= 2;
       failedAt ??= performance.now();
       if (!pool.isExhausted(tried.add(endpoint))) continue;
       if (pool.isExhausted(lackingHeight)) throw error;
@@ -108,6 +125,7 @@ async function* iterateSubscription<T>(
   endpoint: Endpoint,
   fromHeight: number,
   monitor: CatchUpMonitor,
+  getTimeoutMs: () => number,
   signal?: AbortSignal,
 ): Stream<T> {
   const { requestTimeoutMs } = reader.settings;
@@ -118,9 +136,7 @@ async function* iterateSubscription<T>(
     for (let nextHeight = fromHeight; ;) {
       monitor.checkEndpoint(endpoint);
       const startedAt = performance.now();
-      const notification = await subscription.receiveNotification(
-        requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs,
-      );
+      const notification = await subscription.receiveNotification(getTimeoutMs());
       const waitMs = performance.now() - startedAt;
       if (!notification) return;
       if (notification.error) throw new RpcError(notification.error);

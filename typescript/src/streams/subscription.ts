@@ -5,6 +5,8 @@ import type { Notification, Topic } from "./topics.js";
 const MAX_QUEUED_COUNT = 256;
 const MAX_QUEUED_BYTES = 64 << 20;
 
+export class NotificationTimeoutError extends NoResponseError {}
+
 /** The bounded queue of one subscription. When it is full, it unsubscribes, and ends after what it holds. */
 export class Subscription implements Subscriber<Notification> {
   readonly #queue: { notification: Notification; byteCount: number }[] = [];
@@ -36,7 +38,7 @@ export class Subscription implements Subscriber<Notification> {
   async receiveNotification(timeoutMs: number): Promise<Notification | undefined> {
     if (this.#queue.length === 0 && !this.#isClosed) {
       const timer = setTimeout(
-        () => this.onClose(new NoResponseError(`no notification for ${timeoutMs} ms`)),
+        () => this.onClose(new NotificationTimeoutError(`no notification for ${timeoutMs} ms`)),
         timeoutMs,
       );
       await new Promise<void>((resolve) => {

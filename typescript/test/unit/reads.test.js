@@ -305,6 +305,17 @@ describe("a stream", () => {
     expect(slow.countCalls("subscribeBlocks")).toBeLessThan(8);
   });
 
+  test("gets a notification that takes longer than the first timeout from every node", async () => {
+    const node = await startNode(chain, {
+      subscribeBlocks(_, { sendNotification }) {
+        setTimeout(() => sendNotification({ block: chain.tip.answer }), 3000);
+      },
+    });
+    const client = createClient([node], { requestTimeoutMs: 500 });
+    await collectUpdates(client.subscribeBlocks({ fromHeight: 2 }), 2);
+    expect(client.highestHeight).toBe(2);
+  });
+
   test("ends at its signal, and throws when the client closes", async () => {
     const node = await startStreamNode();
     const [client, controller] = [createClient([node]), new AbortController()];
