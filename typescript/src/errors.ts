@@ -74,6 +74,12 @@ export function isFatalError(error: unknown): boolean {
   return error instanceof ConflictingCertificatesError || error instanceof ClientClosedError;
 }
 
+/** Whether the same endpoint may succeed later. */
+export function isTransientError(error: unknown): boolean {
+  if (error instanceof RpcError) return error.retry === "later";
+  return error instanceof UnreachableError || error instanceof NoResponseError;
+}
+
 export function assertVerified(condition: unknown, message: string): asserts condition {
   if (!condition) throw new VerificationError(truncateText(message));
 }

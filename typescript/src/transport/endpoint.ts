@@ -64,7 +64,8 @@ export class Endpoint {
       error instanceof RpcError
         ? ["ChainStalled", "NodeBehind", "InternalError"].includes(error.kind)
         : !(error instanceof UnprovableBlockError);
-    if (isFaulty) this.beginSuspension();
+    // A block proof can fail at another endpoint.
+    if (isFaulty && (error.endpoint ?? this.name) === this.name) this.beginSuspension();
     return error;
   }
 

@@ -6,6 +6,7 @@ import {
   assertVerified,
   ConflictingCertificatesError,
   isFatalError,
+  isTransientError,
   UnprovableBlockError,
 } from "../errors.js";
 import {
@@ -164,7 +165,7 @@ export class Verifier {
     setBounded(this.#blockProofs, key, request, MAX_CACHED_BLOCK_PROOFS);
     const { firstHeight, leaves } = await request.catch((cause) => {
       this.#blockProofs.delete(key);
-      if (isFatalError(cause)) throw cause;
+      if (isFatalError(cause) || isTransientError(cause)) throw cause;
       throw new UnprovableBlockError(`no endpoint proves the block at height ${header.height}: ${cause}`, {
         cause,
       });

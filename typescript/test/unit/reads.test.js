@@ -316,6 +316,18 @@ describe("a stream", () => {
     expect(client.highestHeight).toBe(2);
   });
 
+  test("of retired blocks outlasts a passing failure of their block proofs", async () => {
+    chain.commitChange(4);
+    const node = await startStreamNode();
+    node.overrides.getBlockProof = ({ heights }) =>
+      node.countCalls("getBlockProof") > 3
+        ? { proof: chain.proveBlocks(heights) }
+        : Promise.reject(buildRpcError("RateLimited"));
+    const client = createClient([node]);
+    await client.getBlock();
+    await expectAllHeights(client.subscribeBlocks({ fromHeight: 1 }));
+  });
+
   test("ends at its signal, and throws when the client closes", async () => {
     const node = await startStreamNode();
     const [client, controller] = [createClient([node]), new AbortController()];
