@@ -113,7 +113,7 @@ export class Reader {
     });
   }
 
-  getTransactionIds(height: number): Promise<Verified<Hash[]>> {
+  getTransactionIds(height: number, firstEndpoint?: Endpoint): Promise<Verified<Hash[]>> {
     const params = { height, minHeight: height, detail: "transactionIds" };
     return this.pool.tryEndpoints(async (endpoint) => {
       const result = await endpoint.callMethod<CertifiedAnswer & { transactionIds: string[] }>(
@@ -123,7 +123,7 @@ export class Reader {
       );
       const header = await this.verifier.verifyHeader({ ...result, height }, endpoint);
       return { header, value: verifyTransactionIds(header, result.transactionIds) };
-    });
+    }, firstEndpoint);
   }
 
   /** Returns the last height whose block time is at most `time`, or 0. It is final if the header is above it. */

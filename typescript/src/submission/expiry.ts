@@ -14,6 +14,7 @@ import type { Hash } from "../formats/borsh.js";
 import type { Reader } from "../reader.js";
 import { listRange, readClock, sleepFor, splitIntoChunks } from "../utilities.js";
 import type { Verified } from "../verification/verifier.js";
+import { IdListReader } from "./id-lists.js";
 import type { Submission } from "./submission.js";
 
 interface Search {
@@ -90,10 +91,11 @@ export class ExpiryScanner {
       !submission.isSettled && !isIncluded && epoch === verifier.committee.epoch;
     const startTime = group.reduce((time, { absentUntil }) => Math.min(time, absentUntil), Infinity);
     let height = (await this.#reader.getHeightAtTime(Math.max(startTime, 0))).value + 1;
+    const lists = new IdListReader(this.#reader);
     const endHeight = verifier.highestHeight + 1;
     for (; height < endHeight && group.some(isOpen); height += CONCURRENT_CALL_COUNT) {
       const heights = listRange(height, Math.min(height + CONCURRENT_CALL_COUNT, endHeight));
-      for (const block of await Promise.all(heights.map((next) => this.#reader.getTransactionIds(next)))) {
+      for (const block of await lists.readLists(heights)) {
         applyBlock(block, group.filter(isOpen));
       }
     }

@@ -39,11 +39,12 @@ export class EndpointPool {
   }
 
   /** Returns the first result of `request`. After transient errors, it tries all endpoints again. */
-  async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>): Promise<T> {
+  async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>, first?: Endpoint): Promise<T> {
     for (let round = 1; ; round++) {
       const errors: JonquilError[] = [];
       for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
-        const endpoint = this.selectEndpoint(tried);
+        const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
+        tried.add(endpoint);
         try {
           return await request(endpoint);
         } catch (error) {

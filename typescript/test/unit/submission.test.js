@@ -494,3 +494,22 @@ test.each(["submitTransaction", "resolveTransaction"])(
       expect(() => client[name](argument)).toThrow(/^transaction must be a Transaction/);
   },
 );
+
+test("an expiry asks the next node for the ID lists before those of a slow node time out", async () => {
+  const transaction = await signTransfer();
+  endWindows();
+  const [slow, honest] = [await startNode(chain), await startNode(chain)];
+  let slowSocket, wasSlowCallOpen;
+  slow.overrides.getBlock = (params, { socket }) => {
+    slowSocket = socket;
+    return params.detail ? new Promise(() => {}) : slow.getBlock(params);
+  };
+  honest.overrides.getBlock = (params) => {
+    if (params.detail) wasSlowCallOpen ??= slowSocket.readyState === slowSocket.OPEN;
+    return honest.getBlock(params);
+  };
+  const outcome = await createClient([slow, honest], { requestTimeoutMs: 2000 }).resolveTransaction(
+    transaction,
+  );
+  expect([outcome.status, wasSlowCallOpen]).toEqual(["expired", true]);
+});
