@@ -1,9 +1,13 @@
 /** A local order book: a verified snapshot, and then the verified changes of every height. */
 
+import { isFatalError } from "../errors.js";
 import type { LevelChange, PriceLevel } from "../formats/events.js";
 import type { Side } from "../formats/payload.js";
 import { MAX_BOOK_DEPTH, type OrderBook, queryOrderBook } from "../queries.js";
 import type { Reader } from "../reader.js";
+import { RETRY_DELAY_MS } from "../transport/pool.js";
+import { sleepFor } from "../utilities.js";
+import type { Verified } from "../verification/verifier.js";
 import { iterateTopic, type Stream } from "./stream.js";
 import { buildMarketTopic } from "./topics.js";
 
@@ -12,7 +16,9 @@ const MIN_KNOWN_LEVEL_COUNT = MAX_BOOK_DEPTH / 2;
 
 export async function* iterateBook(reader: Reader, market: number, signal?: AbortSignal): Stream<OrderBook> {
   while (!signal?.aborted) {
-    const { header: first, value: book } = await reader.readState(queryOrderBook(market, MAX_BOOK_DEPTH));
+    const snapshot = await readSnapshot(reader, market, signal);
+    if (!snapshot) return;
+    const { header: first, value: book } = snapshot;
     // The caller may change its copy.
     const copyLevels = (levels: PriceLevel[]) => levels.map((level) => ({ ...level }));
     const copyBook = () => ({ ...book, bids: copyLevels(book.bids), asks: copyLevels(book.asks) });
@@ -30,6 +36,25 @@ export async function* iterateBook(reader: Reader, market: number, signal?: Abor
       yield { header, value: copyBook() };
     }
   }
+}
+
+/** Like an update, it is retried for `streamTimeoutMs`. Returns `undefined` after `signal`. */
+async function readSnapshot(
+  reader: Reader,
+  market: number,
+  signal?: AbortSignal,
+): Promise<Verified<OrderBook> | undefined> {
+  let failedAt: number | undefined;
+  while (!signal?.aborted) {
+    try {
+      return await reader.readState(queryOrderBook(market, MAX_BOOK_DEPTH));
+    } catch (error) {
+      failedAt ??= performance.now();
+      if (isFatalError(error) || performance.now() - failedAt > reader.settings.streamTimeoutMs) throw error;
+      await sleepFor(RETRY_DELAY_MS);
+    }
+  }
+  return undefined;
 }
 
 /** With `hasMore`, it ignores prices beyond the last level, because their neighbors are unknown. */

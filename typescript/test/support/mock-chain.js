@@ -194,8 +194,11 @@ export class MockChain {
     };
   }
 
-  proveState() {
-    return { ...this.tip.answer, proof: encodeList([this.tip.state.proof]).toString("base64") };
+  proveState(rangeCount = 1) {
+    return {
+      ...this.tip.answer,
+      proof: encodeList(Array(rangeCount).fill(this.tip.state.proof)).toString("base64"),
+    };
   }
 
   proveBlocks(heights) {

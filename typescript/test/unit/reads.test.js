@@ -9,6 +9,9 @@ import {
   UnprovableBlockError,
   VerificationError,
 } from "../../dist/index.js";
+import { resolveOptions } from "../../dist/options.js";
+import { Reader } from "../../dist/reader.js";
+import { iterateBook } from "../../dist/streams/book.js";
 import { advanceClock, freezeClock } from "../support/clock.js";
 import { collectItems, collectUpdates, waitUntil } from "../support/helpers.js";
 import { generateValidator, MockChain } from "../support/mock-chain.js";
@@ -326,6 +329,29 @@ describe("a stream", () => {
     const client = createClient([node]);
     await client.getBlock();
     await expectAllHeights(client.subscribeBlocks({ fromHeight: 1 }));
+  });
+
+  test("of a book retries a snapshot until streamTimeoutMs", async () => {
+    const node = await startNode(chain, {
+      getOrderBook: () =>
+        node.countCalls("getOrderBook") % 8
+          ? Promise.reject(buildRpcError("NodeBehind"))
+          : chain.proveState(2),
+    });
+    const readBook = (streamTimeoutMs) => {
+      const reader = new Reader(
+        resolveOptions({
+          genesis: chain.genesis,
+          endpoints: [node.endpoint],
+          requestTimeoutMs: 1e6,
+          streamTimeoutMs,
+        }),
+      );
+      onTestFinished(() => reader.pool.close());
+      return iterateBook(reader, 0).next();
+    };
+    expect((await readBook(1e6)).value.value.bids).toEqual([]);
+    await expect(readBook(1)).rejects.toThrow("NodeBehind");
   });
 
   test("ends at its signal, and throws when the client closes", async () => {
