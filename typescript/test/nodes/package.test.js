@@ -102,6 +102,19 @@ test("Node.js reads through the proxy, and errors name the certificate or the st
   await expect(readBlock({ authorization: "Bearer other" })).rejects.toThrow("401");
 });
 
+test("Node.js trusts the authorities of the system by default", async () => {
+  const program = `
+    import { readFileSync } from "node:fs";
+    import { Client } from "jonquil";
+    const genesis = JSON.parse(readFileSync(process.env.JONQUIL_GENESIS, "utf8"));
+    const client = new Client({ genesis, ...${JSON.stringify(proxy.options)} });
+    console.log((await client.getBlock(1)).parentId);
+    client.close();`;
+  await writeFile(join(projectDirectory, "system.pem"), proxy.ca);
+  const command = ["SSL_CERT_FILE=system.pem", "node", "--input-type=module", "-e", program];
+  expect((await runInProject("env", ...command)).stdout.trim()).toBe(localnet.chainId);
+});
+
 /** Runs in the page. */
 async function payAndTrade(options) {
   const { Client, SigningKey } = globalThis.jonquil;
