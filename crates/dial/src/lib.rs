@@ -1,6 +1,7 @@
 //! Connects to a `host:port`, for validators, followers and clients. Neither a slow name lookup nor an
 //! unresponsive IP address consumes the timeout of another address.
 
+mod ca_file;
 mod sockets;
 #[cfg(test)]
 mod tests;

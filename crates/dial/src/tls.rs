@@ -11,6 +11,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
+use crate::ca_file::CaFileVerifier;
+
 pub type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 /// Needs a flush after each write, because TLS buffers what the socket does not accept.
 pub type WriteHalf = Box<dyn AsyncWrite + Send + Sync + Unpin>;
@@ -25,12 +27,16 @@ pub fn split_stream(stream: TcpStream) -> (ReadHalf, WriteHalf) {
     (Box::new(reader), Box::new(writer))
 }
 
-fn read_authorities(path: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(path)? {
-        roots.add(certificate?)?;
-    }
-    if roots.is_empty() { Err("expected at least one PEM certificate".into()) } else { Ok(roots) }
+fn read_authorities(path: &Path) -> Result<CaFileVerifier, Box<dyn std::error::Error>> {
+    CaFileVerifier::new(CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?, build_provider())
+}
+
+#[expect(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but the validator mesh already links it"
+)]
+pub(crate) fn build_provider() -> Arc<crypto::CryptoProvider> {
+    Arc::new(crypto::ring::default_provider())
 }
 
 fn load_system_authorities() -> RootCertStore {
@@ -42,19 +48,18 @@ fn load_system_authorities() -> RootCertStore {
 impl TlsClient {
     /// Trusts only the PEM certificates in `ca_file`, or without one those of the operating system.
     pub fn new(ca_file: Option<&Path>) -> io::Result<Self> {
-        let roots = match ca_file {
-            Some(path) => read_authorities(path)
-                .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))?,
-            None => load_system_authorities(),
-        };
-        #[expect(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but the validator mesh already links it"
-        )]
-        let builder = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
+        let builder = ClientConfig::builder_with_provider(build_provider())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?;
-        Ok(Self(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()))
+        let builder = match ca_file {
+            Some(path) => {
+                let verifier = read_authorities(path)
+                    .map_err(|error| io::Error::other(format!("{}: {error}", path.display())))?;
+                builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
+            }
+            None => builder.with_root_certificates(load_system_authorities()),
+        };
+        Ok(Self(Arc::new(builder.with_no_client_auth()).into()))
     }
 
     /// Performs the handshake. The certificate must name `host`, a DNS name or an IP address as in a URL.
