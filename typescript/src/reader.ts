@@ -180,9 +180,13 @@ export class Reader {
     if (!/^[0-9a-f]{64}$/i.test(id))
       throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
     checkInteger("validFrom", validFrom, 0);
+    const asked = new Set<Endpoint>();
     return this.pool.tryEndpoints(async (endpoint) => {
       const params = { id, validFrom, minHeight: this.verifier.highestHeight };
-      const result = await endpoint.callMethod<TransactionResult>("getTransaction", params);
+      // A receipt can have megabytes, which a slow link does not carry within `requestTimeoutMs`.
+      const timeoutFactor = asked.has(endpoint) ? BULK_TIMEOUT_FACTOR : 1;
+      asked.add(endpoint);
+      const result = await endpoint.callMethod<TransactionResult>("getTransaction", params, timeoutFactor);
       const batch = result.confirmation;
       const confirmations = batch
         ? verifyReceipts(await this.verifier.verifyHeader(batch, endpoint), batch)

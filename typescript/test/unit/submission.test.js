@@ -1,5 +1,6 @@
 /** Outcomes and sessions, with nodes that lie, refuse or drop. */
 
+import { setTimeout as sleepFor } from "node:timers/promises";
 import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { ClientClosedError, SigningKey, signUnordered, Transaction } from "../../dist/index.js";
 import { advanceClock, freezeClock } from "../support/clock.js";
@@ -512,4 +513,17 @@ test("an expiry asks the next node for the ID lists before those of a slow node 
     transaction,
   );
   expect([outcome.status, wasSlowCallOpen]).toEqual(["expired", true]);
+});
+
+test("a lookup gets a receipt whose transfer exceeds the request timeout", async () => {
+  const transaction = await signTransfer();
+  chain.commitBlock([transaction]);
+  const node = await startNode(chain, {
+    getTransaction: (params) => sleepFor(1200).then(() => node.getTransaction(params)),
+  });
+  const confirmation = await createClient([node], {
+    requestTimeoutMs: 1000,
+    connectTimeoutMs: 100,
+  }).getConfirmation(transaction.id);
+  expect(confirmation.transactionId).toBe(transaction.id);
 });

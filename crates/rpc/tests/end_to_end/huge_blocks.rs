@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::{BlockDetail, Client, ClientConfig};
+use jonquil_client::{BlockDetail, Client, ClientConfig, TransactionLookup};
 use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
 use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
 use serde_json::json;
@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 
 use crate::mock_chain::*;
 use crate::protocol::{read_response, send_request};
+use crate::proxy::start_proxy;
 
 const BATCH_COUNT: u64 = 4700;
 const FILL_COUNT: usize = 100 * BATCH_COUNT as usize;
@@ -107,4 +108,21 @@ async fn equal_large_results_share_a_buffer_instead_of_reading_the_block_again()
     node.backend.block_log.lock().retain(|stored_height, _| *stored_height == height);
     let [first, second] = read_results(stream).await;
     assert!(first == second, "the second response starts with {second:.200}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_whose_transfer_exceeds_the_request_timeout_is_looked_up() {
+    let (chain, config) = (Chain::new(4), ClientConfig::default());
+    let (transaction, transfer_duration) = (chain.sign_transfer(1), config.request_timeout * 3 / 2);
+    chain.commit_block(vec![transaction.clone()]);
+    let node = chain.start_node().await;
+    let delay_receipt = move |result: &mut serde_json::Value| {
+        if result.get("confirmation").is_some() {
+            tokio::task::block_in_place(|| std::thread::sleep(transfer_duration));
+        }
+    };
+    let endpoint = start_proxy(node.get_endpoint(), |_| {}, delay_receipt).await;
+    let client = Client::new(&chain.genesis, &[endpoint], config).unwrap();
+    let lookup = client.get_transaction(transaction.get_id()).await.unwrap();
+    assert!(matches!(lookup, TransactionLookup::Confirmed(_)));
 }
