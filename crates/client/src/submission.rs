@@ -7,7 +7,7 @@ use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
 use crate::trailing_cancels::list_trailing_cancels;
-use crate::unsent::take_signing_number;
+use crate::unsent::{FirstSubmission, register_submission};
 use crate::{Client, ClientError, Confirmation, ErrorKind};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,7 +66,8 @@ impl Client {
 
     /// [`Self::submit_transaction`] for bytes that a node may have accepted before. A refusal says nothing about
     /// that earlier submission, so it gives `Unknown`. Every submission is treated so, except the first of a
-    /// transaction that this process signed after it created this client: see [`crate::record_signing`].
+    /// transaction that this process signed after it created this client, and that no other client submits
+    /// before its outcome: see [`crate::record_signing`].
     pub fn resubmit_transaction(
         &self,
         transaction: Transaction,
@@ -96,9 +97,10 @@ impl Client {
         transaction: Transaction,
         is_resubmission: bool,
     ) -> impl Future<Output = (Outcome, SubmissionTrace)> + Send + use<> {
-        let may_be_repeated = take_signing_number(transaction.get_id())
-            < Some(self.context.first_signing_number)
-            || is_resubmission;
+        let (id, context) = (transaction.get_id(), &self.context);
+        let first_submission =
+            register_submission(id, context.first_signing_number, || context.driver.is_unresolved(id))
+                .filter(|_| !is_resubmission);
         let trailing_cancels = list_trailing_cancels(&transaction);
         self.submit_trailing_cancels(&trailing_cancels);
         let (client, completion) =
@@ -109,6 +111,7 @@ impl Client {
             let outcome = match resolution {
                 Resolution::Confirmed(confirmation) => Outcome::from_confirmation(&transaction, confirmation),
                 Resolution::Refused(error) => {
+                    let may_be_repeated = first_submission.as_ref().is_none_or(FirstSubmission::is_repeated);
                     Box::pin(client.review_refusal(&transaction, error, may_be_repeated)).await
                 }
                 Resolution::WindowEnded => Box::pin(client.resolve_transaction(&transaction)).await,

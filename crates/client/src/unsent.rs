@@ -1,9 +1,10 @@
-//! The transactions that this process has signed and no client has submitted.
+//! The transactions that this process has signed, and that at most one client has submitted.
 //!
 //! Only for these does a refusal show that no node has accepted them. The bytes cannot show that: the signer chooses
 //! the window, and a restarted application may submit what its predecessor stored.
 
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Weak};
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
@@ -23,6 +24,18 @@ struct UnsentSet {
     entries: HashMap<TransactionId, (u64, Timestamp)>,
     signing_count: u64,
     pruning_count: usize,
+    /// The flag of each [`FirstSubmission`], whose future may run on a thread that must not take the lock.
+    first_submissions: HashMap<TransactionId, Weak<AtomicBool>>,
+    submission_pruning_count: usize,
+}
+
+/// The first submission of a transaction, until its outcome. The flag is set by a separate submission of the same bytes.
+pub(crate) struct FirstSubmission(Arc<AtomicBool>);
+
+impl FirstSubmission {
+    pub fn is_repeated(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
 }
 
 /// Declares that `transaction` has just been signed and has been sent nowhere, so that its first submission may end as
@@ -47,7 +60,25 @@ pub(crate) fn get_signing_count() -> u64 {
     UNSENT.lock().signing_count
 }
 
-/// Returns the signing number of the transaction `id` if this is its first submission.
-pub(crate) fn take_signing_number(id: TransactionId) -> Option<u64> {
-    UNSENT.lock().entries.remove(&id).map(|(number, _)| number)
+/// Call it before each submission. Returns `None` unless this is the first one of the transaction `id`, and its signing
+/// number is at least `min_signing_number`. `joins_submission` tells whether it shares the resolution of an open one.
+pub(crate) fn register_submission(
+    id: TransactionId,
+    min_signing_number: u64,
+    joins_submission: impl FnOnce() -> bool,
+) -> Option<FirstSubmission> {
+    let mut unsent = UNSENT.lock();
+    let Some((signing_number, _)) = unsent.entries.remove(&id) else {
+        let flag = unsent.first_submissions.get(&id)?.upgrade()?;
+        drop(unsent);
+        flag.fetch_or(!joins_submission(), Ordering::SeqCst);
+        return None;
+    };
+    if unsent.first_submissions.len() >= unsent.submission_pruning_count {
+        unsent.first_submissions.retain(|_, flag| flag.strong_count() > 0);
+        unsent.submission_pruning_count = MIN_PRUNING_COUNT.max(2 * unsent.first_submissions.len());
+    }
+    let flag = Arc::default();
+    unsent.first_submissions.insert(id, Arc::downgrade(&flag));
+    (signing_number >= min_signing_number).then_some(FirstSubmission(flag))
 }

@@ -65,6 +65,28 @@ async fn refusal_of_a_committed_transaction_is_reported_as_unknown() {
 }
 
 #[tokio::test]
+async fn transaction_that_another_client_has_confirmed_is_not_refused() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let (stalled, current) = (chain.start_node().await, chain.start_node().await);
+    *stalled.backend.behavior.lock() =
+        Behavior { phase: NodePhase::Stalled, is_partitioned: true, ..Default::default() };
+    chain.start_producing(Duration::from_millis(20));
+    let [primary, backup] = [&stalled, &current].map(|node| chain.build_client(&[node.get_endpoint()]));
+    let (signer, window) = (chain.build_signer(0), jonquil_client::reserve_window());
+    let version_1_payment = signer.sign_in_window(build_transfer(1), b"", window).unwrap();
+    for payment in [version_1_payment, chain.sign_transfer(1)] {
+        let primary_outcome = primary.submit_transaction(payment.clone());
+        expect_confirmed(backup.resubmit_transaction(payment).await);
+        let outcome = primary_outcome.await;
+        assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
+    }
+    let payment = signer.open_session().sign_operation(build_transfer(1), b"").unwrap();
+    let outcomes = join_all([0; 2].map(|_| primary.submit_transaction(payment.clone()))).await;
+    assert!(matches!(outcomes[..], [Outcome::Refused(_), Outcome::Unknown(_)]), "{outcomes:?}");
+}
+
+#[tokio::test]
 async fn submissions_reads_and_streams_leave_a_frozen_node_without_a_timeout() {
     let chain = Chain::new(4);
     let node = chain.start_node().await;
