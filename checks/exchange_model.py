@@ -659,12 +659,15 @@ class State:
         """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
         names = {item["op"] for item in operation.get("items", [operation])}
         if names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}:
-            entry_count = len(self.orders) + len(self.grants) + len(self.allowances)
-            receipt = self.execute_operation(account, operation)
-            if len(self.orders) + len(self.grants) + len(self.allowances) < entry_count:
-                self.delete_unused_balances()
-                self.charge_fee()
+            before, receipt = self.copy_state(), self.execute_operation(account, operation)
+            self.delete_unused_balances()
+            removed = [order for key, order in before.orders.items() if key not in self.orders]
+            is_revoked = len(self.grants) + len(self.allowances) < len(before.grants) + len(before.allowances)
+            is_complete = operation == {"op": "cancel_all", "market": None, "fromOrderId": 0}
+            is_prepaid = is_complete or any(it.deposit == 0 or it.deposit_payer == account for it in removed)
+            if (removed or is_revoked) and (self.charge_fee() or is_revoked or is_prepaid):
                 return receipt
+            vars(self).update(vars(before))
         return encode_failure("insufficient_fee")
 
     def find_delegation_error(self, signer: str, payload: Json) -> str | None:

@@ -73,13 +73,10 @@ impl TransactionContext<'_, '_, '_> {
         match outcome {
             Ok(results) => Receipt::Batch { results },
             Err((item_index, reason)) => {
-                self.ledger.invalidate_alias_cache();
+                self.ledger.reset_after_rollback(end_count);
                 self.ledger.trades.truncate(trade_count);
-                self.ledger.order_ends.truncate(end_count);
                 let step_fees = std::mem::replace(&mut self.ledger.paid_fee, paid_fee) - paid_fee;
                 self.ledger.pay_fee(step_fees);
-                (self.ledger.order_count_change, self.ledger.deposit_change) = (0, 0);
-                self.ledger.sponsored_account_refund = 0;
                 // A restored order may have a better price than the bound that was found without it.
                 let markets = items.iter().filter_map(Operation::get_market);
                 for market in markets.filter(|market| *market < self.parameters.market_count) {

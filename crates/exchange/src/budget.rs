@@ -17,6 +17,9 @@ pub const MAX_BLOCK_CANCELS: u32 = 16_384;
 pub const MAX_BLOCK_SKIPS: u32 = 131_072;
 /// The skips that one skipped alias counts as. It takes several seeks, where an order takes one step of an iterator.
 pub const ALIAS_SKIP_COUNT: u32 = 16;
+/// Aliases that the unsponsored cancel-alls of one transaction, outside an all-or-nothing batch, can skip without
+/// affording the steps. It applies from rules version 6 on.
+pub const MAX_EXEMPT_ALIASES: u32 = 64;
 /// Matches and cancels of one all-or-nothing batch, plus those of the block's aborted batches before it.
 pub const MAX_BLOCK_REVERSIBLE_STEPS: u32 = 8192;
 /// Pages of the cancel log that the overtaken orders of one block can read.
@@ -69,6 +72,8 @@ pub(crate) struct WorkBudget {
     affordable_steps: [u32; 2],
     /// The steps beyond the allowance since the last [`Self::take_unpaid_steps`].
     unpaid_steps: u32,
+    /// The aliases that the current transaction has skipped.
+    skipped_alias_count: u32,
     /// A sponsor pays for every step, or a small allowance would waive the fees of a funded account.
     pub is_sponsored: bool,
 }
@@ -102,14 +107,20 @@ impl WorkBudget {
             guaranteed_steps: 0,
             affordable_steps: [u32::MAX; 2],
             unpaid_steps: 0,
+            skipped_alias_count: 0,
             is_sponsored: false,
         }
+    }
+
+    /// Returns the budget of a block that has the maximum cost, and has only its reserves left.
+    pub fn for_full_block() -> Self {
+        Self { remaining_steps: StepCounts::default(), ..Self::new(Some(MAX_BLOCK_COST)) }
     }
 
     pub fn begin_transaction(&mut self, owner: Address, guaranteed_steps: u32) {
         (self.guaranteed_steps, self.affordable_steps, self.unpaid_steps) =
             (guaranteed_steps, [u32::MAX; 2], 0);
-        (self.owner, self.allowance) = (owner, TRANSACTION_STEP_ALLOWANCE);
+        (self.owner, self.allowance, self.skipped_alias_count) = (owner, TRANSACTION_STEP_ALLOWANCE, 0);
     }
 
     pub fn begin_batch(&mut self, item_count: usize, is_reversible: bool) {
@@ -183,6 +194,20 @@ impl WorkBudget {
             self.charge_step(SHARED_WORK);
         }
         true
+    }
+
+    /// Charges the steps of one alias that a cancel-all skips, or returns false if a limit forbids one. The first
+    /// `exempt_count` aliases of a transaction need to be affordable only where its cancels do.
+    pub fn take_alias_steps(&mut self, exempt_count: u32) -> bool {
+        let is_exempt =
+            self.skipped_alias_count < exempt_count && self.savepoint.is_none() && !self.is_sponsored;
+        self.skipped_alias_count += 1;
+        (0..ALIAS_SKIP_COUNT).all(|_| {
+            if is_exempt && self.allowance == 0 {
+                self.affordable_steps[0] = self.affordable_steps[0].max(1);
+            }
+            self.take_step(Step::Skip)
+        })
     }
 
     fn count_remaining(&self, kind: usize) -> u32 {

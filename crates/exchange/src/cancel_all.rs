@@ -2,7 +2,7 @@
 
 use jonquil_types::Address;
 
-use crate::budget::{ALIAS_SKIP_COUNT, Step};
+use crate::budget::{MAX_EXEMPT_ALIASES, Step};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::order_index::IdRange;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
@@ -41,8 +41,8 @@ impl Ledger<'_, '_> {
             order_count += count;
             let Some(alias) = alias.filter(|_| next_order_id.is_none()) else { break next_order_id };
             let orders = self.select_aliased_orders(market, alias, later_items);
-            let mut has_step =
-                !orders.is_empty() || (0..ALIAS_SKIP_COUNT).all(|_| self.budget.take_step(Step::Skip));
+            let exempt_count = if self.has_version_6() { MAX_EXEMPT_ALIASES } else { 0 };
+            let mut has_step = !orders.is_empty() || self.budget.take_alias_steps(exempt_count);
             for (order_id, order) in orders {
                 has_step = has_step && self.budget.take_step(Step::Cancel);
                 if has_step {

@@ -294,10 +294,14 @@ impl Ledger<'_, '_> {
         }
     }
 
+    pub(crate) fn load_cancel_log(&mut self) {
+        self.cancel_log = self.get_entry(CANCEL_LOG_KEY).unwrap_or(CancelLog::EMPTY);
+    }
+
     /// Reads the log's bounds and deletes expired pages. It must precede the block's other writes, which would slow
     /// down the iteration.
     pub(crate) fn open_cancel_log(&mut self, time: Timestamp) {
-        self.cancel_log = self.get_entry(CANCEL_LOG_KEY).unwrap_or(CancelLog::EMPTY);
+        self.load_cancel_log();
         // Examining two pages for each new one keeps the expired pages fewer than the others.
         let page_count = 2 * std::mem::take(&mut self.cancel_log.new_page_count);
         let page_count = page_count.clamp(EXPIRY_COUNT_BOUNDS.0, EXPIRY_COUNT_BOUNDS.1) as usize;

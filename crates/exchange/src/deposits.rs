@@ -3,7 +3,7 @@
 //! A deposit moves from the free to the held balance of its payer, and back when the entry is deleted. So it changes
 //! neither the supply nor the total of an account, and a refund needs no history entry. See `journal/deposits.md`.
 
-use jonquil_types::{Address, RulesVersion};
+use jonquil_types::Address;
 
 use crate::book::NewOrder;
 use crate::execution::require_condition;
@@ -74,7 +74,7 @@ impl Ledger<'_, '_> {
         });
         if payer.unwrap_or(owner) == self.get_payer() {
             self.deposit_change -= i128::from(amount);
-        } else if payer.unwrap_or(owner) == self.account && self.rules_version >= RulesVersion::V6 {
+        } else if payer.unwrap_or(owner) == self.account && self.has_version_6() {
             self.sponsored_account_refund += u128::from(amount);
         }
     }
@@ -221,6 +221,7 @@ impl Ledger<'_, '_> {
     pub(crate) fn refund_order_deposit(&mut self, owner: Address, level: LevelId, deposit: Deposit) {
         if deposit.amount > 0 {
             self.refund_deposit(owner, deposit, deposit.payer.is_some());
+            self.sponsored_removal_count += usize::from(deposit.payer.is_some());
             self.change_bid_count(owner, level, -1);
         }
     }

@@ -15,9 +15,7 @@ use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::payload::needs_later_rules;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{
-    DEPOSIT_KEY, LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, STEP_FEE_KEY,
-};
+use crate::schema::{LevelId, Order, OrderOrigin, STATE_LIMITS_KEY};
 use crate::{
     AssetId, Charges, FailureReason, IGNORED_SETTINGS_TOPIC, Market, MarketId, Operation, OrderEndReason,
     OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload,
@@ -86,12 +84,9 @@ impl Exchange {
         mut select_transaction: impl FnMut(&Transaction, &mut dyn FnMut() -> FeeVerdict),
     ) -> Receipts {
         let mut ledger = Ledger::with_capacity(overlay, block.get_transactions().len());
-        if block.get_rules_version() >= RulesVersion::V2 {
+        let parameters = ledger.load_parameters(block.get_rules_version());
+        if !ledger.is_version_1() {
             begin_version_2_block(&mut ledger, block);
-        }
-        let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
-        if let Some(Parameters { fee, fee_account, .. }) = parameters {
-            (ledger.fee, ledger.fee_account) = (fee, fee_account);
         }
         let (mut receipts, mut charges) = (ReceiptList::new(block), ChargeList::default());
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
@@ -153,12 +148,9 @@ impl Exchange {
 }
 
 fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
-    ledger.rules_version = block.get_rules_version();
     ledger.budget = WorkBudget::new(Some(compute_block_cost(block)));
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
     if ledger.has_version_5() {
-        ledger.deposit = ledger.get_entry(DEPOSIT_KEY).unwrap_or(0);
-        ledger.step_fee = ledger.get_entry(STEP_FEE_KEY).unwrap_or(0);
         ledger.initialize_order_indexes();
     }
     ledger.block_time = block.get_header().time;
@@ -220,6 +212,12 @@ fn execute_request(
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         voided_orders = ledger.find_voided_orders(operation.get_items());
     }
+    if !is_fee_paid && ledger.has_version_6() {
+        let receipt = TransactionContext { ledger, parameters, owner, voided_orders }
+            .execute_unpaid_removal(operation)?;
+        ledger.record_cancels(operation.get_items(), receipt.get_results());
+        return Ok(receipt);
+    }
     if !is_fee_paid && ledger.has_version_5() {
         ledger.find_removed_key(operation).ok_or(FailureReason::InsufficientFee)?;
     }
@@ -246,7 +244,7 @@ pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
     pub ledger: &'a mut Ledger<'overlay, 'state>,
     pub parameters: &'a Parameters,
     /// The account that the transaction acts for.
-    owner: Address,
+    pub owner: Address,
     pub voided_orders: VoidedOrders,
 }
 

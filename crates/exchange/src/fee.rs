@@ -35,6 +35,25 @@ impl Operation {
         };
         self.get_items().iter().all(is_removal_item)
     }
+
+    pub(crate) fn is_complete_cancel_all(&self) -> bool {
+        *self == Self::CancelAll { market: None, from_order_id: 0 }
+    }
+
+    /// Whether the removal can fail although [`Ledger::find_removed_key`] finds an entry: it can abort, or stop at aliases.
+    pub(crate) fn can_miss_entry(&self) -> bool {
+        matches!(self, Self::Batch { mode: BatchMode::AllOrNothing, .. })
+            || self.get_items().iter().any(|item| matches!(item, Self::CancelAll { from_order_id: 1.., .. }))
+    }
+
+    /// Returns the state key of the grant or allowance that the operation of `owner` revokes.
+    pub(crate) fn build_revoked_key(&self, owner: Address) -> Option<InlineBytes> {
+        match *self {
+            Self::RevokeKey { key } => Some(build_grant_key(owner, key)),
+            Self::RevokeAllowance { account } => Some(build_allowance_key(account, owner)),
+            _ => None,
+        }
+    }
 }
 
 impl Receipt {
@@ -108,7 +127,7 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the state key of the first entry of the current account that `operation` removes, if it is a removal
-    /// that needs no free balance. It writes nothing.
+    /// that needs no free balance. It writes nothing, and only predicts the execution. Rules version 5 requires it.
     pub fn find_removed_key(&mut self, operation: &Operation) -> Option<InlineBytes> {
         let items = operation.is_removal().then(|| operation.get_items())?;
         let mut search = RemovalSearch::default();
@@ -121,8 +140,7 @@ impl Ledger<'_, '_> {
             return None;
         }
         let key = items.iter().find_map(|item| self.find_item_key(item, &mut search))?;
-        let removes_all = *operation == Operation::CancelAll { market: None, from_order_id: 0 };
-        (removes_all || !self.is_unfunded_sponsored_order(&key)).then_some(key)
+        (operation.is_complete_cancel_all() || !self.is_unfunded_sponsored_order(&key)).then_some(key)
     }
 
     /// Whether `key` is that of an order whose deposit returns to a sponsor, and whose hold cannot pay the fee either.
@@ -155,13 +173,7 @@ impl Ledger<'_, '_> {
                     order_id.or_else(|| self.find_first_aliased(market, from_order_id, search))?,
                 ))
             }
-            Operation::RevokeKey { key } => {
-                self.get_grant_id(owner, key).map(|_| build_grant_key(owner, key))
-            }
-            Operation::RevokeAllowance { account } => {
-                self.find_allowance(account, owner).map(|_| build_allowance_key(account, owner))
-            }
-            _ => None,
+            _ => item.build_revoked_key(owner).filter(|key| self.overlay.get_value(key).is_some()),
         }
     }
 

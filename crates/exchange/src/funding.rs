@@ -2,9 +2,12 @@
 //! the validity or the result of a block.
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State};
+use jonquil_state::{
+    ACCUMULATOR_KEY, Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State,
+};
 use jonquil_types::{
-    Address, AllowanceFunding, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts,
+    Address, AllowanceFunding, Block, Funding, PublicKey, RulesVersion, Transaction, VerifiedTransaction,
+    hash_parts,
 };
 
 use crate::budget::MAX_PAID_STEPS;
@@ -15,6 +18,7 @@ use crate::schema::{
     Balance, DEPOSIT_KEY, MARKET_RULES_TAG, OrderOrigin, STEP_FEE_KEY, build_balance_key, decode_value,
     get_key_suffix,
 };
+use crate::unpaid_removal::execute_removal_trial;
 use crate::{
     Delegation, Exchange, MarketId, MarketRules, Operation, ParametersQuery, QUOTE_ASSET, Query, Side,
 };
@@ -172,10 +176,8 @@ fn read_allowance(ledger: &Ledger) -> Option<(Address, u64)> {
 fn visit_requests(
     ledger: &mut Ledger,
     transactions: &[impl std::borrow::Borrow<Transaction>],
-    fee: u64,
     mut visit: impl FnMut(&mut Ledger, &Request),
 ) {
-    ledger.fee = fee;
     for batch in transactions.chunks(PREFETCH_BATCH_LENGTH) {
         batch.iter().for_each(|item| item.borrow().prefetch_header());
         let requests = batch.iter().map(|item| Request::new(item.borrow()));
@@ -197,7 +199,11 @@ pub(crate) fn get_fee(state: &State) -> u64 {
 pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
     let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
     let mut items = Vec::with_capacity(transactions.len());
-    visit_requests(&mut Ledger::new(&mut overlay), transactions, get_fee(state), |ledger, request| {
+    let mut ledger = Ledger::new(&mut overlay);
+    ledger.load_parameters(RulesVersion::LATEST);
+    // Before the first block of rules version 5, the state may lack the counts and indexes that execution needs.
+    let can_execute = ledger.fee > 0 && state.get_value(ACCUMULATOR_KEY).is_some();
+    visit_requests(&mut ledger, transactions, |ledger, request| {
         let (payer, account) = (ledger.get_payer(), ledger.account);
         let allowance = read_allowance(ledger).map(|(address, available_amount)| {
             let account_balance = ledger.get_balance(account, QUOTE_ASSET).free;
@@ -213,8 +219,16 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
         let balance = ledger.get_balance(payer, QUOTE_ASSET).free;
         let grant_id = payload.and_then(|payload| payload.delegation).map_or(0, |it| it.grant_id);
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
-        let removed_key = operation.and_then(|operation| ledger.find_removed_key(operation));
-        let removal = removed_key.map(|key| hash_parts(&[&key]));
+        // A payer with the fee needs its removal only once pending transactions have reserved its balance.
+        let removed_key = operation.filter(|operation| operation.is_removal()).and_then(|operation| {
+            if can_execute && (balance < ledger.fee.into() || operation.can_miss_entry()) {
+                execute_removal_trial(state, account, ledger.order_origin, operation)
+            } else {
+                ledger.find_removed_key(operation)
+            }
+        });
+        // Each signer has its own claim, so that a trade key cannot hold that of its owner.
+        let removal = removed_key.map(|key| hash_parts(&[&request.signer.0, &key]));
         items.push(Funding { payer, balance, transfer_amount, removal, allowance });
     });
     items

@@ -11,13 +11,13 @@ use crate::cancel_log::CancelLog;
 use crate::deadlines::DeadlineSummary;
 use crate::prefetch::KeyLists;
 use crate::schema::{
-    Balance, Level, LevelId, MARKET_RULES_TAG, MARKET_TAG, Order, OrderOrigin, QueueValue,
-    build_numbered_key, decode_value, encode_inline,
+    Balance, DEPOSIT_KEY, Level, LevelId, MARKET_RULES_TAG, MARKET_TAG, Order, OrderOrigin, PARAMETERS_KEY,
+    QueueValue, STEP_FEE_KEY, build_numbered_key, decode_value, encode_inline,
 };
 use crate::tables::{BalanceKey, BalanceValue, OrderKey, Tables};
 use crate::{
-    AssetId, FailureReason, GrantId, Market, MarketId, OrderEnd, OrderId, QUOTE_ASSET, Side, StateLimits,
-    Trade,
+    AssetId, FailureReason, GrantId, Market, MarketId, OrderEnd, OrderId, Parameters, QUOTE_ASSET, Side,
+    StateLimits, Trade,
 };
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
@@ -70,6 +70,8 @@ pub struct Ledger<'a, 'state> {
     pub deposit_change: i128,
     /// The deposits that the current transaction has refunded to `account`, if `sponsor` is its payer.
     pub sponsored_account_refund: u128,
+    /// The orders with a sponsor's deposit that have ended since the start of the last unpaid removal.
+    pub sponsored_removal_count: usize,
     /// The balances that the end of the current transaction deletes if they have a deposit and are unused.
     pub emptied_balances: Vec<(Address, AssetId)>,
 }
@@ -111,8 +113,28 @@ impl<'a, 'state> Ledger<'a, 'state> {
             paid_fee: 0,
             deposit_change: 0,
             sponsored_account_refund: 0,
+            sponsored_removal_count: 0,
             emptied_balances: Vec::new(),
         }
+    }
+
+    /// Selects `rules_version`, and reads the amounts that it charges. Only a state without a genesis gives `None`.
+    pub fn load_parameters(&mut self, rules_version: RulesVersion) -> Option<Parameters> {
+        self.rules_version = rules_version;
+        if self.has_version_5() {
+            self.deposit = self.get_entry(DEPOSIT_KEY).unwrap_or(0);
+            self.step_fee = self.get_entry(STEP_FEE_KEY).unwrap_or(0);
+        }
+        let parameters: Parameters = self.get_entry(PARAMETERS_KEY)?;
+        (self.fee, self.fee_account) = (parameters.fee, parameters.fee_account);
+        Some(parameters)
+    }
+
+    /// Follows the rollback of the current transaction's items, before which `order_ends` had `end_count` elements.
+    pub fn reset_after_rollback(&mut self, end_count: usize) {
+        self.invalidate_alias_cache();
+        self.order_ends.truncate(end_count);
+        (self.order_count_change, self.deposit_change, self.sponsored_account_refund) = (0, 0, 0);
     }
 
     /// Rules version 1 has no cancel log, order counts, order origins or prepaid removals.
@@ -133,6 +155,11 @@ impl<'a, 'state> Ledger<'a, 'state> {
     /// Earlier rules have no deposits and state no fees, and they execute the cancels of a signer without an account.
     pub fn has_version_5(&self) -> bool {
         self.rules_version >= RulesVersion::V5
+    }
+
+    /// Earlier rules predict whether a removal needs a free balance, and exempt no alias from its step fees.
+    pub fn has_version_6(&self) -> bool {
+        self.rules_version >= RulesVersion::V6
     }
 
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {

@@ -42,6 +42,7 @@ mod step_fees;
 mod supply;
 mod tables;
 mod trade_keys;
+mod unpaid_removal;
 
 pub use aliases::{MAX_ALIASED_ORDERS, MAX_ORDER_ALIASES};
 pub use batch::MAX_BATCH_ITEMS;

@@ -22,6 +22,7 @@ pub struct Tables {
     pub queues: TypedTable<QueueKey>,
     pub order_counts: TypedTable<OrderCountKey>,
     pub head_pages: TypedTable<HeadPageKey>,
+    savepoint_count: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,7 +61,7 @@ macro_rules! visit_tables {
         visit_tables!($tables, $table, $body, balances orders levels queues order_counts head_pages)
     };
     ($tables:expr, $table:ident, $body:expr, $($field:ident)*) => {{
-        let Tables { $($field),* } = $tables;
+        let Tables { $($field,)* savepoint_count: _ } = $tables;
         $({
             let $table = $field;
             $body;
@@ -77,22 +78,35 @@ impl Tables {
             queues: TypedTable::with_capacity(transaction_count),
             order_counts: TypedTable::with_capacity(transaction_count / 4),
             head_pages: TypedTable::with_capacity(transaction_count / 8),
+            savepoint_count: 0,
         }
     }
 
-    /// Covers the other writes to `overlay` too.
+    /// Covers the other writes to `overlay` too. No write may separate a nested savepoint from the outer one.
     pub fn begin_savepoint(&mut self, overlay: &mut OverlayBuilder) {
+        self.savepoint_count += 1;
+        self.restart_undo_logs(overlay);
+    }
+
+    fn restart_undo_logs(&mut self, overlay: &mut OverlayBuilder) {
         overlay.begin_savepoint();
         visit_tables!(self, |table| table.begin_savepoint());
     }
 
     pub fn end_savepoint(&mut self, overlay: &mut OverlayBuilder, is_aborted: bool) {
+        self.savepoint_count -= 1;
+        if self.savepoint_count > 0 && !is_aborted {
+            return;
+        }
         if is_aborted {
             overlay.roll_back_to_savepoint()
         } else {
             overlay.release_savepoint()
         }
         visit_tables!(self, |table| table.end_savepoint(overlay, is_aborted));
+        if self.savepoint_count > 0 {
+            self.restart_undo_logs(overlay);
+        }
     }
 
     pub fn write_values(&self, overlay: &mut OverlayBuilder) {

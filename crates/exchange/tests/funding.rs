@@ -191,18 +191,19 @@ fn cancel_of_an_alias_is_a_removal() {
     assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
 }
 
+/// The transaction's own steps pass one alias, and its share of the reserve 64.
 #[test]
-fn search_for_a_removal_reads_at_most_64_aliases() {
+fn trial_of_a_removal_skips_at_most_65_aliases() {
     let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]);
     let build_aliased = |order_id| {
-        let (market, side, time_in_force) = (u16::from(order_id == 64), Side::Buy, TimeInForce::Gtc);
+        let (market, side, time_in_force) = (u16::from(order_id == 66), Side::Buy, TimeInForce::Gtc);
         let new_order_id = 1000 + order_id;
         [
             Operation::Place { market, order_id, side, price: 1, quantity: 1, time_in_force },
             Operation::Replace { market, order_id, new_order_id, price: 0, quantity: 1, post_only: false },
         ]
     };
-    spend_whole_balance(&mut chain, 0, (0..=64).flat_map(build_aliased).collect());
+    spend_whole_balance(&mut chain, 0, (0..=66).flat_map(build_aliased).collect());
     let has_removal =
         |from_order_id| has_own_removal(&chain, 0, Operation::CancelAll { market: Some(1), from_order_id });
     assert_eq!([0, 1000, 1001].map(has_removal), [true, false, true]);

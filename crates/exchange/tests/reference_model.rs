@@ -18,9 +18,10 @@ const ACCOUNT_COUNT: u64 = 5;
 /// The genesis has the assets up to 2.
 const MAX_ASSET: AssetId = 4;
 /// The model has no roots, so these pin them. The first covers released rules, and may change only with the generators.
-const RESULT_DIGESTS: [&str; 2] = [
+const RESULT_DIGESTS: [&str; 3] = [
     "c2cb92ee47560e766bdf028c9cf9ee6ff6d23c1d06a23f19da91fdd8dcfe4d77",
     "c5f655fd36027ee493dd15ee03e724b5e209412193061226aaca96c5057dae42",
+    "ee2a774748ecf6fcf9a2bebe73a7bd51ce1417dac895c5c2fb42c605f443eb98",
 ];
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
@@ -71,6 +72,7 @@ struct Model {
     is_version_3: bool,
     is_version_4: bool,
     is_version_5: bool,
+    is_version_6: bool,
     /// The parameter, which only version 5 applies.
     deposit: u64,
     /// The payer and the deposit of the newest order with each owner and ID. It counts only while that order is open.
@@ -435,23 +437,35 @@ impl Model {
         }) {
             return InsufficientFee.into();
         }
+        let removes_all = *operation == CancelAll { market: None, from_order_id: 0 };
         if let Some(order) =
             operation.get_items().iter().find_map(|item| self.find_first_removed(owner, item))
+            && !self.is_version_6
             && self.order_deposits[&(owner, order.order_id)].0 != owner
             && self.order_deposits[&(owner, order.order_id)].1 > 0
             && (order.side == Side::Sell || self.compute_value(&order) < fee.into())
-            && *operation != (CancelAll { market: None, from_order_id: 0 })
+            && !removes_all
         {
             return InsufficientFee.into();
         }
         let count_entries =
             |model: &Self| model.orders.len() + model.list_keys(owner).len() + model.allowances.len();
-        let (entry_count, receipt) = (count_entries(self), self.execute_atomically(owner, operation.clone()));
-        if count_entries(self) == entry_count {
+        let (before, receipt) = (self.clone(), self.execute_atomically(owner, operation.clone()));
+        if count_entries(self) == count_entries(&before) {
             return InsufficientFee.into();
         }
         self.delete_unused_balances();
-        self.charge_fee(owner, fee);
+        let count_sponsored = |model: &Self| {
+            let deposits = model.orders.iter().map(|it| (it.0, model.order_deposits[&(it.0, it.1.order_id)]));
+            deposits.filter(|(owner, (payer, amount))| payer != owner && *amount > 0).count()
+        };
+        let is_prepaid = removes_all
+            || count_sponsored(&before) - count_sponsored(self)
+                < count_entries(&before) - count_entries(self);
+        if !self.charge_fee(owner, fee) && !is_prepaid && self.is_version_6 {
+            *self = before;
+            return InsufficientFee.into();
+        }
         receipt
     }
 
@@ -1274,10 +1288,10 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    // Of the results of all blocks before rules version 5, and of the others.
-    let digests = std::cell::RefCell::new([jonquil_types::Hash::default(); 2]);
+    // Of the results of all blocks before rules version 5, of those of version 5, and of the others.
+    let digests = std::cell::RefCell::new([jonquil_types::Hash::default(); 3]);
     // Each case runs under rules version 2 alone, and with upgrades to each later version.
-    let check_case = |case: Case, block_counts: [u64; 3]| {
+    let check_case = |case: Case, block_counts: [u64; 3], has_version_6: bool| {
         let [version_2_block_count, version_3_block_count, version_4_block_count] = block_counts;
         let deposit = case.2.len() as u64 % 3;
         let (mut fee, amounts, blocks, rules) = case;
@@ -1317,13 +1331,20 @@ fn receipts_and_state_match_the_reference_model() {
             model.is_version_5 = model.is_version_4
                 && model.height.0 - upgrade_height - version_2_block_count - version_3_block_count
                     >= version_4_block_count;
+            model.is_version_6 = model.is_version_5 && has_version_6;
             // Earlier rules cannot decode a sponsor, so only the first transaction keeps one.
             operations
                 .iter_mut()
                 .skip(1)
                 .for_each(|it| it.2.sponsor = it.2.sponsor.filter(|_| model.is_version_5));
-            let versions =
-                [true, model.is_version_2, model.is_version_3, model.is_version_4, model.is_version_5];
+            let versions = [
+                true,
+                model.is_version_2,
+                model.is_version_3,
+                model.is_version_4,
+                model.is_version_5,
+                model.is_version_6,
+            ];
             chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
@@ -1368,7 +1389,8 @@ fn receipts_and_state_match_the_reference_model() {
                 (model, fee) = next;
             }
             model.assert_equal_parameters(&chain);
-            let digest = &mut digests.borrow_mut()[usize::from(model.is_version_5)];
+            let digest =
+                &mut digests.borrow_mut()[if has_version_6 { 2 } else { usize::from(model.is_version_5) }];
             *digest = jonquil_types::hash_parts(&[&digest.0, &chain.state.get_result_hash().0]);
             committed_blocks.push((Arc::new(block), chain.state.get_result_hash()));
         }
@@ -1380,10 +1402,11 @@ fn receipts_and_state_match_the_reference_model() {
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
-        check_case(case.clone(), [u64::MAX; 3]);
-        check_case(case.clone(), [case.0, u64::MAX, u64::MAX]);
-        check_case(case.clone(), [0, 2 * case.0, u64::MAX]);
-        check_case(case.clone(), [0, 0, case.0]);
+        check_case(case.clone(), [u64::MAX; 3], false);
+        check_case(case.clone(), [case.0, u64::MAX, u64::MAX], false);
+        check_case(case.clone(), [0, 2 * case.0, u64::MAX], false);
+        check_case(case.clone(), [0, 0, case.0], false);
+        check_case(case.clone(), [0, 0, case.0], true);
         Ok(())
     });
     result.unwrap();
