@@ -11,7 +11,7 @@ use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
 
 /// Each upstream costs a connection, and an attempt for a refused transaction.
-const MAX_UPSTREAM_COUNT: usize = 8;
+pub(crate) const MAX_UPSTREAM_COUNT: usize = 8;
 pub(crate) const TLS_PREFIX: &str = "tls://";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

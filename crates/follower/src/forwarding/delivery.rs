@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::DropGuard;
 
 use super::item::Item;
+use super::ranks::AcceptanceRanks;
 use crate::Upstreams;
 
 /// The timeout is below half of the client's request timeout, so that the answer of a second upstream is still in time.
@@ -126,11 +127,11 @@ impl Dispatcher {
         self: Arc<Self>,
         items: Vec<Item>,
         expected_refusals: HashMap<usize, Refusal>,
-        avoided_upstream: Option<usize>,
+        ranks: AcceptanceRanks,
         first_attempt_guard: DropGuard,
     ) -> impl Future<Output = Delivery> + use<> {
         let mut order = self.upstreams.list_preferred();
-        order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
+        ranks.sort_upstreams(&mut order);
         let mut order = order.into_iter();
         let results = vec![Err(Refusal::NodeBehind); items.len()];
         let mut delivery = Delivery { claimed_height: Height(0), results };

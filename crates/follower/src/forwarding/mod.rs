@@ -8,6 +8,7 @@ mod delivery;
 mod item;
 mod known_nonces;
 mod queue;
+mod ranks;
 mod unconfirmed;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::delivery::{Delivery, Dispatcher};
 use self::item::{DeliveryKey, Item};
 pub use self::queue::SubmissionQueue;
+use self::ranks::AcceptanceRanks;
 use self::unconfirmed::{Tracking, UnconfirmedSet};
 use crate::feed::Subject;
 use crate::{Publisher, Upstreams};
@@ -241,7 +243,7 @@ impl Forwarder {
             && let Some(upstream) = preferred
         {
             let items = self.unconfirmed.begin_failover(upstream, (self.read_clock)());
-            self.resend_items(items, None);
+            self.resend_items(items, AcceptanceRanks::default());
         }
         self.first_upstream == preferred
     }
@@ -276,7 +278,7 @@ impl Forwarder {
         }
         self.queue.forwarded_count.fetch_add(batch.items.len() as u64, Relaxed);
         self.open_batch_count += 1;
-        self.send_batch(batch, None);
+        self.send_batch(batch, AcceptanceRanks::default());
     }
 
     fn forward_item(
@@ -319,7 +321,7 @@ impl Forwarder {
         }
     }
 
-    fn send_batch(&mut self, mut batch: Batch, avoided_upstream: Option<usize>) {
+    fn send_batch(&mut self, mut batch: Batch, ranks: AcceptanceRanks) {
         let mut items = batch.items.clone();
         if batch.is_retry {
             // The fair queue of an upstream keeps the order only within one client, and copies name none.
@@ -328,7 +330,7 @@ impl Forwarder {
         let delivery = self.dispatcher.clone().deliver_transactions(
             items,
             std::mem::take(&mut batch.expected_refusals),
-            avoided_upstream,
+            ranks,
             batch.first_attempt.retry_signal.clone().drop_guard(),
         );
         self.deliveries.push(Box::pin(async move { (batch, delivery.await) }));
@@ -369,15 +371,18 @@ impl Forwarder {
         }
     }
 
+    /// An upstream that has accepted one of `copies` is asked last, because it may be the one that has denied having it.
     fn send_retry(&mut self, retry: Batch, copies: Vec<Item>) {
+        let mut ranks = AcceptanceRanks::default();
+        copies.iter().for_each(|item| ranks.merge_ranks(self.unconfirmed.get_ranks(item)));
         for items in split_items(copies) {
             let guard = CancellationToken::new().drop_guard();
             let delivery =
-                self.dispatcher.clone().deliver_transactions(items, HashMap::default(), None, guard);
+                self.dispatcher.clone().deliver_transactions(items, HashMap::default(), ranks, guard);
             self.deliveries.push(Box::pin(delivery.map(|_| Default::default())));
         }
         self.open_batch_count += 1;
-        self.send_batch(retry, None);
+        self.send_batch(retry, ranks);
     }
 
     /// Returns the result for the submission that is waiting in the batch of `item`, if any.
@@ -407,26 +412,37 @@ impl Forwarder {
     }
 
     /// The delivery of each of `items` must have begun in `unconfirmed`.
-    fn resend_items(&mut self, mut items: Vec<Item>, avoided_upstream: Option<usize>) {
+    fn resend_items(&mut self, mut items: Vec<Item>, ranks: AcceptanceRanks) {
         self.queue.resent_count.fetch_add(items.len() as u64, Relaxed);
         self.unconfirmed.sort_items(&mut items);
         for items in split_items(items) {
             let mut batch = Batch::default();
             items.into_iter().for_each(|item| self.add_to_batch(item, &mut batch));
-            self.send_batch(batch, avoided_upstream);
+            self.send_batch(batch, ranks);
         }
     }
 
     fn handle_commit(&mut self, block: &Block) {
         (self.height, self.block_time) = (block.get_height(), block.get_header().time);
         let overdue = self.unconfirmed.record_block(block, (self.read_clock)());
+        let mut overdue_items = Vec::new();
         for (upstream, overdue) in overdue.into_iter().enumerate() {
             if overdue.is_dropping {
                 self.dispatcher
                     .upstreams
                     .suspend_upstream(upstream, "transactions that it accepted do not commit");
             }
-            self.resend_items(overdue.items, Some(upstream));
+            overdue_items.extend(overdue.items);
+        }
+        self.resend_overdue_items(overdue_items);
+    }
+
+    /// Sends the items with equal ranks together, and the group with the oldest item first.
+    fn resend_overdue_items(&mut self, mut items: Vec<Item>) {
+        self.unconfirmed.sort_items(&mut items);
+        while let Some(ranks) = items.first().map(|item| self.unconfirmed.get_ranks(item)) {
+            let group = items.extract_if(.., |item| self.unconfirmed.get_ranks(item) == ranks).collect();
+            self.resend_items(group, ranks);
         }
     }
 }

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use jonquil_mempool::ClientId;
 use jonquil_rpc::CallArrival;
 use jonquil_types::testing::{build_genesis, derive_account_key, sign_transaction};
@@ -6,6 +8,7 @@ use jonquil_types::{
 };
 
 use super::*;
+use crate::upstream::testing::TestSession;
 
 /// The forwarder has no upstream, so the tests supply the result of each delivery.
 pub(super) fn build_forwarder() -> Forwarder {
@@ -418,4 +421,68 @@ fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
     let resent =
         set.begin_failover(1, SESSION_START).into_iter().map(|it| (it.transaction.get_nonce(), it.client));
     assert_eq!(Vec::from_iter(resent), [1, 2, 3].map(|nonce| (nonce, Default::default())));
+}
+
+/// Answers every open attempt, until none is left. `decide_result` takes the index of the upstream.
+async fn answer_attempts(
+    forwarder: &mut Forwarder,
+    sessions: &mut [TestSession],
+    height: Height,
+    mut decide_result: impl FnMut(usize, &Transaction) -> Result<Inserted, Refusal>,
+) {
+    while !forwarder.deliveries.is_empty() {
+        for (index, session) in sessions.iter_mut().enumerate() {
+            let Some((sent, sender)) = session.take_submission() else { continue };
+            let results = sent.iter().map(|item| decide_result(index, &item.0)).collect();
+            sender.send(Admission { height, results }).unwrap();
+        }
+        if let Some((batch, delivery)) = forwarder.deliveries.next().now_or_never().flatten() {
+            forwarder.complete_batch(batch, delivery);
+        }
+        tokio::task::yield_now().await;
+    }
+    while forwarder.replies.next().await.is_some() {}
+}
+
+fn connect_sessions(forwarder: &Forwarder) -> Vec<TestSession> {
+    let upstreams = &forwarder.dispatcher.upstreams;
+    (0..upstreams.get_count()).map(|index| upstreams.connect_test_session(index)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_reach_every_upstream_before_the_timeout_doubles() {
+    thread_local!(static TIME: Cell<Timestamp> = const { Cell::new(SESSION_START) });
+    let mut forwarder = Forwarder { read_clock: || TIME.get(), ..build_connected_forwarder(8) };
+    let (mut sessions, mut sends) = (connect_sessions(&forwarder), Vec::new());
+    // It waits for a predecessor, so no upstream is suspended.
+    submit_transactions(&mut forwarder, &[sign_in_session(2, Some(1), b"payment")]);
+    for elapsed_seconds in 0..60 {
+        answer_attempts(&mut forwarder, &mut sessions, Height(0), |index, _| {
+            sends.push((elapsed_seconds, index));
+            ACCEPTED
+        })
+        .await;
+        TIME.set(TIME.get() + Duration::from_secs(1));
+        (0..5).for_each(|_| commit_transactions(&mut forwarder, &[]));
+    }
+    assert_eq!(sends[..8], Vec::from_iter((0..8).map(|index| (index, index))));
+    assert_eq!(sends[8..], [(9, 0), (13, 1), (20, 2), (33, 3)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_is_retried_at_another_upstream_than_the_one_that_denies_its_accepted_predecessor() {
+    let mut forwarder = build_connected_forwarder(2);
+    let (mut sessions, mut honest_floor) = (connect_sessions(&forwarder), None);
+    for transaction in [sign_in_session(1, None, b"first"), sign_in_session(2, Some(1), b"second")] {
+        let mut reply = submit_transactions(&mut forwarder, &[transaction]);
+        answer_attempts(&mut forwarder, &mut sessions, Height(0), |index, transaction| {
+            if transaction.get_after() > honest_floor.filter(|_| index == 1) {
+                return MISSING;
+            }
+            honest_floor = (index == 1).then(|| transaction.get_window().valid_from);
+            ACCEPTED
+        })
+        .await;
+        assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED]);
+    }
 }

@@ -9,6 +9,7 @@ use jonquil_types::{Backoff, Block, Height, Timestamp, TransactionId};
 
 use super::item::{DeliveryKey, Item};
 use super::known_nonces::KnownNonces;
+use super::ranks::AcceptanceRanks;
 
 /// Current and post-dated transactions each have this limit. Further ones are refused.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
@@ -19,7 +20,7 @@ const MAX_FAILOVER_LEAD: Duration = Duration::from_secs(4);
 /// A transaction is resent once this time has passed, and one block for each `TIME_PER_BLOCK` of it.
 const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duration::MAX);
 const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
-/// The transaction is then forgotten. Its client can still resend it.
+/// A transaction is forgotten after this many doublings of that time. Its client can still resend it.
 const MAX_RESEND_COUNT: u32 = 5;
 /// How often a transaction is sent along with a successor, which bounds what a client can make this node send.
 const MAX_COPY_COUNT: u32 = 3;
@@ -44,6 +45,7 @@ struct Entry {
     number: u64,
     /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
+    ranks: AcceptanceRanks,
     is_post_dated: bool,
     /// Whether a block that this set has not seen may include it.
     may_be_committed: bool,
@@ -124,6 +126,7 @@ impl UnconfirmedSet {
             item: item.clone(),
             number: self.next_number,
             upstream: None,
+            ranks: AcceptanceRanks::default(),
             is_post_dated,
             may_be_committed: false,
             resend_count: 0,
@@ -156,12 +159,15 @@ impl UnconfirmedSet {
             entry.item = Item { predecessor: None, client: Default::default(), ..item };
         }
         entry.upstream = upstream.or(entry.upstream);
-        if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
+        upstream.inspect(|upstream| entry.ranks.record_acceptance(*upstream));
+        // The timeout doubles only once the resends can have reached every upstream.
+        let doubling_count = entry.resend_count.saturating_sub(self.upstream_count.saturating_sub(2) as u32);
+        if entry.upstream.is_none() || doubling_count == MAX_RESEND_COUNT {
             if !is_in_delivery(&self.deliveries, id) {
                 self.remove_entry(id);
             }
         } else if entry.deadline.is_none() {
-            let timeout = RESEND_TIMEOUT.compute_delay(entry.resend_count);
+            let timeout = RESEND_TIMEOUT.compute_delay(doubling_count);
             let deadline = (valid_from.clamp(now, now + MAX_RESEND_LEAD) + timeout, entry.number);
             entry.min_resend_height = height + (timeout.as_millis() / TIME_PER_BLOCK.as_millis()) as u64;
             entry.deadline = Some(deadline);
@@ -192,6 +198,10 @@ impl UnconfirmedSet {
             next_id = self.known_nonces.find_predecessor(&entry.item);
         }
         has_predecessor
+    }
+
+    pub fn get_ranks(&self, item: &Item) -> AcceptanceRanks {
+        self.entries.get(&item.transaction.get_id()).map(|entry| entry.ranks).unwrap_or_default()
     }
 
     pub fn sort_items(&self, items: &mut [Item]) {
