@@ -22,10 +22,14 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
 /// transaction costs this much of a budget.
 const OVERLOAD_RETRY_COST: Duration = Duration::from_millis(5);
 const OVERLOAD_RETRY_BURST: Duration = Duration::from_secs(1);
+/// A retry that succeeds shows that only its upstream is overloaded or faulty, so it earns further retries. At most this
+/// many are saved.
+const MAX_EARNED_RETRY_COUNT: usize = 4096;
 
 pub(super) struct Dispatcher {
     pub upstreams: Arc<Upstreams>,
     overload_budget: Mutex<TokenBucket<Instant>>,
+    earned_retry_count: Mutex<usize>,
     /// The end of the newest attempt on each upstream.
     last_attempts: Mutex<HashMap<usize, AttemptEnd>>,
 }
@@ -117,6 +121,7 @@ impl Dispatcher {
             upstreams,
             last_attempts: Mutex::default(),
             overload_budget: Mutex::new(TokenBucket::new(Instant::now())),
+            earned_retry_count: Mutex::default(),
         }
     }
 
@@ -138,6 +143,7 @@ impl Dispatcher {
         let mut next_attempt = self.start_attempt(&mut order, &items, (0..items.len()).collect());
         async move {
             let (mut refusing_upstream, mut first_attempt_guard) = (None, Some(first_attempt_guard));
+            let mut retry_count = 0;
             while let Some((mut attempt, end_sender)) = next_attempt {
                 let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
                 let admission = attempt.receive_admission(order.len() > 0).await;
@@ -153,6 +159,8 @@ impl Dispatcher {
                     &expected_refusals,
                     &mut delivery,
                 );
+                self.record_accepted_retries(accepted_count, retry_count);
+                retry_count += 1;
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
                     self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
@@ -246,7 +254,20 @@ impl Dispatcher {
         (open_indexes, accepted_count)
     }
 
+    /// Each of `accepted_count` transactions has taken `retry_count` retries. It returns those, and earns one more.
+    fn record_accepted_retries(&self, accepted_count: usize, retry_count: usize) {
+        if retry_count > 0 {
+            let mut earned_count = self.earned_retry_count.lock();
+            *earned_count = MAX_EARNED_RETRY_COUNT.min(*earned_count + accepted_count * (retry_count + 1));
+        }
+    }
+
     fn take_retry_token(&self) -> bool {
+        let mut earned_count = self.earned_retry_count.lock();
+        if *earned_count > 0 {
+            *earned_count -= 1;
+            return true;
+        }
         let (mut budget, now) = (self.overload_budget.lock(), Instant::now());
         let is_available = budget.get_debt(now) < OVERLOAD_RETRY_BURST;
         if is_available {

@@ -486,3 +486,31 @@ async fn successor_is_retried_at_another_upstream_than_the_one_that_denies_its_a
         assert_eq!(reply.try_recv().unwrap().results, [ACCEPTED]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_retries_that_fail_are_limited() {
+    for (refusal, last_result) in
+        [(MISSING, ACCEPTED), (Err(Refusal::Overloaded), ACCEPTED), (MISSING, MISSING)]
+    {
+        let mut forwarder = build_connected_forwarder(3);
+        let (mut sessions, mut retry_count) = (connect_sessions(&forwarder), 0);
+        for first_nonce in (0..2000).step_by(50) {
+            let items = Vec::from_iter((first_nonce..first_nonce + 50).map(|nonce| (nonce, Some(u64::MAX))));
+            let mut reply = submit_nonces(&mut forwarder, &items);
+            // Each faulty upstream accepts one transaction of the batch, and so is not suspended.
+            answer_attempts(&mut forwarder, &mut sessions, Height(0), |index, transaction| {
+                retry_count += usize::from(index > 0);
+                match index {
+                    2 => last_result,
+                    _ if transaction.get_nonce() == first_nonce + index as u64 && last_result.is_ok() => {
+                        ACCEPTED
+                    }
+                    _ => refusal,
+                }
+            })
+            .await;
+            assert_eq!(reply.try_recv().unwrap().results, [last_result; 50], "nonce {first_nonce}");
+        }
+        assert!(last_result.is_ok() || (100..=200).contains(&retry_count), "{retry_count} retries");
+    }
+}
