@@ -36,7 +36,7 @@ pub(super) struct Dispatcher {
 
 #[derive(Default)]
 pub(super) struct Delivery {
-    /// The highest height at which an upstream claims to have refused a transaction.
+    /// The highest height at which an upstream claims to have refused a transaction, but at most the highest certified one.
     pub claimed_height: Height,
     /// For each item, the upstream that has or may have accepted it and its answer, or else the refusal.
     pub results: Vec<Result<(usize, Inserted), Refusal>>,
@@ -171,6 +171,8 @@ impl Dispatcher {
                 _ = end_sender.send(is_unanswered);
             }
             first_attempt_guard.map(DropGuard::disarm);
+            // The answers to all refused transactions of the batch wait for this height.
+            delivery.claimed_height = delivery.claimed_height.min(self.upstreams.get_highest_height());
             delivery
         }
     }

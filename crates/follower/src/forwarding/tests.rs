@@ -514,3 +514,14 @@ async fn only_retries_that_fail_are_limited() {
         assert!(last_result.is_ok() || (100..=200).contains(&retry_count), "{retry_count} retries");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_waits_for_no_height_without_a_certificate() {
+    let mut forwarder = build_connected_forwarder(1);
+    let (mut sessions, used) = (connect_sessions(&forwarder), Err(AdmissionError::NonceUsed.into()));
+    commit_transactions(&mut forwarder, &[sign_in_session(2, None, b"committed")]);
+    let mut reply = submit_transactions(&mut forwarder, &[sign_in_session(1, None, b"superseded")]);
+    answer_attempts(&mut forwarder, &mut sessions, Height(1 << 40), |_, _| used).await;
+    let Admission { height, results } = reply.try_recv().unwrap();
+    assert_eq!((height, results), (Height(1), vec![used]));
+}

@@ -161,7 +161,7 @@ impl Upstreams {
 
     /// Returns the highest height that a connected upstream or a change proof shows. A certificate no longer
     /// counts once its signers are known to have retired before its height.
-    fn get_highest_height(&self) -> Height {
+    pub(crate) fn get_highest_height(&self) -> Height {
         let get_height = |member: &Upstream| {
             let UpstreamState { height, epoch, .. } = *member.state.lock();
             (epoch == self.get_epoch_at(height)).then_some(height)
