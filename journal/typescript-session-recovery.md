@@ -13,6 +13,8 @@ This client reissues no cancel. Never passing one would leave a session with man
 
 The failure was cached, so one timeout of a wallet blocked a cancel until its predecessor expired. The client now signs again with a doubling delay, which limits the prompts of a wallet to about seven per window.
 
-## Open: a cancel behind an unpaid run
+## A cancel behind an unpaid run
 
 The client learns that accepted transactions cannot pay only from its resend after 1 s, and then needs the verdicts of three nodes. The Rust client checks earlier and acts on one verdict, which is safe only with reissues.
+
+[The gate](bug-typescript-passes-valid-cancel.md) has since added that check, and replaced the margin and the count of expired cancels.

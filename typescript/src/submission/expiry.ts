@@ -36,14 +36,18 @@ const GROUP_DURATION_US = 30_000_000;
 
 export class ExpiryScanner {
   #searches: Search[] = [];
+  readonly #added = new WeakSet<Submission>();
   readonly #reader: Reader;
 
   constructor(reader: Reader) {
     this.#reader = reader;
   }
 
-  /** Settles `submission` once no further block can include it. */
+  /** Settles `submission` once no further block can include it. It is then never refused. */
   async addSubmission(submission: Submission): Promise<void> {
+    if (submission.isSettled || this.#added.has(submission)) return;
+    this.#added.add(submission);
+    submission.mayHaveSpread = true;
     const { transaction } = submission;
     if (!(await transaction.verifySignature(this.#reader.chainId))) {
       const message =
@@ -72,10 +76,11 @@ export class ExpiryScanner {
 
   #groupDueSearches(): Search[][] {
     const { epoch } = this.#reader.verifier.committee;
+    const time = Math.max(readClock(), this.#reader.verifier.latestTime);
     const groups = new Map<number, Search[]>();
     for (const search of this.#searches) {
       const { transaction, successorId } = search.submission;
-      if (!successorId && readClock() < transaction.expiresAt) continue;
+      if (!successorId && time < transaction.expiresAt) continue;
       search.progressAt ??= performance.now();
       if (search.epoch !== epoch)
         Object.assign(search, { epoch, absentUntil: transaction.validFrom - 1, isIncluded: false });

@@ -6,12 +6,19 @@
 import { type JonquilError, RpcError } from "../errors.js";
 import type { Transaction } from "../formats/transaction.js";
 import type { Reader } from "../reader.js";
-import type { Endpoint } from "../transport/endpoint.js";
+import { type Endpoint, isUnavailability } from "../transport/endpoint.js";
 import { MAX_RETRY_DELAY_MS, RETRY_DELAY_MS } from "../transport/pool.js";
 import { readClock } from "../utilities.js";
+import { type AbandonmentReason, canAbandon, computeMargin, computeOmissionDeadline } from "./abandonment.js";
+import {
+  iterateOverdueSlots,
+  iterateRefusedSlots,
+  MAX_REMOVAL_WAIT_MS,
+  OMISSION_TIMEOUT_MS,
+} from "./blockers.js";
+import { type Attempt, Delivery, isInvalidVerdict } from "./delivery.js";
 import type { ExpiryScanner } from "./expiry.js";
-import { SessionOrder, type Slot } from "./session-order.js";
-import { Submission } from "./submission.js";
+import { isRetained, SessionOrder, type Slot } from "./session-order.js";
 
 /** One transaction on its way to a node. Exactly one of the callbacks is called. */
 export interface Send {
@@ -23,38 +30,35 @@ export interface Send {
   onError(error: JonquilError, isRefusal: boolean): void;
 }
 
-/** The use of one endpoint, until the next failover. */
-interface Attempt {
-  endpoint: Endpoint;
-}
-
-class Delivery extends Submission {
-  /** The last attempt that has sent the transaction, first at `sentAt`. */
-  attempt?: Attempt;
-  sentAt = 0;
-  sentSkip?: Transaction;
-  needsResend = false;
-  unansweredCount = 0;
-  failureCount = 0;
-  invalidCount = 0;
+/** The first retained transactions, as far as one endpoint has answered that they are invalid removals. */
+interface InvalidRun {
+  floor: number;
+  deliveries: Delivery[];
 }
 
 const MAX_UNCONFIRMED_COUNT = 4096;
 const MIN_RESEND_DELAY_MS = 50;
 const MAX_TIMEOUT_FACTOR = 8;
-/** A transaction is given up after this many failures, but not before every endpoint has failed unless it is invalid. */
-const MAX_FAILURE_COUNT = 3;
+/** The block time is polled once the oldest transaction has been submitted and valid for this long. */
+const OVERDUE_AGE_MS = 1000;
+const MIN_FEE_CHECK_INTERVAL_MS = 100;
+const MAX_FEE_CHECK_COUNT = 64;
 /** The same node accepts the transaction after a pause. */
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
 
 export class SendQueue {
   readonly order = new SessionOrder();
-  readonly #deliveries = new WeakMap<Slot, Delivery>();
   readonly #tried = new Set<Endpoint>();
+  /** The endpoints whose last reply was no timeout or unavailability. */
+  readonly #working = new Set<Endpoint>();
   #attempt?: Attempt;
   #pausedUntil = 0;
-  #confirmedAt = 0;
+  #feesCheckedAt = 0;
+  #timedOutAt = 0;
   #timeoutFactor = 1;
+  /** The headers that have expired a transaction since the last confirmation. */
+  #expiryCount = 0;
+  #checkedBlockTime = 0;
 
   /** `scheduleSends` requests a call of `collectSends`. */
   constructor(
@@ -63,42 +67,75 @@ export class SendQueue {
     private readonly scheduleSends: () => void,
   ) {}
 
-  addTransaction(transaction: Transaction, mayHaveSpread: boolean): Submission {
+  addTransaction(transaction: Transaction, mayHaveSpread: boolean): Delivery {
     const slot = this.order.retainTransaction(transaction);
     const delivery = new Delivery(transaction, mayHaveSpread);
-    Object.assign(slot, { submission: delivery, isAccepted: false });
-    this.#deliveries.set(slot, delivery);
+    const { latestTime } = this.reader.verifier;
+    delivery.omissionDeadline = computeOmissionDeadline(
+      slot.validFrom,
+      readClock(),
+      latestTime,
+      OMISSION_TIMEOUT_MS * 1000,
+    );
+    slot.submission = delivery;
+    if (slot.expiresAt <= latestTime) this.#abandonSlot(slot, { kind: "ended", blockTime: latestTime });
     if (slot.isAbandoned) void this.scanner.addSubmission(delivery);
     void delivery.outcome.then(({ status }) => {
-      slot.isAbandoned = status !== "confirmed";
-      if (status === "confirmed") this.#recordConfirmation(transaction);
+      if (status === "confirmed") this.#recordConfirmation(slot, delivery);
+      else {
+        // The scanner may have been the first to see the header that ends the window.
+        this.#endWindows();
+        this.#abandonSlot(slot, { kind: "failed" });
+      }
       this.scheduleSends();
     });
     return delivery;
   }
 
-  /** Applies the timeouts, and returns what is due for sending, in order. */
+  reportSigningFailure(slot: Slot): void {
+    this.#abandonSlot(slot, { kind: "failed" });
+  }
+
+  /** Whether a later block time could abandon a transaction. */
+  get needsBlockTime(): boolean {
+    const [now, time] = [performance.now(), readClock()];
+    const oldest = this.order.slots.find((slot) => slot.submission && isRetained(slot));
+    if (!oldest?.submission) return false;
+    const ageMs = Math.min(now - oldest.submission.submittedAt, (time - oldest.validFrom) / 1000);
+    const first = this.order.slots.find(isRetained) ?? oldest;
+    return ageMs > OVERDUE_AGE_MS || time >= Math.min(first.expiresAt, oldest.expiresAt);
+  }
+
+  /** Applies the timeouts and the answers, and returns what is due for sending, in order. */
   collectSends(): Send[] {
     const [now, time] = [performance.now(), readClock()];
-    for (const slot of this.order.listBlockers(now)) this.#abandonSlot(slot);
-    for (const slot of this.order.takeExpiringSlots(now, time)) this.#abandonSlot(slot);
+    this.#abandonBlockers(now);
     for (const slot of this.order.slots) {
-      if (slot.submission) slot.submission.successorId ??= this.order.findSuccessorId(slot);
+      if (!slot.submission) continue;
+      slot.submission.successorId ??= this.order.findSuccessorId(slot);
+      // In a stall no header ends the window, and only the scanner gives an outcome.
+      if (time >= slot.expiresAt) void this.scanner.addSubmission(slot.submission);
     }
-    this.order.removeEndedSlots(time);
+    this.order.removeEndedSlots(this.reader.verifier.latestTime);
 
     const sends: Send[] = [];
-    const unresolved = this.order.slots.filter((slot) => !slot.isAbandoned && !slot.submission?.isSettled);
-    for (const slot of unresolved.slice(0, MAX_UNCONFIRMED_COUNT)) {
-      const delivery = this.#deliveries.get(slot);
-      if (delivery && slot === unresolved[0]) this.#checkTimeout(delivery, now, time);
+    const retained = this.order.listRetainedSlots();
+    const run: InvalidRun = { floor: this.order.floor, deliveries: [] };
+    this.#checkFees(retained, now);
+    for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
+      const delivery = slot.submission;
+      if (delivery && index === 0) this.#checkTimeout(delivery, now, time);
       if (!delivery || now < this.#pausedUntil) break;
       const skips = this.order.getSkips(slot, this.scheduleSends);
       if (!skips) break;
       // A node may have accepted the transaction before its predecessor was abandoned.
       delivery.needsResend ||= skips.some((skip) => skip !== delivery.sentSkip);
       if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;
-      sends.push(this.#beginSend(slot, delivery, skips, now));
+      sends.push(
+        this.#beginSend(delivery, skips, now, (endpoint, error) => {
+          if (index === run.deliveries.length) extendRun(run, slot.isRemoval, delivery, endpoint, error);
+        }),
+      );
     }
     return sends;
   }
@@ -110,32 +147,47 @@ export class SendQueue {
     this.scheduleSends();
   }
 
-  #beginSend(slot: Slot, delivery: Delivery, skips: Transaction[], now: number): Send {
+  #beginSend(
+    delivery: Delivery,
+    skips: Transaction[],
+    now: number,
+    onError: (endpoint: Endpoint, error: JonquilError) => void,
+  ): Send {
     this.#attempt ??= { endpoint: this.reader.pool.selectEndpoint(this.#tried) };
-    const attempt = this.#attempt;
+    const [attempt, blockTime] = [this.#attempt, this.reader.verifier.latestTime];
     if (delivery.attempt !== attempt) Object.assign(delivery, { attempt, sentAt: now });
     delivery.needsResend = false;
     delivery.sentSkip = skips[0];
     delivery.unansweredCount++;
-    const recordAnswer = (isAccepted: boolean, isRefusal: boolean) => {
-      delivery.unansweredCount--;
-      delivery.mayHaveSpread ||= !isRefusal;
-      if (delivery.attempt === attempt) slot.isAccepted = isAccepted;
-    };
     return {
       endpoint: attempt.endpoint,
       transactions: [...skips, delivery.transaction],
-      onAccepted: () => recordAnswer(true, false),
+      onAccepted: () => {
+        delivery.unansweredCount--;
+        delivery.mayHaveSpread = true;
+        delivery.recordAcceptance(attempt, blockTime);
+        this.#working.add(attempt.endpoint);
+      },
       onError: (error, isRefusal) => {
-        recordAnswer(false, isRefusal);
-        this.#handleError(slot, delivery, attempt, error);
+        delivery.unansweredCount--;
+        delivery.mayHaveSpread ||= !isRefusal;
+        this.#handleError(delivery, attempt, error);
+        onError(attempt.endpoint, error);
         this.scheduleSends();
       },
     };
   }
 
-  #handleError(slot: Slot, delivery: Delivery, attempt: Attempt, error: JonquilError): void {
-    if (error instanceof RpcError && FLOW_CONTROL_KINDS.includes(error.kind)) {
+  #handleError(delivery: Delivery, attempt: Attempt, error: JonquilError): void {
+    const kind = error instanceof RpcError ? error.kind : "";
+    if (kind === "" || isUnavailability(error)) this.#working.delete(attempt.endpoint);
+    else {
+      this.#working.add(attempt.endpoint);
+      // A node that limits the rate of a resend still has the transaction.
+      const isStillPending = kind === "RateLimited" && delivery.acceptingAttempt === attempt;
+      if (delivery.attempt === attempt && !isStillPending) delivery.isAccepted = false;
+    }
+    if (error instanceof RpcError && FLOW_CONTROL_KINDS.includes(kind)) {
       if (attempt !== this.#attempt) return;
       delivery.needsResend = true;
       this.#pausedUntil =
@@ -143,28 +195,37 @@ export class SendQueue {
       return;
     }
     if (attempt === this.#attempt) this.#endAttempt();
-    delivery.failureCount++;
-    if (error instanceof RpcError && error.retry === "never") delivery.invalidCount++;
-    const endpointCount = this.reader.pool.endpoints.length;
-    const isInvalid = delivery.invalidCount >= Math.min(MAX_FAILURE_COUNT, endpointCount);
-    const isUndeliverable = delivery.failureCount >= Math.max(MAX_FAILURE_COUNT, endpointCount);
-    // A cancel is resent for as long as an earlier order can execute.
-    if (delivery.unansweredCount > 0 || (slot.isRemoval && this.order.hasUnresolvedPredecessor(slot))) return;
-    if (!delivery.mayHaveSpread && (isInvalid || isUndeliverable)) delivery.reportFailure("refused", error);
-    else if (isInvalid) this.#abandonSlot(slot);
+    delivery.recordFailure(attempt.endpoint, error);
   }
 
+  /** Resends the first accepted transactions that an overdue removal waits for. Only that shows that they cannot pay. */
+  #checkFees(retained: Slot[], now: number): void {
+    const getAgeMs = (slot?: Slot) => now - (slot?.submission?.submittedAt ?? now);
+    const index = retained.findLastIndex((slot) => slot.isRemoval && getAgeMs(slot) > MAX_REMOVAL_WAIT_MS);
+    const intervalMs = Math.max(
+      MIN_FEE_CHECK_INTERVAL_MS,
+      this.reader.blockIntervalMs,
+      getAgeMs(retained[index]) / 4,
+    );
+    if (index <= 0 || now < this.#feesCheckedAt + intervalMs) return;
+    this.#feesCheckedAt = now;
+    for (const { submission } of retained.slice(0, Math.min(index, MAX_FEE_CHECK_COUNT))) {
+      if (submission?.isAccepted && submission.unansweredCount === 0) submission.needsResend = true;
+    }
+  }
+
+  /** No confirmation of an earlier transaction restarts this timeout, because a faulty node could space those out. */
   #checkTimeout(oldest: Delivery, now: number, time: number): void {
     if (!this.#attempt || oldest.attempt !== this.#attempt) return;
     const waitMs = Math.min(
-      now - oldest.sentAt,
-      now - this.#confirmedAt,
+      now - Math.min(oldest.sentAt, this.#attempt.expiredSentAt ?? now),
       (time - oldest.transaction.validFrom) / 1000,
     );
     if (waitMs < this.reader.settings.resendTimeoutMs * this.#timeoutFactor + this.reader.blockIntervalMs)
       return;
     this.#attempt.endpoint.beginSuspension();
     this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
+    this.#timedOutAt = now;
     this.#endAttempt();
   }
 
@@ -173,20 +234,84 @@ export class SendQueue {
     this.#pausedUntil = this.reader.pool.isExhausted(this.#tried) ? performance.now() + RETRY_DELAY_MS : 0;
   }
 
-  #recordConfirmation(transaction: Transaction): void {
-    this.order.recordConfirmation(transaction);
-    this.#confirmedAt = performance.now();
-    this.#timeoutFactor = 1;
+  #recordConfirmation(slot: Slot, delivery: Delivery): void {
+    this.order.recordConfirmation(slot, delivery.transaction);
+    this.#expiryCount = 0;
+    this.#feesCheckedAt = performance.now();
+    // A backlog keeps its longer timeout, or an honest node would get all of it again after each short one.
+    if (delivery.submittedAt > this.#timedOutAt) this.#timeoutFactor = 1;
     this.#tried.clear();
-    if (this.#attempt) this.#tried.add(this.#attempt.endpoint);
+    if (!this.#attempt) return;
+    this.#tried.add(this.#attempt.endpoint);
+    this.#attempt.expiredSentAt = undefined;
   }
 
-  /** Stops sending the transaction. It may have executed or may still, so only the scanner can report an expiry. */
-  #abandonSlot(slot: Slot): void {
-    if (slot.isAbandoned || slot.submission?.isSettled) return;
-    slot.isAbandoned = true;
-    if (!slot.submission) return;
-    slot.submission.mayHaveSpread = true;
-    void this.scanner.addSubmission(slot.submission);
+  #abandonBlockers(now: number): void {
+    const { order } = this;
+    this.#endWindows();
+    for (const [slot, reason] of order.signSkip ? iterateOverdueSlots(order, now) : [])
+      this.#abandonSlot(slot, reason);
+    for (const [slot, reason] of iterateRefusedSlots(order, this.reader.pool.endpoints.length))
+      this.#abandonSlot(slot, reason);
   }
+
+  /** Without the margin, each transaction of a busy session would block the next one until that expires too. */
+  #endWindows(): void {
+    const { order } = this;
+    const blockTime = this.reader.verifier.latestTime;
+    if (blockTime === this.#checkedBlockTime) return;
+    this.#checkedBlockTime = blockTime;
+    const ended = order.slots.filter(
+      (slot) => slot.expiresAt <= blockTime && !slot.isAbandoned && !slot.isConfirmed,
+    );
+    for (const slot of ended) this.#abandonSlot(slot, { kind: "ended", blockTime });
+    const expired = ended.find((slot) => slot.submission && !order.findSuccessorId(slot))?.submission;
+    if (!expired) return;
+    // With windows below the timeout, no transaction stays the oldest for long enough.
+    if (this.#attempt && expired.attempt === this.#attempt) this.#attempt.expiredSentAt ??= expired.sentAt;
+    if (!order.signSkip || this.#working.size === 0) return;
+    const marginMicros = computeMargin(this.#expiryCount++);
+    for (const slot of order.listRetainedSlots()) {
+      if (!this.#abandonSlot(slot, { kind: "margin", blockTime, marginMicros })) break;
+    }
+  }
+
+  /**
+   * Stops sending the transaction if `reason` permits that, and returns whether it is abandoned. One that a node may have
+   * can have executed, or may still, so only the scanner can report its expiry.
+   */
+  #abandonSlot(slot: Slot, reason: AbandonmentReason): boolean {
+    if (slot.isAbandoned) return true;
+    const { submission, isRemoval, expiresAt } = slot;
+    const newest = this.order.slots.findLast((other) => other.submission && isRetained(other));
+    const state = {
+      isRemoval,
+      expiresAt,
+      isSubmitted: submission !== undefined,
+      isAccepted: submission?.isAccepted ?? false,
+      hasSubmittedSuccessor: newest !== undefined && newest.validFrom > slot.validFrom,
+    };
+    if (!canAbandon(reason, state)) return false;
+    slot.isAbandoned = true;
+    if (!submission || submission.isSettled) return true;
+    const isRefused = ["refused", "blocking"].includes(reason.kind) && submission.unansweredCount === 0;
+    if (isRefused && submission.error && !submission.mayHaveSpread)
+      submission.reportFailure("refused", submission.error);
+    else void this.scanner.addSubmission(submission);
+    return true;
+  }
+}
+
+/** Takes the answer to the transaction after `run`. A node checks its fee before it looks for its predecessor. */
+function extendRun(
+  run: InvalidRun,
+  isRemoval: boolean,
+  delivery: Delivery,
+  endpoint: Endpoint,
+  error: JonquilError,
+): void {
+  if (isRemoval && isInvalidVerdict(error)) run.deliveries.push(delivery);
+  if (!(error instanceof RpcError && error.kind === "PredecessorMissing")) return;
+  for (const blocker of run.deliveries)
+    blocker.blockingFloors = (blocker.blockingFloors ?? new Map()).set(endpoint, run.floor);
 }

@@ -31,7 +31,8 @@ export class Session {
     const sessionId = this.#advancePosition(window.validFrom, options.validFrom !== undefined);
     const signBytes = (bytes: Uint8Array, signedWindow: ValidityWindow, after: number | undefined) =>
       signPayload(this.signer, this.chainId, { sessionId, after }, signedWindow, bytes);
-    const { order } = this.submitter.getSessionQueue(this.signer.address, sessionId);
+    const queue = this.submitter.getSessionQueue(this.signer.address, sessionId);
+    const { order } = queue;
     order.signSkip ??= (skipWindow, after) => signBytes(new Uint8Array(), skipWindow, after);
     const slot = order.reserveSlot(window, isRemoval(operation));
     try {
@@ -39,7 +40,7 @@ export class Session {
       slot.id = transaction.id;
       return recordSigning(transaction);
     } catch (error) {
-      slot.isAbandoned = true;
+      queue.reportSigningFailure(slot);
       throw error;
     }
   }

@@ -31,6 +31,7 @@ interface SendResult {
 const MAX_SENDS_PER_CALL = 128;
 const COALESCING_INTERVAL_MS = 4;
 const TIMEOUT_RESOLUTION_MS = 50;
+const BLOCK_TIME_POLL_INTERVAL_MS = 100;
 /** An error of any other kind does not show that the node has refused the transaction. */
 const REFUSAL_KINDS = [
   "ChainStalled",
@@ -41,7 +42,6 @@ const REFUSAL_KINDS = [
   "InvalidTransaction",
   "PredecessorMissing",
   "InvalidParams",
-  "InternalError",
 ];
 
 export class Submitter {
@@ -54,6 +54,7 @@ export class Submitter {
   #timer?: ReturnType<typeof setTimeout>;
   #isFlushScheduled = false;
   #flushedAt = 0;
+  #nextPollAt = 0;
 
   constructor(reader: Reader) {
     this.#reader = reader;
@@ -113,6 +114,7 @@ export class Submitter {
     const sends = [...this.#queues.values()].flatMap((queue) => queue.collectSends());
     for (const [key, queue] of this.#queues) {
       if (queue.order.slots.length === 0) this.#queues.delete(key);
+      else if (performance.now() >= this.#nextPollAt && queue.needsBlockTime) void this.#pollBlockTime();
     }
     for (const endpoint of new Set(sends.map((send) => send.endpoint))) {
       const chunks = splitIntoChunks(
@@ -124,6 +126,14 @@ export class Submitter {
     this.#flushedAt = performance.now();
     if (this.#submissions.size > 0)
       this.#timer = setTimeout(() => this.#scheduleFlush(), TIMEOUT_RESOLUTION_MS);
+  }
+
+  async #pollBlockTime(): Promise<void> {
+    const startedAt = performance.now();
+    this.#nextPollAt = Infinity;
+    await this.#reader.getLatestHeader().catch((error) => isFatalError(error) && this.failSubmissions(error));
+    this.#nextPollAt = startedAt + BLOCK_TIME_POLL_INTERVAL_MS;
+    this.#scheduleFlush();
   }
 
   async #sendChunk(endpoint: Endpoint, sends: Send[]): Promise<void> {

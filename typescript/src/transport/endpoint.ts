@@ -61,9 +61,7 @@ export class Endpoint {
       error.message += ` (${this.name})`;
     }
     const isFaulty =
-      error instanceof RpcError
-        ? ["ChainStalled", "NodeBehind", "InternalError"].includes(error.kind)
-        : !(error instanceof UnprovableBlockError);
+      error instanceof RpcError ? isUnavailability(error) : !(error instanceof UnprovableBlockError);
     // A block proof can fail at another endpoint.
     if (isFaulty && (error.endpoint ?? this.name) === this.name) this.beginSuspension();
     return error;
@@ -83,6 +81,11 @@ export class Endpoint {
     this.#isClosed = true;
     this.#connection?.close(new ClientClosedError());
   }
+}
+
+/** Whether a node has answered that it cannot serve at present. */
+export function isUnavailability(error: JonquilError): boolean {
+  return error instanceof RpcError && ["ChainStalled", "NodeBehind", "InternalError"].includes(error.kind);
 }
 
 function parseEndpoint(address: string): URL {

@@ -46,6 +46,8 @@ const MAX_CACHED_BLOCK_PROOFS = 256;
 export class Verifier {
   /** The highest verified height, below which no read of the latest state is accepted. */
   highestHeight: number;
+  /** The latest verified block time of the current epoch. */
+  latestTime = 0;
   committee: Committee;
   /** Up to this height a certificate proves nothing: its keys are retired, or it precedes the checkpoint. */
   #retiredHeight: number;
@@ -110,6 +112,7 @@ export class Verifier {
       this.#retiredHeight = Math.max(this.#retiredHeight, retired?.proof.header.height ?? 0);
     }
     this.highestHeight = Math.max(this.highestHeight, proof.header.height);
+    this.latestTime = proof.header.time;
     this.#headers.clear();
   }
 
@@ -135,6 +138,7 @@ export class Verifier {
       setBounded(this.#headers, height, header, MAX_CACHED_HEADERS);
     }
     this.highestHeight = Math.max(this.highestHeight, height);
+    this.latestTime = Math.max(this.latestTime, header.time);
     return header;
   }
 

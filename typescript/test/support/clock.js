@@ -1,4 +1,4 @@
-import { vi } from "vitest";
+import { onTestFinished, vi } from "vitest";
 
 /** Only `advanceClock` then changes `Date.now()`, so no window ends by itself. Timers stay real. */
 export function freezeClock() {
@@ -7,4 +7,18 @@ export function freezeClock() {
 
 export function advanceClock(durationMs) {
   vi.setSystemTime(Date.now() + durationMs);
+}
+
+/** Returns a function that moves `performance.now()` ahead. With `isFrozen`, nothing else moves it. */
+export function mockMonotonicClock(isFrozen = false) {
+  const readTime = performance.now.bind(performance);
+  const frozenAt = readTime();
+  let offsetMs = 0;
+  const clock = vi
+    .spyOn(performance, "now")
+    .mockImplementation(() => (isFrozen ? frozenAt : readTime()) + offsetMs);
+  onTestFinished(() => clock.mockRestore());
+  return (durationMs) => {
+    offsetMs += durationMs;
+  };
 }

@@ -15,6 +15,7 @@ import {
   Transaction,
   VerificationError,
 } from "../../dist/index.js";
+import { canAbandon, computeMargin, computeOmissionDeadline } from "../../dist/submission/abandonment.js";
 import { followLinks, HISTORY_LIST } from "../../dist/verification/account-lists.js";
 import { blockProofCoder, computeBlockLeaf, verifyLeaves } from "../../dist/verification/block-proof.js";
 import { Committee } from "../../dist/verification/committee.js";
@@ -315,5 +316,18 @@ describe("execution.json", () => {
       "filled",
       "replaced",
     ]);
+  });
+});
+
+describe("abandonment", () => {
+  const { gate, margins, omissionDeadlines } = readVectors("abandonment");
+  test.each(gate)("$name", ({ reason, transaction, expected }) => {
+    expect(canAbandon(reason, transaction)).toBe(expected);
+  });
+  test.each(margins)("$name", ({ expiryCount, expected }) => {
+    expect(computeMargin(expiryCount)).toBe(expected);
+  });
+  test.each(omissionDeadlines)("$name", ({ validFrom, clockTime, blockTime, timeoutMicros, expected }) => {
+    expect(computeOmissionDeadline(validFrom, clockTime, blockTime, timeoutMicros)).toBe(expected);
   });
 });

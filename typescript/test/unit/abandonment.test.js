@@ -1,0 +1,241 @@
+/** When a session stops waiting for one of its transactions, and when it must not. */
+
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { Transaction } from "../../dist/index.js";
+import { advanceClock, mockMonotonicClock } from "../support/clock.js";
+import { waitUntil } from "../support/helpers.js";
+import { MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+import {
+  cancel,
+  freezeLaterClock,
+  INVALID,
+  key,
+  listStatuses,
+  PENDING,
+  PREDECESSOR_MISSING,
+  place,
+  submitOperations,
+  transfer,
+} from "../support/sessions.js";
+
+let chain;
+beforeEach(() => {
+  freezeLaterClock();
+  chain = new MockChain();
+});
+
+/** The node answers each transaction with its `answer` while that is set, and commits a call that starts with a skip. */
+async function startWithholdingNode(answer = PENDING) {
+  const node = await startNode(chain, {
+    sendTransactions(params, context) {
+      const hasSkip = Transaction.fromBase64(params.transactions[0]).isSkip;
+      return this.answer && !hasSkip
+        ? params.transactions.map(() => this.answer)
+        : this.sendTransactions(params, context);
+    },
+  });
+  return Object.assign(node, { answer });
+}
+
+/** Waits for `count` more calls of `method`. */
+function waitForCalls(node, method, count) {
+  const expectedCount = node.countCalls(method) + count;
+  return waitUntil(() => node.countCalls(method) >= expectedCount);
+}
+
+describe("a faulty node that keeps calling a cancel invalid", () => {
+  async function createClientWithLateNode() {
+    const faulty = await startNode(chain, {
+      sendTransactions: ({ transactions }) =>
+        transactions.map((_, index) => (index ? PREDECESSOR_MISSING : INVALID)),
+    });
+    const honest = await startNode(chain, {
+      sendTransactions(params, context) {
+        if (this.countCalls("sendTransactions") < 5) throw buildRpcError("NodeBehind");
+        return this.sendTransactions(params, context);
+      },
+    });
+    return createClient([faulty, honest]);
+  }
+
+  test("does not get it passed by a successor", async () => {
+    const outcomes = await submitOperations(await createClientWithLateNode(), [cancel, transfer], {
+      isStored: true,
+    });
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("does not end the resends of a stored one", async () => {
+    const client = await createClientWithLateNode();
+    const stored = (await client.openSession(key).signOperation(cancel)).toBase64();
+    expect((await client.submitTransaction(Transaction.fromBase64(stored))).status).toBe("confirmed");
+  });
+});
+
+test("a cancel that nodes refuse for capacity is resent while a successor waits", async () => {
+  const node = await startNode(chain);
+  node.interceptTransaction = ({ payload }) =>
+    payload?.operation.op === "cancel" &&
+    node.countCalls("sendTransactions") < 6 && { error: buildRpcError("MempoolFull") };
+  expect(await listStatuses(await submitOperations(createClient([node]), [cancel, transfer]))).toEqual([
+    "confirmed",
+    "confirmed",
+  ]);
+});
+
+test("cancels that no node takes are all refused", async () => {
+  mockMonotonicClock(true);
+  const client = createClient([await startWithholdingNode(INVALID)]);
+  expect(await listStatuses(await submitOperations(client, [place, cancel, cancel]))).toEqual(
+    Array(3).fill("refused"),
+  );
+});
+
+describe("the next endpoint is used", () => {
+  test("if a node spaces out the confirmations of a backlog", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    let commitTransaction;
+    const slow = await startNode(chain, {
+      sendTransactions({ transactions }, context) {
+        commitTransaction ??= (index) =>
+          this.sendTransactions({ transactions: [transactions[index]] }, context);
+        return transactions.map(() => PENDING);
+      },
+    });
+    const client = createClient([slow, await startNode(chain)], { resendTimeoutMs: 1000 });
+    const outcomes = await submitOperations(client, [place, place, place]);
+    await waitUntil(() => commitTransaction);
+    advanceMonotonicClock(600);
+    commitTransaction(0);
+    await outcomes[0];
+    advanceMonotonicClock(600);
+    expect((await outcomes[2]).status).toBe("confirmed");
+  });
+
+  test("if each transaction expires before its timeout", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const silent = await startNode(chain, {
+      sendTransactions: ({ transactions }) => transactions.map(() => PENDING),
+    });
+    const client = createClient([silent, await startNode(chain)], { resendTimeoutMs: 1000 });
+    const session = client.openSession(key);
+    const advanceClocks = (durationMs) => {
+      advanceMonotonicClock(durationMs);
+      advanceClock(durationMs);
+      chain.commitBlock();
+    };
+    const first = session.submitOperation(transfer, { lifetimeMs: 700 });
+    await waitForCalls(silent, "sendTransactions", 1);
+    advanceClocks(600);
+    const second = session.submitOperation(transfer, { lifetimeMs: 700 });
+    await waitForCalls(silent, "sendTransactions", 1);
+    advanceClocks(200);
+    expect((await first).status).toBe("expired");
+    advanceClocks(300);
+    expect((await second).status).toBe("confirmed");
+  });
+});
+
+describe("an expiry", () => {
+  const withLifetimes = (operation, lifetimes) =>
+    lifetimes.map((lifetimeMs) => ({ ...operation, lifetimeMs }));
+
+  test("by the local clock alone passes nothing", async () => {
+    const node = await startWithholdingNode();
+    const client = createClient([node]);
+    const outcomes = await submitOperations(client, withLifetimes(cancel, [1000, 25_000]));
+    await waitForCalls(node, "sendTransactions", 1);
+    advanceClock(2000);
+    await waitForCalls(node, "getBlock", 5);
+    advanceClock(-2000);
+    expect(chain.listTransactions()).toEqual([]);
+    const transactions = node.calls.find(({ method }) => method === "sendTransactions").params.transactions;
+    chain.commitBlock(transactions.map(Transaction.fromBase64));
+    advanceClock(30_000);
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("by the block time alone releases the successor", async () => {
+    const node = await startWithholdingNode();
+    const outcomes = await submitOperations(createClient([node]), withLifetimes(transfer, [1000, 25_000]));
+    chain.commitBlock([], { time: (Date.now() + 2000) * 1000 });
+    expect(await listStatuses(outcomes)).toEqual(["expired", "confirmed"]);
+  });
+
+  test("of two cancels passes no third one that has time left", async () => {
+    const node = await startWithholdingNode();
+    const advanceMonotonicClock = mockMonotonicClock();
+    const outcomes = await submitOperations(
+      createClient([node]),
+      withLifetimes(cancel, [4900, 4950, 5100, 25_000]),
+    );
+    await waitForCalls(node, "sendTransactions", 1);
+    advanceMonotonicClock(5000);
+    advanceClock(5000);
+    chain.commitBlock();
+    expect((await outcomes[2]).status).toBe("confirmed");
+  });
+
+  test.each([transfer, cancel])(
+    "after another passes each $op within the doubled margin",
+    async (operation) => {
+      // Every 20 ms a window ends, and a commit takes 100 ms.
+      const node = await startNode(chain, {
+        sendTransactions(params, context) {
+          const [skip, first] = params.transactions.map(Transaction.fromBase64);
+          if (!skip.isSkip || first.expiresAt < chain.tip.time + 100_000)
+            return params.transactions.map(() => PENDING);
+          const transactions = [...this.pending].slice([...this.pending].indexOf(params.transactions[1]));
+          this.sendTransactions({ transactions: [params.transactions[0], ...transactions] }, context);
+          return params.transactions.map(() => PENDING);
+        },
+      });
+      const lifetimes = Array.from({ length: 30 }, (_, index) => 1000 + 20 * index);
+      const outcomes = await submitOperations(createClient([node]), withLifetimes(operation, lifetimes));
+      await waitForCalls(node, "sendTransactions", 1);
+      node.pending = node.calls.find(({ method }) => method === "sendTransactions").params.transactions;
+      // The margins are 0, 40, 80 and 160 ms.
+      for (const [stepMs, index] of [
+        [1010, 0],
+        [20, 1],
+        [60, 4],
+        [100, 9],
+      ]) {
+        advanceClock(stepMs);
+        chain.commitBlock();
+        expect((await outcomes[index]).status).toBe("expired");
+      }
+      expect(await listStatuses(outcomes)).toEqual(
+        lifetimes.map((_, index) => (index < 18 ? "expired" : "confirmed")),
+      );
+    },
+  );
+});
+
+describe("an accepted payment before a cancel", () => {
+  test("outlasts a stall", async () => {
+    const node = await startWithholdingNode();
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const client = createClient([node], { resendTimeoutMs: 1000 });
+    const outcomes = await submitOperations(client, [transfer, cancel]);
+    await waitForCalls(node, "sendTransactions", 1);
+    // Its response follows the acceptances on the same connection.
+    await client.getBlock();
+    node.answer = { error: buildRpcError("ChainStalled") };
+    advanceClock(3000);
+    const timer = setInterval(() => advanceMonotonicClock(500), 50);
+    onTestFinished(() => clearInterval(timer));
+    await waitUntil(() => node.countCalls("sendTransactions") >= 6 || chain.listTransactions().length > 0);
+    node.answer = undefined;
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("is passed once blocks have omitted it for 2 s", async () => {
+    const node = await startWithholdingNode();
+    const outcomes = await submitOperations(createClient([node]), [transfer, cancel]);
+    advanceClock(2001);
+    chain.commitBlock();
+    expect(await listStatuses(outcomes)).toEqual(["expired", "confirmed"]);
+  });
+});
