@@ -57,6 +57,11 @@ export interface Delegation {
   grantId: bigint;
 }
 
+export interface OrderKey {
+  market: number;
+  orderId: bigint;
+}
+
 export interface Payload {
   sponsor?: Address;
   delegation?: Delegation;
@@ -65,7 +70,7 @@ export interface Payload {
 }
 
 const MAX_MEMO_BYTES = 4096;
-const MAX_BATCH_ITEMS = 221;
+export const MAX_BATCH_ITEMS = 221;
 const SPONSOR_TAG = 254;
 const DELEGATION_TAG = 255;
 const ORDER_OPERATIONS = ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"];
@@ -153,6 +158,35 @@ export function isRemoval(operation: Operation): boolean {
   return listItems(operation).every(({ op }) =>
     ["cancel", "cancel_all", "revoke_key", "revoke_allowance"].includes(op),
   );
+}
+
+export function isSameOrder(left: OrderKey, right: OrderKey): boolean {
+  return left.market === right.market && left.orderId === right.orderId;
+}
+
+/** Returns the order that `item` can leave open. */
+export function findPlacedOrder(item: Operation): OrderKey | undefined {
+  if (item.op === "place") return { market: item.market, orderId: item.orderId };
+  return item.op === "replace"
+    ? { market: item.market, orderId: item.newOrderId ?? item.orderId }
+    : undefined;
+}
+
+export function cancelsOrder(item: Operation, key: OrderKey): boolean {
+  if (item.op === "cancel") return isSameOrder(item, key);
+  return (
+    item.op === "cancel_all" &&
+    (item.market ?? key.market) === key.market &&
+    key.orderId >= (item.fromOrderId ?? 0n)
+  );
+}
+
+export function buildCancelBatch(keys: OrderKey[]): Operation {
+  return {
+    op: "batch",
+    mode: "per_item",
+    items: keys.map(({ market, orderId }) => ({ op: "cancel", market, orderId })),
+  };
 }
 
 function findGrantee(operation: Operation): Address | undefined {

@@ -8,6 +8,8 @@ import { isRemoval } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { findPartitionPoint } from "../utilities.js";
 import type { Delivery } from "./delivery.js";
+import type { LeadingCancels } from "./leading-cancels.js";
+import { SIGNING_RETRY_DELAY_MS } from "./signing.js";
 
 export type SkipSigner = (window: ValidityWindow, after: number | undefined) => Promise<Transaction>;
 
@@ -20,6 +22,8 @@ export interface Slot extends ValidityWindow {
   predecessor?: Slot;
   submission?: Delivery;
   skip?: Skip;
+  leadingCancels?: LeadingCancels;
+  isLeadingCancel?: boolean;
 }
 
 interface Skip {
@@ -31,9 +35,6 @@ interface Skip {
   retryAt?: number;
 }
 
-/** The delay after the first failed signing of a skip. It doubles, because each call can prompt a wallet's user. */
-const SKIP_RETRY_DELAY_MS = 200;
-
 export function isRetained(slot: Slot): boolean {
   return !slot.isAbandoned && !slot.submission?.isSettled;
 }
@@ -42,6 +43,8 @@ export class SessionOrder {
   slots: Slot[] = [];
   /** The last confirmed transaction. */
   #floor?: Transaction;
+  /** The highest position of a skip that was signed. */
+  lastSkipped = 0;
   /** Only the client that opened the session has it. */
   signSkip?: SkipSigner;
 
@@ -57,6 +60,15 @@ export class SessionOrder {
     const predecessor = this.findPredecessor(window);
     const slot = { ...window, isRemoval, predecessor, isAbandoned: false };
     this.slots.push(slot);
+    return slot;
+  }
+
+  /** Returns `undefined` if another transaction has the position, or the floor has passed it. */
+  insertLeadingSlot(window: ValidityWindow): Slot | undefined {
+    const index = findPartitionPoint(this.slots, (slot) => slot.validFrom < window.validFrom);
+    if (window.validFrom <= this.floor || this.slots[index]?.validFrom === window.validFrom) return undefined;
+    const slot = { ...window, isRemoval: true, isLeadingCancel: true, isAbandoned: false };
+    this.slots.splice(index, 0, slot);
     return slot;
   }
 
@@ -123,11 +135,12 @@ export class SessionOrder {
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;
+      this.lastSkipped = Math.max(this.lastSkipped, validFrom);
       this.signSkip({ validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) }, after)
         .then(
           (transaction) => [transaction],
           () => {
-            skip.retryAt = performance.now() + SKIP_RETRY_DELAY_MS * 2 ** skip.failureCount++;
+            skip.retryAt = performance.now() + SIGNING_RETRY_DELAY_MS * 2 ** skip.failureCount++;
             return [];
           },
         )
@@ -144,7 +157,7 @@ export class SessionOrder {
     this.slots = this.slots.filter((slot) => {
       const canExecute = blockTime < slot.expiresAt && !this.findSuccessorId(slot);
       if (canExecute || slot.submission?.isSettled === false) return true;
-      slot.predecessor = undefined;
+      Object.assign(slot, { predecessor: undefined, leadingCancels: undefined });
       return false;
     });
   }

@@ -1,7 +1,9 @@
 import type { Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
-import { isRemoval, type Operation } from "../formats/payload.js";
+import { encodePayload, isRemoval, type Operation } from "../formats/payload.js";
 import { signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
+import { LeadingCancels } from "./leading-cancels.js";
+import { Renamings } from "./renamings.js";
 import {
   type AccountOptions,
   drawRandomU64,
@@ -16,6 +18,7 @@ import type { Submitter } from "./submitter.js";
 export class Session {
   #sessionId = drawRandomU64();
   #previous = { validFrom: 0, isPostDated: false };
+  readonly #renamings = new Renamings();
 
   /** Use `Client.openSession`. */
   constructor(
@@ -35,6 +38,19 @@ export class Session {
     const { order } = queue;
     order.signSkip ??= (skipWindow, after) => signBytes(new Uint8Array(), skipWindow, after);
     const slot = order.reserveSlot(window, isRemoval(operation));
+    const renamings = this.#renamings.recordSigning(order, slot, operation);
+    if (renamings.length > 0) {
+      slot.leadingCancels = new LeadingCancels(order, slot, renamings, {
+        signOperation: (leading, cancel) =>
+          signBytes(
+            encodePayload({ ...this.accountOptions, operation: cancel, memo: new Uint8Array() }),
+            leading,
+            leading.predecessor?.validFrom,
+          ),
+        submitTransaction: (transaction) => void this.submitter.submitTransaction(transaction),
+        reportSigningFailure: (leading) => queue.reportSigningFailure(leading),
+      });
+    }
     try {
       const transaction = await signBytes(payloadBytes, window, slot.predecessor?.validFrom);
       slot.id = transaction.id;

@@ -6,7 +6,7 @@ import type { Address, Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
 import { type Delegation, encodePayload, type Operation } from "../formats/payload.js";
 import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import { checkInteger, readClock, rejectUnknownOptions } from "../utilities.js";
+import { checkInteger, readClock, rejectUnknownOptions, sleepFor } from "../utilities.js";
 
 export interface AccountOptions {
   /** Signs as a trade key of another account. */
@@ -26,6 +26,11 @@ export interface SigningOptions {
 
 const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 const DEFAULT_LIFETIME_MS = 25_000;
+/** Leaves a position for a leading cancel. */
+const POSITION_DISTANCE_US = 2;
+/** The delay after the first failure of a signing that the client requests. It doubles, because each call can prompt a wallet's user. */
+export const SIGNING_RETRY_DELAY_MS = 200;
+const MAX_SIGNING_ATTEMPT_COUNT = 3;
 
 /** A cancel voids the orders with a lower `validFrom` in any session, so all signers of the process share this. */
 let lastValidFrom = 0;
@@ -38,7 +43,10 @@ export function drawRandomU64(): bigint {
 /** `validFrom` increases strictly, unless the clock has stepped back so far that a transaction would be delayed. */
 function reserveValidFrom(): number {
   const now = readClock();
-  lastValidFrom = Math.max(now - CLOCK_SKEW_ALLOWANCE_US, lastValidFrom > now ? 0 : lastValidFrom + 1);
+  lastValidFrom = Math.max(
+    now - CLOCK_SKEW_ALLOWANCE_US,
+    lastValidFrom > now ? 0 : lastValidFrom + POSITION_DISTANCE_US,
+  );
   return lastValidFrom;
 }
 
@@ -71,6 +79,16 @@ export function prepareTransaction(
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes,
   };
+}
+
+/** Signs a cancel of the client's own. Returns `undefined` if the signer keeps failing, so that the caller's one goes on. */
+export async function retrySigning(signCancel: () => Promise<Transaction>): Promise<Transaction | undefined> {
+  for (let index = 0; index < MAX_SIGNING_ATTEMPT_COUNT; index++) {
+    if (index > 0) await sleepFor(SIGNING_RETRY_DELAY_MS * 2 ** (index - 1));
+    const transaction = await signCancel().catch(() => undefined);
+    if (transaction) return transaction;
+  }
+  return undefined;
 }
 
 export function recordSigning(transaction: Transaction): Transaction {

@@ -1,0 +1,153 @@
+/** A cancel of the new ID of an abandoned replacement also removes the old order, and no other one. */
+
+import { beforeEach, expect, test, vi } from "vitest";
+import { advanceClock } from "../support/clock.js";
+import { waitUntil } from "../support/helpers.js";
+import { MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+import {
+  freezeLaterClock,
+  INVALID,
+  key,
+  listStatuses,
+  place,
+  submitOperations,
+  transfer,
+} from "../support/sessions.js";
+
+const buildCancel = (orderId) => ({ op: "cancel", market: 0, orderId });
+const buildRenaming = (orderId, newOrderId) => ({
+  op: "replace",
+  market: 0,
+  orderId,
+  newOrderId,
+  price: 1n,
+  quantity: 1n,
+});
+const renaming = buildRenaming(1n, 2n);
+
+let chain, node, client, session;
+beforeEach(async () => {
+  freezeLaterClock();
+  chain = new MockChain();
+  node = await startNode(chain);
+  refuseTransactions("replace 1");
+  client = createClient([node]);
+  session = client.openSession(key);
+});
+
+/** A batch is in brackets. */
+function describeOperation({ op, orderId, items }) {
+  return items ? `[${items.map(describeOperation).join(", ")}]` : `${op} ${orderId ?? ""}`.trim();
+}
+
+const describeTransaction = ({ payload }) => (payload ? describeOperation(payload.operation) : "skip");
+const listExecuted = () => chain.listTransactions().map(describeTransaction);
+const executeOperations = async (...operations) =>
+  listStatuses(await submitOperations(client, operations, { session }));
+
+function refuseTransactions(...descriptions) {
+  node.interceptTransaction = (transaction) =>
+    descriptions.includes(describeTransaction(transaction)) && INVALID;
+}
+
+test("a skip names the leading cancel, which has the expiry of the caller's", async () => {
+  await executeOperations(renaming, { ...buildCancel(2n), lifetimeMs: 9000 });
+  expect(listExecuted()).toEqual(["[cancel 1]", "skip", "cancel 2"]);
+  const [leading, skip, cancel] = chain.listTransactions();
+  expect([skip.after, leading.expiresAt]).toEqual([leading.validFrom, cancel.expiresAt]);
+});
+
+test("a cancel names its leading cancel after the floor has passed the renaming, and a repetition has none", async () => {
+  for (const operation of [renaming, transfer, buildCancel(2n), buildCancel(2n)])
+    await executeOperations(operation);
+  expect(listExecuted()).toEqual(["transfer", "[cancel 1]", "cancel 2", "cancel 2"]);
+  const [, leading, cancel] = chain.listTransactions();
+  expect(cancel.after).toBe(leading.validFrom);
+});
+
+test.each([
+  ["a later renaming", [buildRenaming(2n, 3n), buildRenaming(3n, 4n), buildCancel(4n)], true],
+  ["a cancel-all from the new ID", [{ op: "cancel_all", fromOrderId: 2n }], true],
+  ["a cancel-all of both IDs", [{ op: "cancel_all" }], false],
+  ["a cancel in another market", [{ ...buildCancel(2n), market: 1 }], false],
+  ["a cancel of the old ID", [buildCancel(1n), buildCancel(2n)], false],
+  ["a reuse of the old ID", [place, buildCancel(2n)], false],
+  ["a reuse of the new ID", [{ ...place, orderId: 2n }, buildCancel(2n)], false],
+])(
+  "after %s, the old ID gets a leading cancel only if it still names the order",
+  async (_, operations, isExpected) => {
+    for (const operation of [renaming, ...operations]) await executeOperations(operation);
+    expect(listExecuted().filter((text) => text.startsWith("["))).toEqual(isExpected ? ["[cancel 1]"] : []);
+  },
+);
+
+test("a leading cancel precedes a pending reuse of the old ID", async () => {
+  await executeOperations(renaming, place, buildCancel(2n));
+  expect(listExecuted()[0]).toBe("[cancel 1]");
+});
+
+test("an executed renaming needs none", async () => {
+  refuseTransactions();
+  await executeOperations(renaming, buildCancel(2n));
+  expect(listExecuted()).toEqual(["replace 1", "cancel 2"]);
+});
+
+test("a cancel that is never submitted has none", async () => {
+  await executeOperations(renaming);
+  await session.signOperation(buildCancel(2n));
+  await executeOperations(buildCancel(9n));
+  expect(listExecuted()).toEqual(["skip", "cancel 9"]);
+});
+
+test("a leading cancel ends with the caller's, and the next one gets its own", async () => {
+  await executeOperations(renaming);
+  node.interceptTransaction = () => ({ error: buildRpcError("MempoolFull") });
+  const callCount = node.countCalls("sendTransactions");
+  const outcome = session.submitOperation(buildCancel(2n), { lifetimeMs: 1000 });
+  await waitUntil(() => node.countCalls("sendTransactions") > callCount);
+  advanceClock(2000);
+  chain.commitBlock();
+  expect((await outcome).status).toBe("expired");
+  refuseTransactions();
+  await executeOperations(transfer);
+  expect(listExecuted()).toEqual(["transfer"]);
+  await executeOperations(buildCancel(2n));
+  expect(listExecuted()).toEqual(["transfer", "[cancel 1]", "cancel 2"]);
+});
+
+test("a leading cancel that cannot pay is skipped", async () => {
+  refuseTransactions("replace 1", "[cancel 1]");
+  for (const operation of [renaming, buildCancel(2n)]) await executeOperations(operation);
+  expect(listExecuted()).toEqual(["skip", "cancel 2"]);
+});
+
+test.each([
+  [1, "[cancel 1]"],
+  [3, "skip"],
+])("after %i failures of the signer, a cancel follows %s", async (failureCount, expected) => {
+  const signBytes = vi.fn((bytes) => key.signBytes(bytes));
+  session = client.openSession({ address: key.address, signBytes });
+  await executeOperations(renaming);
+  const transaction = await session.signOperation(buildCancel(2n));
+  for (let index = 0; index < failureCount; index++) signBytes.mockRejectedValueOnce(new Error("declined"));
+  await client.submitTransaction(transaction);
+  expect(listExecuted()).toEqual([expected, "cancel 2"]);
+});
+
+test("a leading cancel has the delegation and the sponsor of its session", async () => {
+  const options = { delegation: { account: key.address, grantId: 7n }, sponsor: key.address };
+  session = client.openSession(key, options);
+  for (const operation of [renaming, buildCancel(2n)]) await executeOperations(operation);
+  expect(chain.listTransactions().map(({ payload }) => payload)).toMatchObject([options, options]);
+});
+
+test("a session whose transactions another client submits names no leading cancel", async () => {
+  refuseTransactions();
+  const otherClient = createClient([node]);
+  for (const operation of [renaming, buildCancel(2n)]) {
+    await otherClient.submitTransaction(await session.signOperation(operation));
+    advanceClock(60_000);
+  }
+  expect(listExecuted()).toEqual(["replace 1", "cancel 2"]);
+});
