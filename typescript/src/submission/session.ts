@@ -30,7 +30,10 @@ export class Session {
 
   /** Two calls make two transactions, which both execute. To retry, submit the same one again, to the same client. */
   async signOperation(operation: Operation, options: SigningOptions = {}): Promise<Transaction> {
-    const { window, payloadBytes } = prepareTransaction(operation, { ...this.accountOptions, ...options });
+    const { window, payloadBytes, cancelSigners } = prepareTransaction(this.signer, this.chainId, operation, {
+      ...this.accountOptions,
+      ...options,
+    });
     const sessionId = this.#advancePosition(window.validFrom, options.validFrom !== undefined);
     const signBytes = (bytes: Uint8Array, signedWindow: ValidityWindow, after: number | undefined) =>
       signPayload(this.signer, this.chainId, { sessionId, after }, signedWindow, bytes);
@@ -54,7 +57,7 @@ export class Session {
     try {
       const transaction = await signBytes(payloadBytes, window, slot.predecessor?.validFrom);
       slot.id = transaction.id;
-      return recordSigning(transaction);
+      return recordSigning(transaction, cancelSigners);
     } catch (error) {
       queue.reportSigningFailure(slot);
       throw error;

@@ -6,7 +6,8 @@ import type { Address, Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
 import { type Delegation, encodePayload, type Operation } from "../formats/payload.js";
 import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import { checkInteger, readClock, rejectUnknownOptions, sleepFor } from "../utilities.js";
+import { checkInteger, readClock, rejectUnknownOptions, setBounded, sleepFor } from "../utilities.js";
+import { recordOrders, type TrailingCancelSigner } from "./trailing-cancels.js";
 
 export interface AccountOptions {
   /** Signs as a trade key of another account. */
@@ -35,6 +36,9 @@ const MAX_SIGNING_ATTEMPT_COUNT = 3;
 /** A cancel voids the orders with a lower `validFrom` in any session, so all signers of the process share this. */
 let lastValidFrom = 0;
 const unsubmittedTransactions = new WeakSet<Transaction>();
+/** The key is the ID of the caller's cancel. */
+const trailingCancels = new Map<Hash, TrailingCancelSigner[]>();
+const MAX_TRAILED_CANCEL_COUNT = 4096;
 
 export function drawRandomU64(): bigint {
   return P.U64LE.decode(randomBytes(8));
@@ -50,8 +54,10 @@ function reserveValidFrom(): number {
   return lastValidFrom;
 }
 
-/** Validates everything that will be signed. */
+/** Validates everything that will be signed, and records its orders. */
 export function prepareTransaction(
+  signer: Signer,
+  chainId: Hash,
   operation: Operation,
   {
     delegation,
@@ -61,7 +67,7 @@ export function prepareTransaction(
     validFrom,
     ...otherOptions
   }: AccountOptions & SigningOptions,
-): { window: ValidityWindow; payloadBytes: Uint8Array } {
+): { window: ValidityWindow; payloadBytes: Uint8Array; cancelSigners: TrailingCancelSigner[] } {
   rejectUnknownOptions(otherOptions);
   const allowanceUs = validFrom === undefined ? CLOCK_SKEW_ALLOWANCE_US : 0;
   const maxLifetimeMs = (MAX_WINDOW_US - allowanceUs) / 1000;
@@ -78,6 +84,8 @@ export function prepareTransaction(
   return {
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes,
+    cancelSigners:
+      validFrom === undefined ? recordOrders(signer, chainId, { operation, delegation, sponsor }, start) : [],
   };
 }
 
@@ -91,7 +99,13 @@ export async function retrySigning(signCancel: () => Promise<Transaction>): Prom
   return undefined;
 }
 
-export function recordSigning(transaction: Transaction): Transaction {
+export function listTrailingCancelSigners({ id }: Transaction): TrailingCancelSigner[] {
+  return trailingCancels.get(id) ?? [];
+}
+
+export function recordSigning(transaction: Transaction, cancelSigners: TrailingCancelSigner[]): Transaction {
+  if (cancelSigners.length > 0)
+    setBounded(trailingCancels, transaction.id, cancelSigners, MAX_TRAILED_CANCEL_COUNT);
   unsubmittedTransactions.add(transaction);
   return transaction;
 }
@@ -108,6 +122,6 @@ export async function signUnordered(
   operation: Operation,
   { nonce = drawRandomU64(), ...options }: AccountOptions & SigningOptions & { nonce?: bigint } = {},
 ): Promise<Transaction> {
-  const { window, payloadBytes } = prepareTransaction(operation, options);
-  return recordSigning(await signPayload(signer, chainId, { nonce }, window, payloadBytes));
+  const { window, payloadBytes, cancelSigners } = prepareTransaction(signer, chainId, operation, options);
+  return recordSigning(await signPayload(signer, chainId, { nonce }, window, payloadBytes), cancelSigners);
 }

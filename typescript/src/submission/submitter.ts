@@ -15,12 +15,14 @@ import type { Reader, TransactionResult } from "../reader.js";
 import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { MAX_MESSAGE_BYTES } from "../transport/message-size.js";
-import { splitIntoChunks } from "../utilities.js";
+import { sleepFor, splitIntoChunks } from "../utilities.js";
 import { type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
+import type { Delivery } from "./delivery.js";
 import { ExpiryScanner } from "./expiry.js";
 import { type Send, SendQueue } from "./send-queue.js";
-import { claimFirstSubmission } from "./signing.js";
+import { claimFirstSubmission, listTrailingCancelSigners, retrySigning } from "./signing.js";
 import { type Outcome, Submission } from "./submission.js";
+import type { TrailingCancelSigner } from "./trailing-cancels.js";
 
 interface SendResult {
   result?: TransactionResult;
@@ -45,7 +47,7 @@ const REFUSAL_KINDS = [
 ];
 
 export class Submitter {
-  readonly #submissions = new Map<Hash, Submission>();
+  readonly #submissions = new Map<Hash, Delivery>();
   readonly #resolutions = new Set<Submission>();
   readonly #queues = new Map<string, SendQueue>();
   readonly #subscriptions = new WeakMap<Connection, Promise<unknown>>();
@@ -62,6 +64,30 @@ export class Submitter {
   }
 
   submitTransaction(transaction: Transaction): Promise<Outcome> {
+    const { outcome } = this.#addDelivery(transaction);
+    const cancelSigners = listTrailingCancelSigners(transaction);
+    return cancelSigners.length > 0 ? this.#submitTrailingCancels(cancelSigners, outcome) : outcome;
+  }
+
+  /** A caller may exit once its cancel is confirmed, so a node should have the trailing cancels by then. */
+  async #submitTrailingCancels(
+    signers: TrailingCancelSigner[],
+    pendingOutcome: Promise<Outcome>,
+  ): Promise<Outcome> {
+    const deliveries = new Map<TrailingCancelSigner, Delivery | undefined>();
+    for (const signer of signers)
+      void retrySigning(signer).then((cancel) => deliveries.set(signer, cancel && this.#addDelivery(cancel)));
+    const isPending = () =>
+      deliveries.size < signers.length ||
+      [...deliveries.values()].some((it) => it && !it.isAccepted && !it.isSettled);
+    const outcome = await pendingOutcome;
+    const deadline = performance.now() + 2 * this.#reader.settings.requestTimeoutMs;
+    while (outcome.status === "confirmed" && isPending() && performance.now() < deadline)
+      await sleepFor(TIMEOUT_RESOLUTION_MS);
+    return outcome;
+  }
+
+  #addDelivery(transaction: Transaction): Delivery {
     const { id, signer, sessionId } = transaction;
     let submission = this.#submissions.get(id);
     const mayHaveSpread = !claimFirstSubmission(transaction);
@@ -72,7 +98,7 @@ export class Submitter {
       void submission.outcome.then(() => this.#submissions.delete(id));
       this.#scheduleFlush();
     }
-    return submission.outcome;
+    return submission;
   }
 
   resolveTransaction(transaction: Transaction): Promise<Outcome> {
