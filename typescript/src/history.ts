@@ -85,9 +85,16 @@ async function* iteratePages<B, T>(
   const verifyPage = async (start: Position, { batches }: HistoryResult<B>, source: Endpoint) => {
     const entries: LinkedEntry<T>[] = [];
     if (!isInRange(start)) return { entries, cursor: start };
-    for (const batch of batches)
-      entries.push(...(await verifyEntries(reader, list, address, batch, source)).entries);
-    return { entries, cursor: followLinks(start, entries) };
+    let cursor = start;
+    // The links are followed after each block, so that a repeated or surplus one is not decoded many times.
+    for (const batch of batches) {
+      const block = await verifyEntries(reader, list, address, batch, source);
+      cursor = followLinks(cursor, block.entries);
+      entries.push(...block.entries);
+      if (entries.length >= pageSize || !isInRange(cursor)) break;
+    }
+    assertVerified(entries.length > 0, `the answer omits the entry at ${formatPosition(start)}`);
+    return { entries, cursor };
   };
 
   const findStart = async (head: Position, { successor }: HistoryResult<B>, source: Endpoint) => {

@@ -183,10 +183,12 @@ export class Submitter {
         `expected ${transactions.length} results, found ${results.length}`,
       );
       refusals = results.map(({ error }) => (error ? new RpcError(error) : undefined));
-      await this.#handleConfirmations(
-        results.flatMap(({ result }) => result?.confirmation ?? []),
-        endpoint,
+      const batches = results.flatMap(({ result }) => result?.confirmation ?? []);
+      assertVerified(
+        batches.every((batch) => batch.transactions.length === 1),
+        "the confirmation of a result must have one transaction",
       );
+      await this.#handleConfirmations(batches, endpoint);
     } catch (cause) {
       const error = this.#reportError(cause, endpoint);
       for (const send of sends) send.onError(error, !isSent || isRefusal(error));

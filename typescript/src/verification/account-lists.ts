@@ -71,8 +71,9 @@ const MAX_VERSION_1_BATCH_ITEMS = 100;
 export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
   name: "history",
   getBlock: (batch) => batch.confirmations,
-  verifyBatch: (header, batch, address) =>
-    verifyReceipts(header, batch.confirmations).map((confirmation, batchIndex) => {
+  verifyBatch(header, batch, address) {
+    const chargePages = new Map(batch.charges?.map((page) => [page.topic, page]));
+    return verifyReceipts(header, batch.confirmations).map((confirmation, batchIndex) => {
       const { index } = confirmation;
       const transaction = verifyTransaction(confirmation, batch.transactions[batchIndex]);
       const { payer, sender, links } = resolveLinks(transaction, confirmation);
@@ -81,30 +82,25 @@ export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
       const topic = getChargesTopic(index);
       const charges =
         payer === address || sender === address
-          ? decodeCharges(
-              verifyTopic(
-                header,
-                topic,
-                batch.charges.find((page) => page.topic === topic),
-              ),
-              index,
-              payer === address,
-            )
+          ? decodeCharges(verifyTopic(header, topic, chargePages.get(topic)), index, payer === address)
           : { fee: 0n, deposit: 0n, refund: 0n };
       return {
         position: { height: header.height, index },
         link,
         value: { confirmation, transaction, charges },
       };
-    }),
+    });
+  },
 };
 
 export const FILLS_LIST: AccountList<EventBatch, OrderUpdate> = {
   name: "fills",
   getBlock: (batch) => batch,
   verifyBatch: (header, batch, address) =>
-    batch.markets.map((proven) => {
+    batch.markets.map((proven, index) => {
       const { market } = proven;
+      // Genuine events can be repeated, and decoding them blocks the process.
+      assertVerified(market > (batch.markets[index - 1]?.market ?? -1), "the markets of a block must ascend");
       assertVerified(Number.isInteger(market) && market < 1 << 16, `topic ${market} is not a market`);
       const events = decodeMarketEvents(verifyTopic(header, market, proven));
       const link = events.traders.find((trader) => trader.address === address)?.link;

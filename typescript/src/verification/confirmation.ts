@@ -5,7 +5,7 @@ import { assertVerified } from "../errors.js";
 import { type Hash, hashCoder } from "../formats/borsh.js";
 import type { BlockHeader } from "../formats/consensus.js";
 import { type FailureReason, linkedReceiptCoder, type Receipt } from "../formats/receipt.js";
-import { computeRoot, hashLeaf, hashListCoder } from "./merkle.js";
+import { checkLeafIndexes, computeRoot, hashLeaf, hashListCoder } from "./merkle.js";
 import type { CertifiedAnswer } from "./verifier.js";
 
 export interface ConfirmationBatch extends CertifiedAnswer {
@@ -39,6 +39,7 @@ export class Confirmation {
 
 /** Returns at least one confirmation, in block order. */
 export function verifyReceipts(header: BlockHeader, batch: ConfirmationBatch): Confirmation[] {
+  checkLeafIndexes(header.transactionCount, batch.transactions);
   const confirmations = batch.transactions.map(
     ({ id, index, receipt }) => new Confirmation(id.toLowerCase(), header, index, base64.decode(receipt)),
   );

@@ -49,6 +49,12 @@ const BINARY_TREE: TreeShape = {
     children.length === 2 ? hashBytes(Uint8Array.of(1), ...children) : (children[0] as Uint8Array),
 };
 
+export function checkLeafIndexes(leafCount: number, leaves: { index: number }[]): void {
+  const isValidLeaf = ({ index }: { index: number }, position: number) =>
+    Number.isInteger(index) && index > (leaves[position - 1]?.index ?? -1) && index < leafCount;
+  assertVerified(leaves.every(isValidLeaf), `the leaf indexes must ascend and be below ${leafCount}`);
+}
+
 /** Returns the top node. `siblings` are the nodes that `leaves` do not determine, level by level, left to right. */
 export function computeTop(
   shape: TreeShape,
@@ -56,9 +62,7 @@ export function computeTop(
   leaves: TreeNode[],
   siblings: Uint8Array[],
 ): Uint8Array {
-  const isValidLeaf = ({ index }: TreeNode, position: number) =>
-    Number.isInteger(index) && index > (leaves[position - 1]?.index ?? -1) && index < leafCount;
-  assertVerified(leaves.every(isValidLeaf), `the leaf indexes must ascend and be below ${leafCount}`);
+  checkLeafIndexes(leafCount, leaves);
   let level = new Map(leaves.map(({ index, hash }) => [index, hash]));
   let siblingCount = 0;
   for (let width = leafCount, depth = 0; width > 1 || depth < shape.minDepth; depth++) {
@@ -104,6 +108,10 @@ export function verifyTopic(header: BlockHeader, topic: number, proven: ProvenTo
 
 /** Returns the IDs of all transactions in the block of `header`, in lower case so that they compare as strings. */
 export function verifyTransactionIds(header: BlockHeader, ids: string[]): Hash[] {
+  assertVerified(
+    ids.length === header.transactionCount,
+    `expected ${header.transactionCount} transaction IDs, found ${ids.length}`,
+  );
   const hashFragment = (fragment: string[]) => {
     assertVerified(
       fragment.every((id) => id.length === 64),

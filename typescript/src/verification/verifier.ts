@@ -94,8 +94,15 @@ export class Verifier {
       const page = await source.callMethod<{ epoch: number; proofs: string[] }>("getValidatorChanges", {
         fromEpoch,
       });
-      for (const encoded of page.proofs)
-        await this.#applyChange(changeProofCoder.decode(base64.decode(encoded)));
+      for (const [index, encoded] of page.proofs.entries()) {
+        const proof = changeProofCoder.decode(base64.decode(encoded));
+        const epoch = fromEpoch + index;
+        assertVerified(
+          proof.change.epoch === epoch,
+          `expected the change of epoch ${epoch}, found ${proof.change.epoch}`,
+        );
+        await this.#applyChange(proof);
+      }
       if (this.committee.epoch === fromEpoch || this.committee.epoch >= page.epoch) return;
     }
   }

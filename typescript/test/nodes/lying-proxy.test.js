@@ -23,8 +23,11 @@ function flipBit(member, text) {
 function relayConnection(socket, { url }) {
   const upstream = new WebSocket(`ws://${localnet.endpoints[0]}`).on("error", () => socket.close());
   const opening = new Promise((resolve) => upstream.on("open", resolve));
-  const falsifyValue = (member, value) =>
-    member === falsifiedMember && typeof value === "string" ? flipBit(member, value) : value;
+  const falsifyValue = (member, value) => {
+    if (member !== falsifiedMember) return value;
+    if (member === "markets") return [...value, { ...value[0], events: "?" }];
+    return typeof value === "string" ? flipBit(member, value) : value;
+  };
   socket
     .on("message", (text) => opening.then(() => upstream.send(String(text))))
     .on("close", () => upstream.close());
@@ -90,4 +93,9 @@ test.each([
   for (falsifiedMember of ["certifiedHeader", "proof", ...members]) {
     await expect(callMethod(method, args), falsifiedMember).rejects.toThrow(VerificationError);
   }
+});
+
+test("a repeated market of an order history is not decoded", async () => {
+  falsifiedMember = "markets";
+  await expect(callMethod("getOrderHistory", [address])).rejects.toThrow("must ascend");
 });

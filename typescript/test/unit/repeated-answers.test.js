@@ -1,0 +1,71 @@
+/**
+ * A node can repeat genuine parts of an answer up to the message limit, and decoding them all would block the process.
+ * Each answer here ends with a malformed part, whose error the client reports only if it gets that far.
+ */
+
+import { readFileSync } from "node:fs";
+import { beforeEach, expect, test } from "vitest";
+import { signUnordered } from "../../dist/index.js";
+import { freezeClock } from "../support/clock.js";
+import { collectItems } from "../support/helpers.js";
+import { MockChain } from "../support/mock-chain.js";
+import { createClient, startNode } from "../support/mock-node.js";
+import { key, transfer } from "../support/sessions.js";
+
+const readVectors = (name) =>
+  JSON.parse(readFileSync(new URL(`../../../vectors/${name}.json`, import.meta.url)));
+
+let chain, transactions;
+beforeEach(async () => {
+  freezeClock();
+  chain = new MockChain();
+  transactions = await Promise.all([0, 1].map(() => signUnordered(key, chain.chainId, transfer)));
+  chain.commitBlock(transactions);
+});
+
+const createClientOf = async (overrides) => createClient([await startNode(chain, overrides)]);
+
+test("a repeated block of a history ends its verification", async () => {
+  const { address, page } = readVectors("history").history.find(({ name }) => name === "whole history");
+  const batches = [page.batches[0], page.batches[0], null];
+  const node = await startNode(
+    { genesis: readVectors("genesis") },
+    { getAccountHistory: () => ({ ...page, batches }) },
+  );
+  await expect(collectItems(createClient([node]).getAccountHistory(address))).rejects.toThrow(
+    "omits the entry",
+  );
+});
+
+test("a repeated receipt is not decoded", async () => {
+  const confirmation = chain.proveTransaction(transactions[0].id);
+  confirmation.transactions.push({ ...confirmation.transactions[0], receipt: "?" });
+  const client = await createClientOf({ getTransaction: () => ({ confirmation }) });
+  await expect(client.getConfirmation(transactions[0].id)).rejects.toThrow("must ascend");
+});
+
+test("surplus transaction IDs are not hashed", async () => {
+  const transactionIds = [...transactions.map(({ id }) => id), "?"];
+  const client = await createClientOf({ getBlock: () => ({ ...chain.tip.answer, transactionIds }) });
+  await expect(client.getTransactionIds(3)).rejects.toThrow("expected 2 transaction IDs");
+});
+
+test("a repeated change proof ends the verification of its page", async () => {
+  chain.commitChange(4);
+  const proofs = [chain.changeProofs[0], chain.changeProofs[0], "?"];
+  const client = await createClientOf({ getValidatorChanges: () => ({ epoch: 1, proofs }) });
+  await expect(client.getBlock()).rejects.toThrow("expected the change of epoch 1");
+});
+
+test("the result of a send has no receipts of other transactions", async () => {
+  const [first, second] = transactions.map(({ id }) => chain.proveTransaction(id));
+  const confirmation = {
+    ...first,
+    transactions: [...first.transactions, ...second.transactions],
+    proof: "AAAAAA==",
+  };
+  const faulty = await startNode(chain, { sendTransactions: () => [{ result: { confirmation } }] });
+  const honest = await startNode(chain);
+  await createClient([faulty, honest]).submitTransaction(transactions[0]);
+  expect(honest.countCalls("sendTransactions")).toBe(1);
+});
