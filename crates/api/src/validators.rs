@@ -34,7 +34,8 @@ pub enum ValidatorState {
     Voting,
     /// No such block has, but it is connected and ready to vote. It is distant or slow, or the chain has stalled.
     Reachable,
-    /// It is connected, but signs nothing because of its halt height, its vote log or its disk.
+    /// It is connected, but signs nothing because of its halt height, its vote log or its disk, or it refuses the
+    /// proposals that commit.
     Halted,
     /// It is disconnected, silent or far behind.
     Down,

@@ -11,7 +11,7 @@ use jonquil_types::{
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in the first round of a height.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
+pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 /// The growth is linear, because Byzantine proposers can fail many rounds in a row to widen the tolerance.
 const CLOCK_TOLERANCE_PER_ROUND: Duration = Duration::from_millis(500);
 pub(crate) const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);

@@ -1,6 +1,6 @@
 //! Measures the round trip to each validator and the offset of its clock, as NTP does.
 //!
-//! The results only time proposals and gossip. No vote and no block time depends on them.
+//! The results only time proposals and gossip, and reveal a wrong clock. No vote and no block time depends on them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -164,6 +164,11 @@ impl LinkDelays {
     pub(crate) fn read_median_clock(&self, now: Now) -> Now {
         let origin = self.median_clock_origin.unwrap_or(compute_clock_origin(now));
         Now { wall: origin + (now.monotonic - MonotonicTime(0)), ..now }
+    }
+
+    /// Returns the distance of the clock of `validator` from the median clock, or zero if that is unknown.
+    pub(crate) fn get_clock_error(&self, validator: ValidatorIndex, now: Now) -> Duration {
+        self.convert_time(validator, now.wall, now).get_distance(now.wall)
     }
 
     /// Converts `time` from the clock of `validator` to the median clock.

@@ -92,10 +92,12 @@ impl ActivityWindow {
                 name: validator.name.clone(),
                 public_key: validator.public_key,
                 state: match contacts.get(index.to_usize()) {
+                    // Its precommits only follow the prevote quorum of the others.
+                    Some(ValidatorContact::Refusing) => ValidatorState::Halted,
                     _ if has_recent_vote => ValidatorState::Voting,
                     Some(ValidatorContact::Reachable) => ValidatorState::Reachable,
                     Some(ValidatorContact::Halted) => ValidatorState::Halted,
-                    Some(ValidatorContact::Unreachable) => ValidatorState::Down,
+                    Some(ValidatorContact::Unreachable { .. }) => ValidatorState::Down,
                     None => ValidatorState::Absent,
                 },
                 vote_count: tally.vote_count,
@@ -105,14 +107,14 @@ impl ActivityWindow {
                 suspended_until: entry.map(|it| it.suspended_until).filter(|it| *it >= schedule.get_height()),
             }
         }));
-        let up_count: Option<usize> = validators.iter().map(|it| it.state.is_up().map(usize::from)).sum();
+        // A validator that votes for the others is no part of a quorum that this node can reach.
+        let up_count = contacts.iter().filter(|contact| **contact == ValidatorContact::Reachable).count();
         ActivityReport {
             epoch: committee.epoch,
             block_count: window.blocks.len() as u32,
             certificate_count: window.blocks.iter().filter(|(_, signers)| !signers.is_empty()).count() as u32,
-            failures_to_stall: up_count
-                .filter(|_| !contacts.is_empty())
-                .map(|count| (count + 1).saturating_sub(set.get_quorum())),
+            failures_to_stall: (!contacts.is_empty())
+                .then(|| (up_count + 1).saturating_sub(set.get_quorum())),
             validators,
         }
     }
@@ -120,13 +122,14 @@ impl ActivityWindow {
 
 #[cfg(test)]
 mod tests {
-    use jonquil_types::ValidatorContact::{Halted, Reachable, Unreachable};
+    use jonquil_types::ValidatorContact::{Halted, Reachable, Refusing};
     use jonquil_types::testing::{build_genesis, certify_empty_block};
     use jonquil_types::{BlockMetadata, BlockPosition, Hash};
 
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(100);
+    const UNREACHABLE: ValidatorContact = ValidatorContact::Unreachable { max_vote_height: Height(0) };
 
     /// Validator 3 is in no certificate, and has failed a round. Every block has the time 0.
     fn build_window() -> (ActivityWindow, Committee) {
@@ -169,12 +172,14 @@ mod tests {
     #[test]
     fn validator_without_votes_is_down_only_if_it_is_unreachable() {
         let (window, committee) = build_window();
-        let cases: [(&[_], _, _, _); 6] = [
+        let cases: [(&[_], _, _, _); 8] = [
             (&[Reachable; 4], 0, "voting voting voting reachable", Some(2)),
-            (&[Reachable, Reachable, Unreachable, Unreachable], 0, "voting voting voting down", Some(1)),
+            (&[Reachable, Reachable, UNREACHABLE, UNREACHABLE], 0, "voting voting voting down", Some(0)),
+            (&[Reachable, Reachable, UNREACHABLE, Reachable], 0, "voting voting voting reachable", Some(1)),
+            (&[Reachable, Reachable, Refusing, Reachable], 0, "voting voting halted reachable", Some(1)),
             (&[Reachable, Reachable, Reachable, Halted], 0, "voting voting voting halted", Some(1)),
-            (&[Reachable, Reachable, Unreachable, Unreachable], 4, "reachable reachable down down", Some(0)),
-            (&[Reachable, Unreachable, Unreachable, Unreachable], 4, "reachable down down down", Some(0)),
+            (&[Reachable, Reachable, UNREACHABLE, UNREACHABLE], 4, "reachable reachable down down", Some(0)),
+            (&[Reachable, UNREACHABLE, UNREACHABLE, UNREACHABLE], 4, "reachable down down down", Some(0)),
             (&[], 0, "voting voting voting absent", None),
         ];
         for (contacts, seconds, expected_states, expected_failures) in cases {

@@ -41,6 +41,9 @@ pub struct EngineStatus {
     pub round: Round,
     /// Highest height at which this validator has sent a vote since it started.
     pub last_vote_height: Height,
+    /// Whether this validator has voted for more of the recent committed blocks than it has refused.
+    #[serde(skip)]
+    pub supports_blocks: bool,
     /// Includes this validator.
     pub reachable_validator_count: usize,
     /// Indexed by validator. A follower has none.
@@ -63,8 +66,12 @@ pub enum ValidatorContact {
     Reachable,
     /// It is reachable, but says that it signs no vote.
     Halted,
-    /// It is disconnected, silent or far behind.
-    Unreachable,
+    /// It is reachable, but prevotes nil on the blocks that commit, or its clock is too far off to accept a proposal.
+    Refusing,
+    /// It is disconnected, silent or far behind. A vote above `max_vote_height` shows that only the link has failed.
+    Unreachable {
+        max_vote_height: Height,
+    },
 }
 
 /// When one node finished each stage of a committed block, by its own wall clock.

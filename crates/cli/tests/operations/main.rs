@@ -7,6 +7,7 @@ mod imported_keys;
 mod monitoring;
 mod network;
 mod offline_recovery;
+mod readiness;
 mod runbook;
 mod setup;
 #[path = "../support/mod.rs"]

@@ -214,6 +214,16 @@ impl Network {
         Self { operators, workspace, chain_id, alice }
     }
 
+    /// From its next start, validator `index` dials validator `peer_index` at a port on which nothing listens.
+    pub fn set_closed_address(&self, index: usize, peer_index: usize) {
+        let [old_address, new_address] = [&self.operators[peer_index], &Operator::new("unused")]
+            .map(|it| format!("127.0.0.1:{}\"", it.peer_port));
+        self.operators[index].edit_config(&self.workspace, |text| {
+            assert!(text.contains(&old_address), "{text}");
+            text.replace(&old_address, &new_address)
+        });
+    }
+
     pub fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         indexes.into_iter().for_each(|index| self.operators[index].start_node(&self.workspace));
     }

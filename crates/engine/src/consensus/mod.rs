@@ -3,6 +3,7 @@
 mod disk_probe;
 mod liveness;
 mod misbehavior;
+mod participation;
 mod pending_change;
 mod proposals;
 mod proposing;
@@ -27,6 +28,7 @@ use self::disk_probe::DiskProbe;
 pub(crate) use self::disk_probe::MAX_COMMIT_DISK_DELAY;
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
+use self::participation::ParticipationTable;
 use self::pending_change::PendingChange;
 use self::timeouts::OwnPauses;
 use crate::Message;
@@ -81,6 +83,7 @@ pub(crate) struct Consensus {
     signer: Signer,
     disk_probe: DiskProbe,
     last_vote_height: Height,
+    participation: ParticipationTable,
     future_messages: FutureMessages,
     complaints: Complaints,
     speeds: Speeds,
@@ -155,6 +158,7 @@ impl Consensus {
             signer,
             disk_probe: DiskProbe::default(),
             last_vote_height: Height(0),
+            participation: ParticipationTable::new(),
             future_messages: FutureMessages::default(),
             complaints,
             speeds,

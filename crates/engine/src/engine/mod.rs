@@ -367,6 +367,7 @@ impl Engine {
         // A node that has not seen the commit of the parent cannot tell whether the proposer was late.
         let is_active = self.get_phase() == NodePhase::Active && !self.pipeline.is_tip_loaded();
         let precommits = self.call_consensus(|it, parts| it.review_commit(&commit, is_active, parts));
+        self.consensus.record_participation(commit.certified.certificate.vote, &self.context);
         if let Some(time) = commit.processing_time {
             self.consensus.get_speeds_mut().record_own_time(time, &mut self.context);
         }

@@ -116,10 +116,14 @@ impl Engine {
             false => context.peers.get_peer(index).progress.is_halted,
         };
         let validators = context.get_committee().validators.iter_indexes().zip(context.peers.get_reachable());
-        let contacts = validators.map(|(index, is_reachable)| match is_reachable {
-            false => ValidatorContact::Unreachable,
-            true if is_halted(index) => ValidatorContact::Halted,
-            true => ValidatorContact::Reachable,
+        let contacts = validators.map(|(index, is_reachable)| {
+            let participation = consensus.get_participation(index, context);
+            match is_reachable {
+                false => ValidatorContact::Unreachable { max_vote_height: participation.max_vote_height },
+                true if is_halted(index) => ValidatorContact::Halted,
+                true if participation.refuses_blocks() => ValidatorContact::Refusing,
+                true => ValidatorContact::Reachable,
+            }
         });
         contacts.collect()
     }
@@ -146,6 +150,7 @@ impl Engine {
             halt_height: context.config.halt_height,
             round: consensus.get_round_offset(),
             last_vote_height: consensus.get_last_vote_height(),
+            supports_blocks: consensus.get_participation(context.get_own_index(), context).supports_blocks(),
             reachable_validator_count: context.peers.get_reachable_count(),
             validator_contacts: self.list_validator_contacts(),
             pending_transaction_count: ingress.get_mempool().get_transaction_count(),

@@ -1,6 +1,7 @@
 //! The signing guard and the start-up handshake, through the public interface of the engine.
 
 mod node;
+mod participation;
 mod pending_change;
 mod read_probes;
 mod rules_versions;

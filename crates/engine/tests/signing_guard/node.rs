@@ -42,11 +42,12 @@ pub struct Node {
     pub challenge: Hash,
     pub sent_answers: Vec<ChallengeAnswer>,
     pub sent_claims: Vec<ReadClaim>,
+    pub sent_delay_probes: Vec<(ValidatorIndex, MonotonicTime)>,
     pub last_sent_progress: Progress,
     pub read_quorums: Vec<Arc<ReadQuorum>>,
     unsynced_writes: Vec<Action>,
     pub genesis: Genesis,
-    now: Now,
+    pub now: Now,
 }
 
 impl Disk {
@@ -85,6 +86,7 @@ impl Node {
             challenge: Hash::default(),
             sent_answers: Vec::new(),
             sent_claims: Vec::new(),
+            sent_delay_probes: Vec::new(),
             last_sent_progress: Progress::default(),
             read_quorums: Vec::new(),
             unsynced_writes: Vec::new(),
@@ -115,6 +117,9 @@ impl Node {
 
     fn perform_action(&mut self, action: Action) -> Option<Event> {
         match action {
+            Action::Send { to, message: Message::DelayProbe { sent_at } } => {
+                self.sent_delay_probes.extend(to.into_iter().map(|peer| (peer, sent_at)))
+            }
             Action::Send { message, .. } => self.record_message(message),
             Action::WriteVoteLog { .. } | Action::WriteBlockLog { .. } => self.unsynced_writes.push(action),
             Action::Execute(ExecutionJob::Execute(block)) => {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use jonquil_api::NodeStatus;
+use jonquil_api::{ActivityReport, NodeStatus, ValidatorActivity, ValidatorState};
 use jonquil_types::metrics::{BackfillMetrics, UpstreamMetrics};
-use jonquil_types::{EngineStatus, Height, NodePhase};
+use jonquil_types::{EngineStatus, Height, NodePhase, ValidatorContact};
 
 /// Far above the longest job of a thread that keeps up with the chain.
 pub(super) const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
@@ -14,6 +14,8 @@ const MAX_LIVE_HEARTBEAT_AGE: Duration = Duration::from_secs(60);
 pub(super) struct Health {
     /// Absent until the chain is recovered from the disk.
     pub(super) status: Option<NodeStatus>,
+    /// Absent for as long as `status`.
+    pub(super) activity: Option<ActivityReport>,
     pub(super) engine_heartbeat_age: Duration,
     /// The thread name and the age.
     pub(super) oldest_heartbeat: Option<(&'static str, Duration)>,
@@ -49,9 +51,10 @@ impl Health {
         self.get_active_status().map(drop)
     }
 
-    /// Succeeds if, in addition, the chain can rely on this node while another one loses its disk.
+    /// Succeeds if, in addition, the chain can rely on this node while another one stops or loses its disk.
     pub(super) fn check_readiness(&self) -> Result<(), String> {
-        let EngineStatus { height, last_vote_height, counters, .. } = self.get_active_status()?;
+        let EngineStatus { height, last_vote_height, supports_blocks, validator_contacts, counters, .. } =
+            self.get_active_status()?;
         if let Some(description) = &self.clock_fault {
             return Err(format!("clock: {description}"));
         }
@@ -59,6 +62,11 @@ impl Health {
         let is_voting = *last_vote_height > Height(0) && *last_vote_height + self.max_vote_lag >= *height;
         if self.role == NodeRole::Validator && !is_voting {
             return Err(format!("nonvoting: height {height}, last vote at height {last_vote_height}"));
+        }
+        if self.role == NodeRole::Validator && !supports_blocks {
+            return Err(format!(
+                "nonvoting: height {height}, the validator does not prevote the proposed blocks"
+            ));
         }
         let backfill = BackfillMetrics::from_counters(counters);
         if self.role != NodeRole::Follower && backfill.as_ref().is_none_or(|it| it.backfill_pending > 0) {
@@ -75,6 +83,16 @@ impl Health {
             return Err(format!(
                 "indexing: height {height}, the transaction index is at height {indexed_height}"
             ));
+        }
+        // This is the last check, so that its failure shows that the named validators can be stopped.
+        let validators = self.activity.iter().flat_map(|report| &report.validators).zip(validator_contacts);
+        let names = Vec::from_iter(
+            validators
+                .filter(|(validator, contact)| has_dead_link(validator, contact))
+                .map(|(it, _)| &*it.name),
+        );
+        if !names.is_empty() {
+            return Err(format!("disconnected: height {height}, no link to the voting {}", names.join(", ")));
         }
         Ok(())
     }
@@ -117,6 +135,13 @@ impl Health {
     }
 }
 
+/// Returns whether `validator` has voted since it became unreachable. One that has stopped fails its own check.
+fn has_dead_link(validator: &ValidatorActivity, contact: &ValidatorContact) -> bool {
+    validator.state == ValidatorState::Voting
+        && matches!(contact, ValidatorContact::Unreachable { max_vote_height }
+            if validator.last_vote_height > Some(*max_vote_height))
+}
+
 fn check_heartbeat(thread_name: &str, age: Duration, max_age: Duration) -> Result<(), String> {
     if age > max_age {
         return Err(format!(
@@ -148,12 +173,14 @@ mod tests {
                 phase: NodePhase::Active,
                 height: Height(height),
                 last_vote_height: Height(last_vote_height),
+                supports_blocks: true,
                 counters,
                 ..EngineStatus::default()
             };
             let status = Some(NodeStatus { engine, ..NodeStatus::default() });
-            let health = Health {
+            let mut health = Health {
                 status,
+                activity: None,
                 engine_heartbeat_age: Duration::ZERO,
                 oldest_heartbeat: None,
                 clock_fault: None,
@@ -165,6 +192,11 @@ mod tests {
             };
             let verdict = health.check_readiness().err().unwrap_or("ok".into());
             assert!(verdict.starts_with(expected), "expected {expected}, found {verdict}");
+            health.status.as_mut().unwrap().engine.supports_blocks = false;
+            let is_nonvoting =
+                health.check_readiness().is_err_and(|verdict| verdict.starts_with("nonvoting"));
+            assert_eq!(is_nonvoting, role == NodeRole::Validator);
+            health.status.as_mut().unwrap().engine.supports_blocks = true;
             let health = Health { index_rebuild_height: Some(Height(1)), ..health };
             let rebuild_verdict = health.check_readiness().unwrap_err();
             assert!(rebuild_verdict.starts_with(&expected.replace("ok", "indexing")), "{rebuild_verdict}");
@@ -179,6 +211,7 @@ mod tests {
     fn blocked_engine_fails_readiness_before_liveness() {
         let build_health = |seconds| Health {
             status: None,
+            activity: None,
             engine_heartbeat_age: Duration::from_secs(seconds),
             oldest_heartbeat: Some(("engine", Duration::from_secs(seconds))),
             clock_fault: None,

@@ -125,6 +125,7 @@ impl Monitor {
     fn build_health(&self, feed: Option<&Feed>) -> Health {
         Health {
             status: feed.and_then(Feed::get_status),
+            activity: feed.and_then(Feed::get_validator_activity),
             engine_heartbeat_age: self.engine_heartbeat.get_age(),
             oldest_heartbeat: (self.watchdog.find_oldest_heartbeat().into_iter())
                 .chain(feed.map(Feed::get_dispatch_heartbeat))

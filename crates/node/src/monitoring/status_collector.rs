@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use jonquil_api::NodeStatus;
-use jonquil_rpc::Feed;
 use jonquil_types::LinkStatus;
 use jonquil_types::metrics::{MetricKind, describe_metric};
 use prometheus_client::collector::Collector;
@@ -51,8 +50,8 @@ impl Collector for StatusCollector {
         if let Some(mesh) = self.0.mesh.get() {
             encode_links(&mut encoder, &mesh.list_links())?;
         }
-        if let Some(report) = self.0.feed.get().and_then(Feed::get_validator_activity) {
-            encode_validators(&mut encoder, &report)?;
+        if let Some(report) = &health.activity {
+            encode_validators(&mut encoder, report)?;
         }
         health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
     }
