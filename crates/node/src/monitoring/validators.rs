@@ -7,11 +7,6 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-/// The library escapes no label value. A validator's name has no control character.
-fn escape_label(text: &str) -> String {
-    text.replace('\\', "\\\\").replace('"', "\\\"")
-}
-
 pub(super) fn encode_validators(encoder: &mut DescriptorEncoder, report: &ActivityReport) -> fmt::Result {
     let totals = [
         ("jonquil_recent_certificates", "Certificates in the recent blocks.", Some(report.certificate_count)),
@@ -43,8 +38,7 @@ pub(super) fn encode_validators(encoder: &mut DescriptorEncoder, report: &Activi
     for (name, help, get_value) in gauges {
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         for (validator, value) in report.validators.iter().filter_map(|it| Some((it, get_value(it)?))) {
-            let labels =
-                [("name", escape_label(&validator.name)), ("public_key", validator.public_key.to_string())];
+            let labels = [("name", validator.name.clone()), ("public_key", validator.public_key.to_string())];
             ConstGauge::new(value).encode(family.encode_family(&labels)?)?;
         }
     }
@@ -53,8 +47,43 @@ pub(super) fn encode_validators(encoder: &mut DescriptorEncoder, report: &Activi
 
 #[cfg(test)]
 mod tests {
+    use jonquil_api::ValidatorState;
+    use jonquil_types::{Epoch, PublicKey};
+    use prometheus_client::collector::Collector;
+    use prometheus_client::registry::Registry;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct ReportCollector(ActivityReport);
+
+    impl Collector for ReportCollector {
+        fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+            encode_validators(&mut encoder, &self.0)
+        }
+    }
+
     #[test]
-    fn name_cannot_end_its_label() {
-        assert_eq!(super::escape_label(r#"a\",b=""#), r#"a\\\",b=\""#);
+    fn name_is_escaped_exactly_once() {
+        let validator = ValidatorActivity {
+            name: r#"a\",b=""#.into(),
+            public_key: PublicKey([0; 32]),
+            state: ValidatorState::Voting,
+            vote_count: 0,
+            last_vote_height: None,
+            proposal_count: 0,
+            is_suspended: false,
+            suspended_until: None,
+        };
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(ReportCollector(ActivityReport {
+            epoch: Epoch::default(),
+            block_count: 0,
+            certificate_count: 0,
+            failures_to_stall: None,
+            validators: vec![validator],
+        })));
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        assert!(text.contains(r#"jonquil_validator_up{name="a\\\",b=\"",public_key="#), "{text}");
     }
 }
