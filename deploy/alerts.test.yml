@@ -61,13 +61,38 @@ tests:
     interval: 15s
     input_series:
       - {series: 'jonquil_failures_to_stall{job="jonquil", instance="a"}', values: 2+0x30}
-      - {series: 'jonquil_height{job="jonquil", instance="a"}', values: 1+1x10 11+0x20}
+      - {series: 'jonquil_commit_age_seconds{job="jonquil", instance="a"}', values: 0+0x10 15+15x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}
+  - name: a job of any name stays down for hours, and other jobs are ignored
+    interval: 1m
+    input_series:
+      - {series: 'up{job="chain", instance="a"}', values: 1 0+0x200}
+      - {series: 'jonquil_ready{job="chain", instance="a"}', values: 1 stale}
+      - {series: 'up{job="jonquil-testnet", instance="a"}', values: 0+0x200}
+      - {series: 'up{job="database", instance="a"}', values: 1 0+0x200}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="NodeDown", alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{job="chain"}', value: 1}
+          - {labels: '{job="jonquil-testnet"}', value: 1}
+  - name: an event precedes the first scrape
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_equivocations_total{job="jonquil", instance="a"}', values: 1+0x300}
+      - {series: 'jonquil_archive_lost_copies_total{job="jonquil", instance="a"}', values: 1+0x300}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ConflictingVotes"}', value: 1}
+          - {labels: '{alertname="ArchiveCopyLost"}', value: 1}
+      - {expr: ALERTS, eval_time: 70m, exp_samples: []}
   - name: an archive keeps failing while no block is pending
     interval: 15s
     input_series:

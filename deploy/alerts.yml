@@ -1,37 +1,46 @@
+# Scrape each chain in its own job, at least every 2 minutes.
 groups:
   - name: jonquil
     rules:
-      # The maximum over the nodes keeps one that is cut off from reporting all others as down.
+      # A node that is cut off reports itself as up and all others as down, and a follower cannot tell whether a
+      # precommit only follows the quorum. So only the validators with the highest margin are believed.
+      - record: job_validator:jonquil_validator_up:max
+        expr: >-
+          max by (job, name, public_key) (jonquil_validator_up and on (job, instance)
+          jonquil_failures_to_stall == on (job) group_left () max by (job) (jonquil_failures_to_stall))
       - alert: ChainStalled
-        expr: max by (job) (jonquil_failures_to_stall) == 0 or max by (job) (changes(jonquil_height[30s])) == 0
+        expr: max by (job) (jonquil_failures_to_stall) == 0 or min by (job) (jonquil_commit_age_seconds) > 30
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: No monitored node sees a quorum, or none commits. jonquil validators list shows who is down.
           runbook: docs/operations.md#stall
       - alert: OneFailureFromStall
-        expr: max by (job) (jonquil_failures_to_stall) == 1 and on (job) max by (job, public_key) (jonquil_validator_up) == 0
+        expr: max by (job) (jonquil_failures_to_stall) == 1 and on (job) job_validator:jonquil_validator_up:max == 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: The next failure of a validator stalls the chain.
           runbook: docs/operations.md#validators-down
       - alert: TwoFailuresFromStall
-        expr: max by (job) (jonquil_failures_to_stall) == 2 and on (job) max by (job, public_key) (jonquil_validator_up) == 0
+        expr: max by (job) (jonquil_failures_to_stall) == 2 and on (job) job_validator:jonquil_validator_up:max == 0
         for: 15s
         labels: {severity: warning}
         annotations:
           summary: Two more failures of validators stall the chain.
           runbook: docs/operations.md#validators-down
       - alert: ValidatorDown
-        expr: max by (job, name, public_key) (jonquil_validator_up) == 0
+        expr: job_validator:jonquil_validator_up:max == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The validator in the labels neither votes nor is ready to.
           runbook: docs/operations.md#validators-down
+      # A job is known by its name or by its series, and by this alert once all its nodes have been down for an hour.
       - alert: NodeDown
-        expr: up{job="jonquil"} == 0
+        expr: >-
+          up{job=~"(?i).*jonquil.*"} == 0 or up == 0 and on (job)
+          (last_over_time(jonquil_ready[1h]) or last_over_time(ALERTS{alertname="NodeDown", alertstate="firing"}[1h]))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -42,10 +51,10 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: The node is behind, stalled, halted, not voting or backfilling. /readyz says which.
+          summary: The node is behind, stalled, halted, not voting, disconnected or backfilling. /readyz says which.
           runbook: docs/operations.md#node-not-ready
       - alert: ValidatorNotVoting
-        expr: jonquil_height - jonquil_last_vote_height > 100 and jonquil_height > jonquil_height offset 1m and on (instance) jonquil_node_info{validator!="none"}
+        expr: jonquil_height - jonquil_last_vote_height > 100 and jonquil_commit_age_seconds < 30 and on (job, instance) jonquil_node_info{validator!="none"}
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -65,7 +74,7 @@ groups:
           summary: At max_state_entries, new orders, trade keys and accounts fail.
           runbook: docs/operations.md#full-state
       - alert: BlockTimeFarFromClock
-        expr: abs(jonquil_block_time_offset_seconds) > 10 and increase(jonquil_synced_blocks_total[1m]) < 100
+        expr: abs(jonquil_block_time_offset_seconds) > 10 and irate(jonquil_synced_blocks_total[5m]) * 60 < 100
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -105,15 +114,16 @@ groups:
         annotations:
           summary: An archive keeps failing, so the node may delete no block. Its log names the cause.
           runbook: docs/operations.md#archive-faults
+      # The second term of this rule and of ConflictingVotes covers an event before the first scrape.
       - alert: ArchiveCopyLost
-        expr: increase(jonquil_archive_lost_copies_total[1h]) > 0
+        expr: increase(jonquil_archive_lost_copies_total[1h]) > 0 or jonquil_archive_lost_copies_total > 0 unless jonquil_archive_lost_copies_total offset 1h
         labels: {severity: critical}
         annotations:
           summary: An archived object is missing or damaged. The log names it.
           runbook: docs/operations.md#archive-faults
       - alert: BackfillStuck
         expr: >-
-          (jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
+          (jonquil_backfill_missing_blocks > 0 and changes(jonquil_backfill_height[10m]) == 0
           or jonquil_backfill_missing_tiles > 0 and changes(jonquil_backfill_missing_tiles[10m]) == 0)
           unless jonquil_backfill_pending == 0
         for: 10m
@@ -143,7 +153,7 @@ groups:
           summary: Every vote waits for an fsync, whose p99 exceeds 50 ms.
           runbook: docs/operations.md#slow-disk
       - alert: ConflictingVotes
-        expr: increase(jonquil_equivocations_total[10m]) > 0
+        expr: increase(jonquil_equivocations_total[10m]) > 0 or jonquil_equivocations_total > 0 unless jonquil_equivocations_total offset 10m
         labels: {severity: critical}
         annotations:
           summary: A validator has signed conflicting votes. getEvidence names it.

@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md`, on real processes.
 
+mod alerts;
 #[cfg(target_os = "linux")]
 mod governance_keys;
 mod health;

@@ -1,6 +1,7 @@
 //! The metrics that are updated once per block or per fsync.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use jonquil_types::{BLOCK_STAGES, Block, BlockTimeline, Height, Timestamp};
 use parking_lot::Mutex;
@@ -20,6 +21,9 @@ pub(super) type HistogramFamily = Family<[(&'static str, &'static str); 1], Hist
 const BLOCK_BUCKETS_SECONDS: [f64; 17] =
     [0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0];
 
+/// The threshold of the alert `SlowVoteLog`. A quantile is exact only at the bound of a bucket.
+const SLOW_FSYNC_SECONDS: f64 = 0.05;
+
 pub(crate) struct Metrics {
     pub(super) fsync_seconds: HistogramFamily,
     stage_seconds: HistogramFamily,
@@ -31,6 +35,7 @@ pub(crate) struct Metrics {
     block_time_seconds: Gauge<f64, AtomicU64>,
     pub(super) block_time_offset_seconds: Gauge<f64, AtomicU64>,
     pub(super) last_commit: Mutex<Option<CommitTimes>>,
+    last_commit_instant: Mutex<Option<Instant>>,
     halt_height: Option<Height>,
     is_validator: bool,
 }
@@ -39,7 +44,10 @@ impl Metrics {
     pub(super) fn new(config: &NodeConfig) -> Self {
         Self {
             fsync_seconds: Family::new_with_constructor(|| {
-                Histogram::new(exponential_buckets(125e-6, 2.0, 16))
+                let mut bounds =
+                    Vec::from_iter(exponential_buckets(125e-6, 2.0, 16).chain([SLOW_FSYNC_SECONDS]));
+                bounds.sort_by(f64::total_cmp);
+                Histogram::new(bounds)
             }),
             stage_seconds: Family::new_with_constructor(|| Histogram::new(BLOCK_BUCKETS_SECONDS)),
             commit_gap_seconds: Histogram::new(BLOCK_BUCKETS_SECONDS),
@@ -50,6 +58,7 @@ impl Metrics {
             block_time_seconds: Gauge::default(),
             block_time_offset_seconds: Gauge::default(),
             last_commit: Mutex::new(None),
+            last_commit_instant: Mutex::new(None),
             halt_height: config.engine.halt_height,
             is_validator: config.follower.is_none(),
         }
@@ -74,6 +83,11 @@ impl Metrics {
         }
     }
 
+    /// It is infinite before the first commit of this process, so that a restart hides no stall.
+    pub(super) fn get_commit_age_seconds(&self) -> f64 {
+        self.last_commit_instant.lock().map_or(f64::INFINITY, |instant| instant.elapsed().as_secs_f64())
+    }
+
     /// Validators and followers call this for each block that they commit.
     pub(crate) fn observe_commit(&self, block: &Block) {
         let (header, now) = (block.get_header(), Timestamp::read_system_clock());
@@ -81,6 +95,7 @@ impl Metrics {
         if let Some(previous) = self.last_commit.lock().replace(times) {
             self.commit_gap_seconds.observe((now - previous.committed_at).as_secs_f64());
         }
+        *self.last_commit_instant.lock() = Some(Instant::now());
         self.block_transactions.observe(header.transaction_count.into());
         self.committed_bytes.inc_by(header.body_bytes.into());
         self.block_time_seconds.set(header.time.0 as f64 / 1e6);

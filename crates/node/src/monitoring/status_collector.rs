@@ -53,7 +53,10 @@ impl Collector for StatusCollector {
         if let Some(report) = &health.activity {
             encode_validators(&mut encoder, report)?;
         }
-        health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
+        let Some(status) = health.status else { return Ok(()) };
+        let commit_age = ConstGauge::new(self.0.metrics.get_commit_age_seconds());
+        encode_metric(&mut encoder, "commit_age_seconds", "Time since the last commit.", commit_age)?;
+        encode_status(&mut encoder, &status)
     }
 }
 
@@ -95,7 +98,6 @@ fn encode_links(encoder: &mut DescriptorEncoder, links: &[LinkStatus]) -> fmt::R
 }
 
 fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::Result {
-    // The library does not escape label values, so none of them may hold an operator's text.
     let labels = [
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
         ("chain_id", status.chain_id.to_string()),
