@@ -49,6 +49,7 @@ struct SentFrame {
     number: u64,
     frame: Bytes,
     wire_bytes: usize,
+    packet_bytes: usize,
     /// The send time of its last packet.
     sent_at: Instant,
 }
@@ -177,6 +178,7 @@ impl Link {
             number: position.frame_number,
             frame: frame.clone(),
             wire_bytes,
+            packet_bytes: layout.get_packet_bytes(),
             sent_at: self.reachability.get_last_send_time(),
         });
         self.flight_bytes += wire_bytes;
@@ -286,6 +288,9 @@ impl Link {
         }
         let is_delivered = |number: &u64| frame_ranges.iter().any(|range| range.contains(number));
         self.barrier_number.take_if(|number| is_delivered(number));
+        for sent in self.unacknowledged_frames.iter().filter(|sent| is_delivered(&sent.number)) {
+            self.reachability.record_delivered_frame(sent.packet_bytes);
+        }
         self.unacknowledged_frames.retain(|sent| !is_delivered(&sent.number));
         self.flight_bytes = self.unacknowledged_frames.iter().map(|sent| sent.wire_bytes).sum();
         if Some(sent_at) <= self.last_acknowledged_send_time {
@@ -329,8 +334,12 @@ impl Link {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        if self.reachability.advance_state(self.congestion.get_timeout(), now) {
+        let timeout = self.congestion.get_timeout();
+        if self.reachability.advance_state(timeout, now) {
             self.congestion.reduce_window(now);
+        }
+        for sent in self.unacknowledged_frames.iter().take_while(|sent| sent.sent_at + timeout <= now) {
+            self.reachability.record_lost_frame(sent.packet_bytes, timeout, now);
         }
         if self.acknowledgement_due_at.take_if(|due_at| *due_at <= now).is_some() {
             let ((echoed_timestamp, received_at), packet_count) =

@@ -21,16 +21,31 @@ enum State {
     Unreachable { since: Instant, next_probe_at: Instant, backoff: Backoff },
 }
 
+/// A frame that has timed out. No frame with packets of at least its size has been acknowledged since.
+#[derive(Clone, Copy)]
+struct LostFrame {
+    lost_at: Instant,
+    packet_bytes: usize,
+    /// The largest packet of the frames that have been acknowledged since.
+    max_delivered_packet_bytes: usize,
+}
+
 pub(super) struct Reachability {
     state: State,
+    /// The acknowledgements of small packets hide a path that drops only large ones.
+    lost_frame: Option<LostFrame>,
     /// The send time of the last packet with a timestamp.
     last_sent_at: Instant,
+}
+
+fn compute_fallback_delay(timeout: Duration) -> Duration {
+    (FALLBACK_TIMEOUT_COUNT * timeout).max(MIN_FALLBACK_DELAY)
 }
 
 impl Reachability {
     pub(super) fn new(now: Instant) -> Self {
         let state = State::Unreachable { since: now, next_probe_at: now, backoff: FALLBACK_PROBE_BACKOFF };
-        Self { state, last_sent_at: now }
+        Self { state, lost_frame: None, last_sent_at: now }
     }
 
     pub(super) fn is_reachable(&self) -> bool {
@@ -62,6 +77,34 @@ impl Reachability {
         }
     }
 
+    /// The frame was acknowledged before it was sent over TCP.
+    pub(super) fn record_delivered_frame(&mut self, packet_bytes: usize) {
+        self.lost_frame.take_if(|lost| {
+            lost.max_delivered_packet_bytes = lost.max_delivered_packet_bytes.max(packet_bytes);
+            packet_bytes >= lost.packet_bytes
+        });
+    }
+
+    /// Falls back if only smaller packets have arrived for the fallback delay. If that was chance, the first probe
+    /// ends the fallback.
+    pub(super) fn record_lost_frame(&mut self, packet_bytes: usize, timeout: Duration, now: Instant) {
+        if self.is_unreachable() {
+            return;
+        }
+        let first = LostFrame { lost_at: now, packet_bytes, max_delivered_packet_bytes: 0 };
+        let LostFrame { lost_at, max_delivered_packet_bytes, .. } = *self.lost_frame.get_or_insert(first);
+        if packet_bytes > max_delivered_packet_bytes && now >= lost_at + compute_fallback_delay(timeout) {
+            self.start_fallback(now);
+        }
+    }
+
+    fn start_fallback(&mut self, now: Instant) {
+        // The acknowledgement of a small packet that still awaits its paced send time must not end the fallback.
+        let since = now.max(self.last_sent_at + Duration::from_micros(1));
+        self.state = State::Unreachable { since, next_probe_at: since, backoff: FALLBACK_PROBE_BACKOFF };
+        self.lost_frame = None;
+    }
+
     /// With `awaits_answer`, probes repeat as if one was lost.
     pub(super) fn get_probe_time(&self, timeout: Duration, awaits_answer: bool) -> Instant {
         match self.state {
@@ -75,9 +118,7 @@ impl Reachability {
     pub(super) fn get_deadline(&self, timeout: Duration) -> Option<Instant> {
         match self.state {
             State::Reachable { unanswered_since } => Some(unanswered_since? + timeout),
-            State::Suspect { unanswered_since } => {
-                Some(unanswered_since + (FALLBACK_TIMEOUT_COUNT * timeout).max(MIN_FALLBACK_DELAY))
-            }
+            State::Suspect { unanswered_since } => Some(unanswered_since + compute_fallback_delay(timeout)),
             State::Unreachable { .. } => None,
         }
     }
@@ -93,7 +134,7 @@ impl Reachability {
         }
         let falls_back = is_due(self);
         if falls_back {
-            self.state = Self::new(now).state;
+            self.start_fallback(now);
         }
         falls_back
     }

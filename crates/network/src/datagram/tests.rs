@@ -219,6 +219,38 @@ fn path_that_drops_full_size_packets_is_not_used() {
 }
 
 #[test]
+fn path_that_starts_to_drop_large_packets_falls_back_and_recovers() {
+    for small_frame_ms in [0, 20, 400] {
+        let mut pair = LinkPair::new();
+        let mut expected = pair.offer_frames(3000, 500);
+        pair.path = Box::new(|_, packet_bytes, _| (packet_bytes <= 1000).then_some(ONE_WAY_MS));
+        for frame_bytes in
+            [3000, 1100, 20_000].into_iter().cycle().take(2000 / (10 + small_frame_ms as usize))
+        {
+            expected.extend(pair.offer_frames(frame_bytes, 10));
+            expected.extend(pair.offer_frames(100, small_frame_ms));
+        }
+        assert!(pair.offer_frames(100, 20_000).is_empty(), "with small frames for {small_frame_ms} ms");
+
+        pair.path = Box::new(|_, _, _| Some(ONE_WAY_MS));
+        pair.advance_time(4200);
+        expected.push(pair.send_frame(20_000).unwrap());
+        pair.assert_delivered_once(expected);
+    }
+}
+
+#[test]
+fn lost_frames_of_a_size_that_also_arrives_cause_no_fallback() {
+    let mut pair = LinkPair::new();
+    for frame_bytes in [MAX_SHARD_BYTES, 100, 100] {
+        pair.drop_packets(0..12);
+        pair.send_frame(frame_bytes).unwrap();
+        assert_eq!(pair.offer_frames(100, 3000).len(), 300);
+        assert!(pair.links[SENDER].take_counters().resent_frames > 0);
+    }
+}
+
+#[test]
 fn no_frame_is_accepted_until_the_barrier_has_arrived() {
     let mut pair = LinkPair::new();
     let number = pair.links[SENDER].start_barrier();
