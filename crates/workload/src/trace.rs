@@ -107,6 +107,15 @@ impl TraceOperation {
         matches!(self, Self::ReadAccount {} | Self::ReadBook { .. })
     }
 
+    pub(crate) fn shift_order_ids(&mut self, offset: u64) {
+        let order_ids = match self {
+            Self::Place { order_id, .. } | Self::Cancel { order_id, .. } => [Some(order_id), None],
+            Self::Replace { order_id, new_order_id, .. } => [Some(order_id), new_order_id.as_mut()],
+            Self::Transfer { .. } | Self::ReadAccount {} | Self::ReadBook { .. } => return,
+        };
+        order_ids.into_iter().flatten().for_each(|order_id| *order_id = order_id.wrapping_add(offset));
+    }
+
     /// Returns item `index` of a batch, or `None` unless this is a place, a replace or a cancel.
     fn to_order_operation(self, index: u8, price_step: i32) -> Option<Operation> {
         let shift_id = |order_id: u64| order_id.wrapping_add(index.into());

@@ -140,6 +140,22 @@ fn a_presigned_run_at_one_validator_is_confirmed_and_passes_the_check() {
 }
 
 #[test]
+fn repeated_run_reuses_no_order_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let homes = create_homes(directory.path(), NETWORK_SEED + 2);
+    let nodes =
+        Vec::from_iter(homes.iter().map(|home| Node::start_validator(home, |engine| engine).unwrap()));
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
+    let (runtime, duration) = (tokio::runtime::Runtime::new().unwrap(), Some(Duration::from_secs(1)));
+    let options = LoadOptions { accounts: ACCOUNT_COUNT, rate: 400, duration, ..LoadOptions::default() };
+    for _ in 0..2 {
+        let report = runtime.block_on(run_load(&options, &homes[0].genesis, &endpoints)).unwrap();
+        assert_eq!(report.total.counts.confirmed, 400, "{report}");
+        assert!(report.causes.keys().all(|cause| !cause.contains("DuplicateOrderId")), "{report}");
+    }
+}
+
+#[test]
 fn check_names_the_first_differing_height_of_homes_with_conflicting_changes() {
     let directory = tempfile::tempdir().unwrap();
     let homes = create_homes(directory.path(), NETWORK_SEED);

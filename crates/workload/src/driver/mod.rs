@@ -158,6 +158,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     if !options.no_sessions {
         signer = signer.with_sessions(rand::random());
     }
+    if options.trace.is_none() {
+        signer = signer.with_unique_order_ids();
+    }
     let signatures =
         if options.presign { Some(presign_run(options, genesis, &mut signer).await?) } else { None };
     let clock = RunClock::new(options.start_at, signer.started_at)?;

@@ -27,6 +27,8 @@ use crate::trace::{TraceOperation, TraceRecord};
 
 /// The commitments of one batch share a field inversion.
 const COMMITMENT_BATCH_LENGTH: usize = 64;
+/// 2^64 divided by the golden ratio. It maps close start times to distant ranges of order IDs.
+const ORDER_ID_OFFSET_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 
 pub struct Request {
     pub key: RequestKey,
@@ -53,6 +55,7 @@ pub struct Signer {
     window_length: Duration,
     /// `None` selects version 1.
     first_session_id: Option<u64>,
+    has_unique_order_ids: bool,
     /// Indexed by account. Deriving an address costs several times as much as a signature.
     addresses: Vec<OnceLock<Address>>,
 }
@@ -104,12 +107,26 @@ impl Signer {
         window_length: Duration,
     ) -> Self {
         let addresses = vec![OnceLock::new(); account_count as usize];
-        Self { network_seed, chain_id, started_at, window_length, first_session_id: None, addresses }
+        Self {
+            network_seed,
+            chain_id,
+            started_at,
+            window_length,
+            first_session_id: None,
+            has_unique_order_ids: false,
+            addresses,
+        }
     }
 
     /// Signs version 2, in one client session for each account, region and endpoint.
     pub fn with_sessions(self, first_session_id: u64) -> Self {
         Self { first_session_id: Some(first_session_id), ..self }
+    }
+
+    /// Shifts the order IDs away from those that earlier runs have left open. The offset derives from `started_at`,
+    /// because all shards share that, and one may cancel the order of another.
+    pub(super) fn with_unique_order_ids(self) -> Self {
+        Self { has_unique_order_ids: true, ..self }
     }
 
     fn get_address(&self, account: u32) -> Address {
@@ -217,11 +234,12 @@ impl Signer {
         let envelope_bytes =
             if self.first_session_id.is_some() { SESSION_ENVELOPE_BYTES } else { TRANSACTION_ENVELOPE_BYTES };
         let build_request = |scheduled: &ScheduledRecord| {
-            let TraceRecord { endpoint, account, operation, .. } = scheduled.record;
-            let content = match (
-                scheduled.record.build_payload(envelope_bytes, |to| self.get_address(to)),
-                operation,
-            ) {
+            let mut record = scheduled.record;
+            if self.has_unique_order_ids {
+                record.operation.shift_order_ids(self.started_at.0.wrapping_mul(ORDER_ID_OFFSET_FACTOR));
+            }
+            let TraceRecord { endpoint, account, operation, .. } = record;
+            let content = match (record.build_payload(envelope_bytes, |to| self.get_address(to)), operation) {
                 (Some(mut payload), _) => {
                     random.fill(payload.memo.as_mut_slice());
                     let sign_message = |message: &[u8]| sign_message(account, message);
