@@ -14,7 +14,7 @@ Rust keeps `get_transaction` and adds `get_transaction_details`. Python returns 
 ## Memos in CSV
 
 Prefixing only `=`, `+`, `-` and `@` misses a leading space and turns `007` into a number, so every memo that does not start with a letter gets an apostrophe. A program that splits at semicolons does not honour a quote
-in the middle of its cell, so semicolons and line breaks are escaped. That loses bytes, hence `memo_hex`. No spreadsheet program was run, and a memo such as `TRUE` or `May 5` can still be converted.
+in the middle of its cell, so semicolons and line breaks are escaped. That loses bytes, hence `memo_hex`. Memos such as `TRUE` or `May 5` [get one too](bug-csv-memo-converted.md).
 
 ## Times
 
