@@ -90,7 +90,7 @@ impl Node {
         let (result_sender, results) = mpsc::unbounded_channel();
         let (threads, send_result) = (&mut node.threads, move |event| _ = result_sender.send(event));
         let (block_log, checkpoints) =
-            spawn_storage(threads, workers.block_log, workers.checkpoint, Normal, send_result.clone())?;
+            spawn_storage(threads, workers.block_log, workers.checkpoint, send_result.clone())?;
         let stage = ExecutionStage {
             worker: workers.execution,
             checkpoints,
@@ -99,7 +99,7 @@ impl Node {
             publisher,
         };
         // Each block waits once for this thread, and at a lower priority busy cores stretch that wait beyond an interval.
-        let execution = spawn_execution(threads, stage, Normal, send_result.clone())?;
+        let execution = spawn_execution(threads, stage, send_result.clone())?;
         let backfill = spawn_backfill(threads, workers.backfill, send_result)?;
         let ports = FollowerPorts {
             upstreams,

@@ -102,7 +102,6 @@ pub(crate) fn spawn_storage(
     threads: &mut ThreadSet,
     block_log: BlockLogWorker,
     checkpoint: CheckpointWorker,
-    execution_priority: ThreadPriority,
     handle_event: impl Fn(Event) + Clone + Send + 'static,
 ) -> Result<StorageQueues> {
     let ((record_sender, records), handle_sync) = (bounded(MAX_QUEUED_BLOCK_JOBS), handle_event.clone());
@@ -112,20 +111,18 @@ pub(crate) fn spawn_storage(
 
     // It has the priority of execution, because it holds the lock of the state for which a commit waits.
     let (job_sender, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
-    threads.spawn_thread("checkpoint", execution_priority, move || {
-        run_checkpoints(checkpoint, &jobs, handle_event)
-    })?;
+    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(checkpoint, &jobs, handle_event))?;
     Ok((record_sender, job_sender))
 }
 
 pub(crate) fn spawn_execution(
     threads: &mut ThreadSet,
     mut stage: ExecutionStage,
-    priority: ThreadPriority,
     handle_event: impl Fn(Event) + Send + 'static,
 ) -> Result<Sender<ExecutionJob>> {
     let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
-    threads.spawn_watched_thread("execution", priority, move |heartbeat| {
+    // At a lower priority, the RPC threads that refuse a flood would starve it, and with it the precommits.
+    threads.spawn_watched_thread("execution", Normal, move |heartbeat| {
         start_execution_helpers()?;
         receive_jobs(&jobs, heartbeat).try_for_each(|job| stage.perform_job(job, &handle_event))
     })?;
@@ -172,14 +169,11 @@ pub(crate) fn spawn_workers(
 
     let inbox = shared_inbox.clone();
     let (block_log, checkpoints) =
-        spawn_storage(threads, workers.block_log, workers.checkpoint, Background, move |event| {
-            inbox.push_event(event)
-        })?;
+        spawn_storage(threads, workers.block_log, workers.checkpoint, move |event| inbox.push_event(event))?;
 
     let inbox = shared_inbox.clone();
     let stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
-    // A result is needed only at the prevote quorum, so votes and relayed messages go first.
-    let execution = spawn_execution(threads, stage, Background, move |event| inbox.push_event(event))?;
+    let execution = spawn_execution(threads, stage, move |event| inbox.push_event(event))?;
 
     let inbox = shared_inbox.clone();
     let backfill = spawn_backfill(threads, workers.backfill, move |event| inbox.push_event(event))?;
