@@ -23,6 +23,14 @@ fn frozen_proposer_costs_less_than_the_propose_timeout() {
     assert!(report.commit_gap_after_warm_up.max < 440, "{report:?}");
 }
 
+/// Known issue: a frozen validator gets further turns before its suspension takes effect.
+#[test]
+#[should_panic(expected = "three freezes")]
+fn frozen_proposer_costs_one_round() {
+    let report = measure_run("--disturbance proposer-freeze");
+    assert_eq!(report.failed_round_count_after_warm_up, 3, "failed rounds for three freezes");
+}
+
 #[test]
 fn preempted_validators_wrong_clocks_and_longer_routes_fail_no_round() {
     for name in ["busy-hosts", "clock-skew", "route-change"] {

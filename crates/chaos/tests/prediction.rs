@@ -40,20 +40,27 @@ fn clients_fail_over_from_frozen_and_byzantine_validators() {
     }
 }
 
+fn assert_no_failed_round_at_freeze(validator_count: u16, interval: &str) {
+    let condition = "--rate 100 --frozen 2 --freeze-at 1s --freeze-in-proposal";
+    let options =
+        format!("--threads 1 --validators {validator_count} --block-interval {interval} {condition}");
+    let prediction = run_prediction(&options).unwrap();
+    assert_eq!(prediction.usage_per_second.last().unwrap().validator_seconds, f64::from(validator_count - 2));
+    assert!(prediction.to_string().contains("; 0 failed rounds"), "a round failed: {prediction}");
+}
+
 #[test]
 fn proposer_that_freezes_during_its_announcement_fails_no_round() {
-    // A shorter rotation can give a frozen validator its next turn before the election skips it.
-    for (validator_count, interval) in [(32, "80ms"), (80, "40ms")] {
-        let condition = "--rate 100 --frozen 2 --freeze-at 1s --freeze-in-proposal";
-        let options =
-            format!("--threads 1 --validators {validator_count} --block-interval {interval} {condition}");
-        let prediction = run_prediction(&options).unwrap();
-        assert_eq!(
-            prediction.usage_per_second.last().unwrap().validator_seconds,
-            f64::from(validator_count - 2)
-        );
-        assert!(prediction.to_string().contains("; 0 failed rounds"), "{prediction}");
-    }
+    assert_no_failed_round_at_freeze(32, "80ms");
+    assert_no_failed_round_at_freeze(80, "40ms");
+}
+
+/// Known issue: a short rotation gives a frozen validator its next turn before the election skips it.
+#[test]
+#[should_panic(expected = "a round failed")]
+fn proposer_that_freezes_in_a_short_rotation_fails_no_round() {
+    assert_no_failed_round_at_freeze(7, "40ms");
+    assert_no_failed_round_at_freeze(32, "40ms");
 }
 
 #[test]
@@ -75,54 +82,74 @@ fn predict_surge(options: &str) -> Prediction {
         .unwrap()
 }
 
-static FIVEFOLD_OVERLOAD: LazyLock<Prediction> =
-    LazyLock::new(|| predict_surge("--surge-rate 55000 --surge-duration 10s --duration 19s"));
+const FIVEFOLD_SURGE: &str = "--surge-rate 55000 --surge-duration 10s --duration 19s";
 
-/// One more message in a run changes its goodput by up to 15%, so the limits apply to the mean of four seeds.
+static FIVEFOLD_OVERLOADS: LazyLock<[Prediction; 4]> = LazyLock::new(|| predict_seeds(FIVEFOLD_SURGE));
+
+fn predict_seeds(options: &str) -> [Prediction; 4] {
+    std::thread::scope(|scope| {
+        let threads =
+            [0, 1, 2, 3].map(|seed| scope.spawn(move || predict_surge(&format!("{options} --seed {seed}"))));
+        threads.map(|thread| thread.join().unwrap())
+    })
+}
+
+fn get_goodput(prediction: &Prediction) -> f64 {
+    prediction.report.surge.as_ref().unwrap().goodput_per_s
+}
+
+fn compute_mean_goodput(predictions: &[Prediction]) -> f64 {
+    predictions.iter().map(get_goodput).sum::<f64>() / predictions.len() as f64
+}
+
+/// One more message in a run changes its goodput by up to 15%, so this is the mean of four seeds.
+static CAPACITY: LazyLock<f64> = LazyLock::new(|| {
+    compute_mean_goodput(&predict_seeds("--surge-rate 14000 --surge-duration 8s --duration 13s"))
+});
+
 #[test]
 fn fivefold_overload_keeps_the_goodput() {
-    let predict_seeds = |options: &str| {
-        std::thread::scope(|scope| {
-            let threads = [0, 1, 2, 3]
-                .map(|seed| scope.spawn(move || predict_surge(&format!("{options} --seed {seed}"))));
-            threads.map(|thread| thread.join().unwrap())
-        })
-    };
-    let compute_mean_goodput = |predictions: &[Prediction]| {
-        let goodputs = predictions.iter().map(|it| it.report.surge.as_ref().unwrap().goodput_per_s);
-        goodputs.sum::<f64>() / predictions.len() as f64
-    };
-    let capacity =
-        compute_mean_goodput(&predict_seeds("--surge-rate 14000 --surge-duration 8s --duration 13s"));
-    let overloads = predict_seeds("--surge-rate 55000 --surge-duration 10s --duration 19s");
-    let goodput = compute_mean_goodput(&overloads);
+    let (capacity, goodput) = (*CAPACITY, compute_mean_goodput(&*FIVEFOLD_OVERLOADS));
     assert!(5.0 * capacity <= 55_000.0, "capacity {capacity}");
     assert!((0.85..=1.05).contains(&(goodput / capacity)), "capacity {capacity}, goodput {goodput}");
-    for prediction in overloads {
-        assert!(prediction.report.surge.as_ref().unwrap().goodput_per_s >= 0.7 * capacity, "{prediction}");
+    for prediction in &*FIVEFOLD_OVERLOADS {
+        assert!(get_goodput(prediction) >= 0.7 * capacity, "{prediction}");
         assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
     }
 }
 
+/// Known issue: one slow host lowers the goodput.
 #[test]
-fn refusals_end_two_seconds_after_a_fivefold_overload() {
-    let refused_count: u64 =
-        FIVEFOLD_OVERLOAD.report.per_second[16..].iter().map(|it| it.counts.refused).sum();
+#[should_panic(expected = "a seed has a goodput of")]
+fn each_seed_of_a_fivefold_overload_keeps_the_goodput() {
+    for goodput in FIVEFOLD_OVERLOADS.iter().map(get_goodput) {
+        assert!(goodput >= 0.85 * *CAPACITY, "a seed has a goodput of {goodput} tx/s");
+    }
+}
+
+fn assert_no_late_refusal(prediction: &Prediction) {
+    let refused_count: u64 = prediction.report.per_second[16..].iter().map(|it| it.counts.refused).sum();
     assert_eq!(refused_count, 0, "refusals continued 2 s after the surge");
 }
 
 #[test]
-#[ignore = "known issue"]
-fn lagging_validator_refuses_after_an_overload() {
-    assert!((1..20).any(|seed| {
-        let options = format!("--surge-rate 55000 --surge-duration 10s --duration 19s --seed {seed}");
-        predict_surge(&options).report.per_second[16..].iter().any(|it| it.counts.refused > 0)
-    }));
+fn refusals_end_two_seconds_after_a_fivefold_overload() {
+    assert_no_late_refusal(&FIVEFOLD_OVERLOADS[0]);
+}
+
+/// Known issue: a validator that is slower than the quorum stays saturated while the backlog drains.
+#[test]
+#[should_panic(expected = "refusals continued 2 s after the surge")]
+fn refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload() {
+    FIVEFOLD_OVERLOADS.iter().for_each(assert_no_late_refusal);
+    for seed in 4..20 {
+        assert_no_late_refusal(&predict_surge(&format!("{FIVEFOLD_SURGE} --seed {seed}")));
+    }
 }
 
 #[test]
 fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
-    let latencies = FIVEFOLD_OVERLOAD.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
+    let latencies = FIVEFOLD_OVERLOADS[0].report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
     assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");
 }
 
