@@ -150,8 +150,8 @@ fn private_gossip_hidden_gossip_and_selective_repair_get_no_honest_proposer_skip
 }
 
 /// Each target collects 160 private transactions between its turns.
+/// Known issue: a large repair waits for fragment holders, which can be Byzantine.
 #[test]
-#[ignore = "known issue: a large repair waits for fragment holders, which can be Byzantine"]
 #[should_panic(expected = "got honest proposers skipped")]
 fn large_private_gossip_gets_no_honest_proposer_skipped() {
     assert_no_honest_skip(Behavior::PrivateGossip, Duration::from_millis(200));

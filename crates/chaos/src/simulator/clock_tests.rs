@@ -69,8 +69,8 @@ fn brief_backward_step_of_all_clocks_only_pauses_the_block_time() {
     });
 }
 
+/// Known issue: the block time follows a quorum's wrong clocks, and cannot decrease.
 #[test]
-#[ignore = "known issue: the block time follows a quorum's wrong clocks, and cannot decrease"]
 #[should_panic(expected = "the block time is off by")]
 fn block_time_returns_after_a_lasting_forward_step_of_all_clocks() {
     assert_script_result(None, |simulation| {

@@ -55,8 +55,8 @@ fn chain_continues_after_the_repair_of_one_wrong_validator() {
     assert_script_result(None, |it| repair_wrong_results(it, 1));
 }
 
+/// Known issue: a certificate for the wrong result may exist, so the locks on it stay.
 #[test]
-#[ignore = "known issue: a certificate for the wrong result may exist, so the locks on it stay"]
 #[should_panic(expected = "timeout after")]
 fn chain_continues_after_the_repair_of_two_wrong_validators() {
     assert_script_result(None, |it| repair_wrong_results(it, 2));

@@ -203,8 +203,8 @@ fn only_more_than_f_slow_disks_extend_the_stall_timeout_and_hung_ones_end_it() {
 }
 
 /// Until the next block is due, these are also the messages of a healthy chain.
+/// Known issue: only a round shows that validators withhold their votes.
 #[test]
-#[ignore = "known issue: only a round shows that validators withhold their votes"]
 #[should_panic(expected = "the validator accepts submissions after 4 s")]
 fn peers_that_send_only_heartbeats_are_noticed_before_a_block_is_due() {
     let mut node = start_at_longest_interval(Disk::for_new_key());

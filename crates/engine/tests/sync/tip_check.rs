@@ -73,8 +73,8 @@ fn forged_headers_and_a_silent_peer_prevent_no_restore() {
 }
 
 /// The tip precedes the accumulator, and the peers have deleted the header of height 11 with its block.
+/// Known issue: without that header, nothing links the tip to a snapshot.
 #[test]
-#[ignore = "known issue: without that header, nothing links the tip to a snapshot"]
 #[should_panic(expected = "the node has restored the other branch")]
 fn fork_at_the_tip_is_detected_although_no_peer_has_the_pruned_header() {
     let own_chain = Chain::with_upgrade(4, 200, 0, NO_UPGRADE);

@@ -486,8 +486,8 @@ async fn retired_quorum_can_forge_no_state_root_at_any_distance() {
     offer_forged_state_roots(RulesVersion::LATEST).await;
 }
 
+/// Known issue: before the accumulator, a block that no links cover rests on its certificate.
 #[tokio::test]
-#[ignore = "known issue: before the accumulator, a block that no links cover rests on its certificate"]
 #[should_panic(expected = "the forged block is accepted")]
 async fn forged_state_root_from_before_the_accumulator_is_rejected() {
     offer_forged_state_roots(RulesVersion::V4).await;

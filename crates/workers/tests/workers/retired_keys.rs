@@ -212,8 +212,8 @@ fn ancestors_of_an_unlinked_block_are_unproven_too() {
     offer_planted_ancestors(RulesVersion::LATEST);
 }
 
+/// Known issue: before the accumulator, the peers are asked only about the highest block below a gap.
 #[test]
-#[ignore = "known issue: before the accumulator, the peers are asked only about the highest block below a gap"]
 #[should_panic(expected = "the planted block at height 10 is stored")]
 fn ancestors_from_before_the_accumulator_are_unproven_too() {
     offer_planted_ancestors(RulesVersion::V4);
