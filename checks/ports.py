@@ -5,6 +5,7 @@ import socket
 from contextlib import suppress
 
 FIRST_PORT = 10_000
+FIRST_RESERVATION_PORT = 9_500
 RANGE_SIZE = 32
 RANGE_COUNT = 500
 
@@ -12,9 +13,10 @@ RANGE_COUNT = 500
 def reserve_port_range() -> int:
     """Returns the first of RANGE_SIZE free TCP ports, which stay reserved until this process exits."""
     for offset in range(RANGE_COUNT):
-        base_port = FIRST_PORT + (os.getpid() + offset) % RANGE_COUNT * RANGE_SIZE
+        range_index = (os.getpid() + offset) % RANGE_COUNT
+        base_port = FIRST_PORT + range_index * RANGE_SIZE
         with suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as reservation:
-            reservation.bind(("127.0.0.1", base_port))
+            reservation.bind(("127.0.0.1", FIRST_RESERVATION_PORT + range_index))
             for port in range(base_port, base_port + RANGE_SIZE):
                 socket.create_server(("127.0.0.1", port)).close()
             reservation.detach()

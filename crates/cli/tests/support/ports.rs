@@ -1,13 +1,14 @@
 //! Loopback ports for nodes that must know their addresses before they start, or keep them across a restart.
 //!
-//! The ports are below the ephemeral range, so no outgoing connection takes one. A process reserves a range of TCP
-//! ports by binding the UDP port with its first number. `checks/ports.py` follows the same convention.
+//! The ports are below the ephemeral range, so no outgoing connection takes one. A process reserves range `n` by
+//! binding UDP port `FIRST_RESERVATION_PORT + n`, which no node uses. `checks/ports.py` follows the same convention.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::OwnedFd;
 
 const FIRST_PORT: u16 = 10_000;
+const FIRST_RESERVATION_PORT: u16 = 9_500;
 const RANGE_SIZE: u16 = 32;
 const RANGE_COUNT: u32 = 500;
 
@@ -24,8 +25,10 @@ pub fn reserve_port_range(count: u16) -> u16 {
     assert!(count <= RANGE_SIZE, "count {count} exceeds the range size {RANGE_SIZE}");
     let try_reserve = |offset: u32| {
         // The process ID spreads the searches, so that a range is not reused as soon as it is released.
-        let base_port = FIRST_PORT + ((std::process::id() + offset) % RANGE_COUNT) as u16 * RANGE_SIZE;
-        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, base_port)).ok()?;
+        let range_index = ((std::process::id() + offset) % RANGE_COUNT) as u16;
+        let base_port = FIRST_PORT + range_index * RANGE_SIZE;
+        let reservation =
+            UdpSocket::bind((Ipv4Addr::LOCALHOST, FIRST_RESERVATION_PORT + range_index)).ok()?;
         (base_port..base_port + count).try_for_each(check_port).ok()?;
         std::mem::forget(reservation);
         Some(base_port)
