@@ -11,4 +11,4 @@
 
 **Test:** `no_read_is_below_a_change_proof_that_the_node_has_returned`.
 
-**Cost:** A node that has returned a proof above its state answers reads with `NodeBehind` until it reaches it.
+**Cost:** A node that has returned a proof above its state answers reads of the latest state with `NodeBehind` until it reaches it.

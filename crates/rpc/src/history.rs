@@ -39,9 +39,9 @@ pub async fn get_block(
             ErrorKind::InvalidParams.with_message("height 0 is the genesis state, which has no block")
         );
     }
-    let latest_height =
-        service.state.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
-    let height = height.map_or_else(|| service.tip.check_recency().map(|()| latest_height), Ok)?;
+    service.state.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
+    let read_latest_height = || service.tip.check_recency().map(|()| service.tip.read_state_tip().height);
+    let height = height.map_or_else(read_latest_height, Ok)?;
     let (is_header_known, has_outcomes) =
         (known_heights.contains(&height), connection.get_options().has_outcomes);
     let omit_known_header = move |mut result: BlockResult| {

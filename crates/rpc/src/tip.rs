@@ -23,6 +23,8 @@ pub struct ChainTip {
     dispatched_height: watch::Sender<Height>,
     /// The highest height whose certificate a client has got before its dispatch.
     confirmed_height: AtomicU64,
+    /// The highest height whose change proof a client has got. It can be far above the state.
+    change_height: AtomicU64,
     height_waiters: SharedLimit,
     /// Whether this validator has left the set, and so gets no further blocks.
     is_removed: watch::Sender<bool>,
@@ -55,6 +57,7 @@ impl ChainTip {
             has_validator_key,
             dispatched_height,
             confirmed_height: 0.into(),
+            change_height: 0.into(),
             height_waiters: SharedLimit::new(MAX_HEIGHT_WAITERS),
             is_removed: watch::Sender::new(false),
         }
@@ -75,6 +78,15 @@ impl ChainTip {
     /// Makes reads wait for the dispatch of `height`, so that they show what a client has seen confirmed.
     pub fn set_confirmed_height(&self, height: Height) {
         self.confirmed_height.fetch_max(height.0, Ordering::Release);
+    }
+
+    /// Makes reads of the latest state fail below `height`. Stored blocks stay readable.
+    pub fn set_change_height(&self, height: Height) {
+        self.change_height.fetch_max(height.0, Ordering::Release);
+    }
+
+    fn get_change_height(&self) -> Height {
+        Height(self.change_height.load(Ordering::Acquire))
     }
 
     pub fn watch_dispatched_height(&self) -> watch::Receiver<Height> {
@@ -107,7 +119,14 @@ impl ChainTip {
             return Err(if self.is_nonmember() { build_nonmember_error() } else { error });
         }
         let min_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire).max(1)));
-        self.wait_for_dispatch(min_height).await;
+        // An active node is about to apply the block of each change proof.
+        let is_active = self.backend.get_phase() == NodePhase::Active;
+        self.wait_for_dispatch(if is_active { min_height.max(self.get_change_height()) } else { min_height })
+            .await;
+        self.check_height(min_height)
+    }
+
+    fn check_height(&self, min_height: Height) -> Result<Height, RpcError> {
         let height = self.read_state_tip().height;
         if height < min_height {
             let message = format!("this node is at height {height}, and height {min_height} is required");
@@ -151,8 +170,12 @@ impl ChainTip {
         ))
     }
 
-    /// Fails if this node has proof of later blocks, and its own newest one is old. A stalled node has no such proof.
+    /// Fails if this node has shown the change proof of a later block, or has proof of later blocks while its own newest one
+    /// is old. A stalled node has no such proof.
     pub fn check_recency(&self) -> Result<(), RpcError> {
+        if self.get_dispatched_height() < self.get_change_height() {
+            self.check_height(self.get_change_height())?;
+        }
         let mut age = Duration::ZERO;
         if self.backend.get_phase() == NodePhase::Syncing {
             let now = self.backend.read_clock();

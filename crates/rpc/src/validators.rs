@@ -16,7 +16,7 @@ use crate::tip::ChainTip;
 /// The history gets a proof before the state applies its block, so later reads must wait for that.
 fn build_result(history: &ValidatorHistory, first_epoch: Epoch, tip: &ChainTip) -> ValidatorChangesResult {
     let proofs = history.list_proofs(first_epoch);
-    proofs.last().inspect(|proof| tip.set_confirmed_height(proof.header.height));
+    proofs.last().inspect(|proof| tip.set_change_height(proof.header.height));
     ValidatorChangesResult {
         epoch: history.get_epoch(),
         proofs: proofs.iter().map(Encoded::from_value).collect(),

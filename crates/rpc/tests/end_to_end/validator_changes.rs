@@ -156,3 +156,18 @@ async fn no_read_is_below_a_change_proof_that_the_node_has_returned() {
     let response = connection.call_until_admitted("getParameters", json!({})).await;
     assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
 }
+
+#[tokio::test]
+async fn stored_blocks_stay_readable_below_a_returned_change_proof() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    commit_rotation(&chain, &node, 4);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.call_method("getValidatorChanges", json!({"fromEpoch": 0})).await;
+    let response = connection.call_until_admitted("getBlock", json!({"height": 1})).await;
+    assert_eq!(response["result"]["height"], 1, "{response}");
+    let response = connection.call_until_admitted("getBlock", json!({})).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
+}
