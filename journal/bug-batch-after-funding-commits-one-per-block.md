@@ -10,4 +10,4 @@
 
 **Test:** `repeated_payments_of_a_batch_wait_together`.
 
-**Cost:** None. Each repetition counts toward the request limit, as before.
+**Cost:** See `bug-batch-repeats-exhaust-request-limit.md`.

@@ -184,11 +184,13 @@ fn parse_calls(bytes: &[u8], transport: Transport) -> Result<(Vec<Call>, bool), 
     ))
 }
 
-fn admit_call(route: &Route, connection: &Connection) -> Result<(), RpcError> {
+fn admit_call(route: &Route, connection: &Connection, is_charged: bool) -> Result<(), RpcError> {
     if !route.is_rate_limited {
         return Ok(());
     }
-    connection.get_quota().charge_request()?;
+    if is_charged {
+        connection.get_quota().charge_request()?;
+    }
     check_response_size()
 }
 
@@ -204,12 +206,17 @@ impl Call {
         self.target.as_ref().is_ok_and(|(route, _)| route.is_concurrent)
     }
 
-    async fn run_method(self, service: &Arc<Service>, connection: &Arc<Connection>) -> Answer {
+    async fn run_method(
+        self,
+        service: &Arc<Service>,
+        connection: &Arc<Connection>,
+        is_charged: bool,
+    ) -> Answer {
         let result = async {
             let (route, parameters) = self.target.map_err(|error| {
                 connection.get_quota().charge_request().map_or_else(CallError::from, |()| error)
             })?;
-            if let Err(error) = admit_call(route, connection) {
+            if let Err(error) = admit_call(route, connection, is_charged) {
                 let sequenced =
                     route.has_sequence.then(|| serde_json::from_str::<Sequenced>(&parameters).ok());
                 connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
@@ -228,20 +235,27 @@ impl Call {
 }
 
 /// Runs `calls` concurrently. A refusal for a predecessor or a fee may be due to an earlier call that had not finished,
-/// so those calls then run again, concurrently, and further times while one of them succeeds.
+/// so those calls then run again, concurrently, and further times while one of them succeeds. Only the first repetition
+/// counts as a request, so a later pass has at most `REPETITIONS_PER_FINISHED_CALL` calls for each that the last one finished.
 async fn run_group(calls: Vec<Call>, service: &Arc<Service>, connection: &Arc<Connection>) -> Vec<Answer> {
+    const REPETITIONS_PER_FINISHED_CALL: usize = 4;
     let later_calls = calls[1..].to_vec();
-    let run_call = |call: Call| call.run_method(service, connection);
-    let mut answers = join_all(calls.into_iter().map(run_call)).await;
+    let run_call = |call: Call, is_charged| call.run_method(service, connection, is_charged);
+    let mut answers = join_all(calls.into_iter().map(|call| run_call(call, true))).await;
     let mut repeated_calls = Vec::from_iter((1..).zip(later_calls));
-    loop {
-        repeated_calls.retain(|(index, _)| answers[*index].may_depend_on_earlier_call());
-        let new_answers = join_all(repeated_calls.iter().map(|(_, call)| run_call(call.clone()))).await;
-        let first_success = new_answers.iter().position(|answer| answer.result.is_ok());
+    repeated_calls.retain(|(index, _)| answers[*index].may_depend_on_earlier_call());
+    let (mut pass_size, mut is_charged) = (repeated_calls.len(), true);
+    while !repeated_calls.is_empty() {
+        let (pass_calls, old_count) = (repeated_calls.iter().take(pass_size), repeated_calls.len());
+        let new_answers = join_all(pass_calls.map(|(_, call)| run_call(call.clone(), is_charged))).await;
+        // No call before the first success had an unfinished predecessor.
+        let final_count = new_answers.iter().take_while(|answer| answer.result.is_err()).count();
         repeated_calls.iter().zip(new_answers).for_each(|((index, _), answer)| answers[*index] = answer);
-        let Some(position) = first_success else { return answers };
-        repeated_calls.drain(..=position);
+        repeated_calls.drain(..final_count);
+        repeated_calls.retain(|(index, _)| answers[*index].may_depend_on_earlier_call());
+        (pass_size, is_charged) = (REPETITIONS_PER_FINISHED_CALL * (old_count - repeated_calls.len()), false);
     }
+    answers
 }
 
 impl Answer {

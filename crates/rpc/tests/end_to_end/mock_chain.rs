@@ -97,6 +97,8 @@ pub struct Behavior {
     pub is_unaware_of_nonces: bool,
     /// The transaction that it refuses for its fee.
     pub unpaid_id: Option<TransactionId>,
+    /// It refuses each of these until the one before it has committed.
+    pub dependency_chain: Vec<Transaction>,
     pub is_nonmember: bool,
     /// Acts as a follower whose upstream accepts even a committed transaction.
     pub has_stale_upstream: bool,
@@ -465,6 +467,10 @@ impl Backend for MockBackend {
         let admit_transaction = |item: Transaction| {
             if !behavior.skips_signatures && is_forged(&item) {
                 return Err(Refusal::InvalidSignature);
+            } else if behavior.dependency_chain.windows(2).any(|pair| {
+                pair[1].get_id() == item.get_id() && !ledger.used_nonces.contains(&get_replay_key(&pair[0]))
+            }) {
+                return Err(AdmissionError::PredecessorMissing.into());
             } else if behavior.unpaid_id == Some(item.get_id()) {
                 return Err(AdmissionError::InsufficientFee.into());
             } else if item.get_window().expires_at <= block_time {

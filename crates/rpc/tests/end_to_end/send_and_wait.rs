@@ -212,3 +212,27 @@ async fn repeated_payments_of_a_batch_wait_together() {
     chain.commit_block(Vec::new());
     assert_eq!(read_response(stream).await.matches(r#""status":"confirmed""#).count(), 3);
 }
+
+#[tokio::test]
+async fn a_chain_of_payments_in_a_batch_takes_two_requests_and_a_bounded_number_of_attempts_for_each() {
+    const PAYMENT_COUNT: u32 = 100;
+    let chain = Chain::new(1);
+    chain.limits.lock().exempt_addresses.clear();
+    chain.limits.lock().client_requests_per_second = (2 * PAYMENT_COUNT).try_into().ok();
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let transfers = Vec::from_iter((1..=PAYMENT_COUNT).map(|amount| chain.sign_transfer(amount.into())));
+    node.backend.behavior.lock().dependency_chain = transfers.clone();
+    let build_call = |transfer| {
+        let parameters = json!({"transaction": encode_transaction(transfer), "timeoutMs": LONG_TIMEOUT_MS});
+        json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactionAndWait", "params": parameters})
+    };
+    let body = Value::from_iter(transfers.iter().map(build_call)).to_string();
+    let stream = send_request(&node.get_endpoint(), &body, body.len()).await;
+    wait_until(async || node.backend.submitted_ids.lock().len() >= transfers.len()).await;
+    chain.set_block_time(transfers.last().map(|transfer| transfer.get_window().valid_from));
+    chain.start_producing(Duration::from_millis(5));
+    let response = read_response(stream).await;
+    assert_eq!(response.matches(r#""status":"confirmed""#).count(), transfers.len(), "{response}");
+    assert!(node.backend.submitted_ids.lock().len() <= 6 * transfers.len());
+}
