@@ -22,6 +22,12 @@ pub struct PossibleResend {
     pub is_indexed: bool,
 }
 
+/// The refusals for the lack of another transaction of the session, which a node that lags gives to a committed one too.
+const SESSION_REFUSALS: [Refusal; 2] = [
+    Refusal::Refused(AdmissionError::PredecessorMissing),
+    Refusal::Refused(AdmissionError::SkipWithoutSuccessor),
+];
+
 /// What a refusal means to a client.
 pub trait RefusalMeaning {
     fn to_error(self) -> RpcError;
@@ -71,8 +77,8 @@ impl Submissions {
             || refusal == AdmissionError::InsufficientFee.into() && self.backend.is_forwarding()
     }
 
-    /// A node that lags lacks the predecessor of a committed transaction too, so each such refusal is checked after a read
-    /// barrier. A subscriber needs no check, because it also gets the confirmation of a refused transaction.
+    /// Checks each of `SESSION_REFUSALS` after a read barrier.
+    /// A subscriber needs no check, because it also gets the confirmation of a refused transaction.
     pub(super) async fn resolve_missing_predecessors(
         &self,
         encoded: &[Base64],
@@ -80,8 +86,11 @@ impl Submissions {
         has_outcomes: bool,
     ) {
         let build_resend = |(index, item): (usize, _)| {
-            results[index].as_ref()?.as_ref().err().filter(|it| it.kind == ErrorKind::PredecessorMissing)?;
-            let refusal = AdmissionError::PredecessorMissing.into();
+            let error = results[index].as_ref()?.as_ref().err()?;
+            let refusal = match error.kind {
+                ErrorKind::PredecessorMissing => AdmissionError::PredecessorMissing.into(),
+                _ => SESSION_REFUSALS.into_iter().find(|refusal| refusal.to_error() == *error)?,
+            };
             Some(PossibleResend {
                 index,
                 transaction: decode_transaction(item).ok()?,
@@ -112,7 +121,7 @@ impl Submissions {
         let needs_verdict = |resend: &PossibleResend| {
             resend.is_indexed
                 || self.needs_search(resend.refusal)
-                || resend.refusal == AdmissionError::PredecessorMissing.into()
+                || SESSION_REFUSALS.contains(&resend.refusal)
         };
         let build_subject = |PossibleResend { transaction, refusal, .. }: &PossibleResend| {
             if refusal.matches_resend() {

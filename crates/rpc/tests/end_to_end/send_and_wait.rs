@@ -166,12 +166,21 @@ async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_i
 
 #[tokio::test]
 async fn a_lagging_node_denies_no_predecessor_of_a_committed_transaction() {
+    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::PredecessorMissing).await;
+}
+
+#[tokio::test]
+async fn a_lagging_node_does_not_refuse_a_committed_skip() {
+    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::SkipWithoutSuccessor).await;
+}
+
+async fn check_resend_to_lagging_node(error: jonquil_mempool::AdmissionError) {
     let chain = Chain::new(1);
     chain.commit_block(Vec::new());
     let (node, transfer) = (chain.start_node().await, chain.sign_transfer(1));
     {
         let behavior = &mut *node.backend.behavior.lock();
-        behavior.refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+        behavior.refusal = Some(error.into());
         (behavior.is_unaware_of_nonces, behavior.is_partitioned) = (true, true);
     }
     let block = chain.get_block(chain.commit_block(vec![transfer.clone()]));
