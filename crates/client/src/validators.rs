@@ -107,9 +107,11 @@ impl Client {
     }
 
     /// Returns the current set, for `ClientConfig::trusted_checkpoint`. Fails if the latest block is outdated.
+    /// It asks every endpoint, because a block that is not yet outdated may still precede a change.
     pub async fn fetch_checkpoint(&self) -> Result<Arc<Committee>, ClientError> {
         let client = self.with_read_tracking();
-        let history = client.get_validator_history().await?;
+        client.get_block(None, BlockDetail::Header).await?;
+        let history = client.fetch_validator_changes().await?;
         match client.take_outdated_header() {
             Some(header) => Err(ClientError::OutdatedCheckpoint { height: header.get_height() }),
             None => Ok(history.get_latest().clone()),

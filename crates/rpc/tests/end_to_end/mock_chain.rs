@@ -97,6 +97,8 @@ pub struct Behavior {
     pub is_unaware_of_nonces: bool,
     /// The transaction that it refuses for its fee.
     pub unpaid_id: Option<TransactionId>,
+    /// Replaces the validator history of the chain.
+    pub validator_history: Option<Arc<ValidatorHistory>>,
     /// It refuses each of these until the one before it has committed.
     pub dependency_chain: Vec<Transaction>,
     pub is_nonmember: bool,
@@ -622,7 +624,8 @@ impl Backend for MockBackend {
     }
 
     fn get_validator_history(&self) -> Arc<ValidatorHistory> {
-        Arc::new(self.chain.history.lock().clone())
+        let history = self.behavior.lock().validator_history.clone();
+        history.unwrap_or_else(|| Arc::new(self.chain.history.lock().clone()))
     }
 
     fn get_validator_index(&self) -> Option<ValidatorIndex> {

@@ -171,3 +171,18 @@ async fn stored_blocks_stay_readable_below_a_returned_change_proof() {
     let response = connection.call_until_admitted("getBlock", json!({})).await;
     assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
 }
+
+#[tokio::test]
+async fn checkpoint_has_the_newest_set_of_all_endpoints() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let (lagging_node, node) = (chain.start_node().await, chain.start_node().await);
+    let old_history = lagging_node.backend.get_validator_history();
+    {
+        let behavior = &mut *lagging_node.backend.behavior.lock();
+        (behavior.is_partitioned, behavior.validator_history) = (true, Some(old_history));
+    }
+    commit_rotation(&chain, &node, 4);
+    let client = chain.build_client(&[lagging_node.get_endpoint(), node.get_endpoint()]);
+    assert_eq!(client.with_endpoint_order(&[0, 1]).fetch_checkpoint().await.unwrap().epoch, Epoch(1));
+}
