@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jonquil_client::units::Units;
 use jonquil_client::{
-    BlockDetail, Client, ClientError, ErrorKind, HistoryRange, TransactionLookup, Verified, VerifiedHeader,
+    BlockDetail, ClientError, ErrorKind, HistoryRange, TransactionLookup, Verified, VerifiedHeader,
 };
 use jonquil_exchange::{
     CLOCK_SKEW_ALLOWANCE, MAX_QUERY_LIMIT, OpenOrder, OrderId, Position, PriceLevel, QUOTE_ASSET,
@@ -185,6 +185,12 @@ fn parse_time(text: &str) -> Result<Timestamp> {
 }
 
 impl PageArguments {
+    /// Whether this is the first page of a range with an end.
+    fn needs_range_end(&self) -> bool {
+        let range = self.get_range();
+        self.cursor.is_none() && (range.to_height.is_some() || range.to_time.is_some())
+    }
+
     fn get_range(&self) -> HistoryRange {
         let [from_height, to_height] = [self.from_height, self.to_height].map(|height| height.map(Height));
         HistoryRange { from_height, to_height, from_time: self.from_time, to_time: self.to_time }
@@ -274,6 +280,9 @@ async fn show_history(
     arguments @ &PageArguments { account, cursor, limit, .. }: &PageArguments,
 ) -> Result<()> {
     let (address, range) = (session.resolve_address(account)?, arguments.get_range());
+    if arguments.needs_range_end() {
+        session.fetch_range_header(range).await?;
+    }
     let Verified { header, value: page } =
         session.client.get_account_history_in_range(address, range, cursor, limit).await?;
     let (value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
@@ -287,13 +296,14 @@ async fn show_history(
 
 /// Waits for the last block of `range`, unless that is in the future. A CSV file has no height that would show that its
 /// node was behind.
-async fn wait_for_range_end(client: &Client, range: HistoryRange) -> Result<()> {
-    let future_time = Timestamp::read_system_clock() + CLOCK_SKEW_ALLOWANCE;
-    if range.to_height.is_none() && range.to_time.is_none_or(|time| time > future_time) {
+async fn wait_for_range_end(session: &Session, range: HistoryRange) -> Result<()> {
+    let mut header = session.fetch_range_header(range).await?;
+    // The local clock may be slow.
+    let future_time = Timestamp::read_system_clock().max(header.header.time) + CLOCK_SKEW_ALLOWANCE;
+    if range.to_height.is_none() && range.to_time.is_some_and(|time| time > future_time) {
         return Ok(());
     }
-    let mut header = client.get_block(None, BlockDetail::Header).await?.header;
-    let mut blocks = client.subscribe_blocks(Some(header.get_height() + 1)).await?;
+    let mut blocks = session.client.subscribe_blocks(Some(header.get_height() + 1)).await?;
     let deadline = tokio::time::Instant::now() + RANGE_END_TIMEOUT;
     while !range.is_complete_at(&header.header) && header.header.time < future_time {
         let Header { height, time, .. } = header.header;
@@ -309,12 +319,16 @@ async fn wait_for_range_end(client: &Client, range: HistoryRange) -> Result<()> 
 /// the cursor that continues them.
 async fn export_history(session: &Session, arguments: &PageArguments) -> Result<()> {
     let (address, range) = (session.resolve_address(arguments.account)?, arguments.get_range());
-    if arguments.cursor.is_none() {
-        wait_for_range_end(&session.client, range).await?;
+    if arguments.needs_range_end() {
+        wait_for_range_end(session, range).await?;
     }
     let read_page =
         |cursor| session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT);
-    let mut page = read_page(arguments.cursor).await?.value;
+    let Verified { header, value: mut page } = read_page(arguments.cursor).await?;
+    if arguments.needs_range_end() && !range.is_complete_at(&header.header) {
+        let Header { height, time, .. } = header.header;
+        eprintln!("The export ends at block {height} of {}, before the end of its range", time.to_rfc3339());
+    }
     // Read after the newest entries, so that they cover every asset of those.
     let units = Arc::new(session.get_output_units().await?);
     session.print_result(&Value::Null, COLUMN_NAMES.join(","))?;
@@ -335,6 +349,9 @@ async fn show_order_history(
     arguments @ &PageArguments { account, cursor, limit, .. }: &PageArguments,
 ) -> Result<()> {
     let (address, range) = (session.resolve_address(account)?, arguments.get_range());
+    if arguments.needs_range_end() {
+        session.fetch_range_header(range).await?;
+    }
     let Verified { header, value: page } =
         session.client.get_order_history_in_range(address, range, cursor, limit).await?;
     let units = session.get_output_units().await?;
@@ -359,7 +376,7 @@ fn print_page(
     if cursor.is_some() {
         session.print_result(&value, text)
     } else {
-        print_latest(session, header, value, text)
+        print_latest(session, header, value, format!("verified at height {}\n{text}", header.get_height()))
     }
 }
 

@@ -6,12 +6,16 @@ use std::fmt::Display;
 use std::fs::File;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures_util::future::join_all;
 use jonquil_client::units::{UnitError, Units};
-use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, VerifiedHeader, build_next_window};
+use jonquil_client::{
+    BlockDetail, Client, ClientConfig, ClientError, ErrorKind, HistoryRange, VerifiedHeader,
+    build_next_window,
+};
 use jonquil_exchange::MarketId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
@@ -206,6 +210,21 @@ impl Session {
     /// Warns and returns `true` if a read since the previous call was outdated.
     fn report_outdated_read(&self) -> bool {
         self.client.take_outdated_header().inspect(|header| warn_outdated_block(header)).is_some()
+    }
+
+    /// Returns the latest header, or the highest of all endpoints if `range` ends after that. No later read is below it.
+    pub async fn fetch_range_header(&self, range: HistoryRange) -> Result<Arc<VerifiedHeader>> {
+        // An outdated header says nothing about the history that is read after it.
+        let client = self.client.with_read_tracking();
+        let header = client.get_block(None, BlockDetail::Header).await?.header;
+        if range.is_complete_at(&header.header) {
+            return Ok(header);
+        }
+        let fetch_block =
+            async |index| client.with_endpoint_order(&[index]).get_block(None, BlockDetail::Header).await;
+        let blocks = join_all((0..self.endpoint_count).map(fetch_block)).await;
+        let headers = blocks.into_iter().flatten().map(|block| block.header);
+        Ok(headers.max_by_key(|header| header.get_height()).unwrap_or(header))
     }
 
     /// Names the state files if the stored height may be the cause of an error: every node that answers is below it.
