@@ -77,7 +77,7 @@ pub struct MeasureArguments {
     pub honest_endpoints: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    #[arg(long, default_value = "80ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
     pub block_interval: Duration,
     /// Memo of each transaction. A large one reaches a byte rate with fewer transactions.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=4096))]
