@@ -123,13 +123,38 @@ async function* iteratePages<B, T>(
     };
   });
   onHeader(firstPage.header);
+  const selector = new PageEndpointSelector(reader, pageSize);
   for (let page = firstPage.value; ;) {
     const { entries, cursor } = page;
     yield* entries.filter(({ position }) => isInRange(position)).map(({ value }) => value);
     if (!isInRange(cursor)) return;
     const bounds = { cursor: formatPosition(cursor), minHeight: cursor.height };
-    page = await reader.pool.tryEndpoints(async (endpoint) =>
-      verifyPage(cursor, await fetchPage(endpoint, bounds), endpoint),
-    );
+    const startedAt = performance.now();
+    page = await reader.pool.tryEndpoints(async (endpoint) => {
+      const next = await verifyPage(cursor, await fetchPage(endpoint, bounds), endpoint);
+      selector.recordPage(endpoint, next.entries.length, performance.now() - startedAt);
+      return next;
+    }, selector.endpoint);
+  }
+}
+
+/** Leaves a node that is slow to serve `pageSize` entries. It could answer with one at a time, each within its timeout. */
+class PageEndpointSelector {
+  endpoint?: Endpoint;
+  readonly #tried = new Set<Endpoint>();
+  #entryCount = 0;
+  #waitMs = 0;
+
+  constructor(
+    private readonly reader: Reader,
+    private readonly pageSize: number,
+  ) {}
+
+  recordPage(source: Endpoint, entryCount: number, waitMs: number): void {
+    this.#entryCount += entryCount;
+    this.#waitMs += waitMs;
+    const isSlow = this.#waitMs > this.reader.settings.requestTimeoutMs;
+    this.endpoint = isSlow ? this.reader.pool.selectEndpoint(this.#tried.add(source)) : source;
+    if (isSlow || this.#entryCount >= this.pageSize) [this.#entryCount, this.#waitMs] = [0, 0];
   }
 }

@@ -4,7 +4,8 @@ import { once } from "node:events";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import WebSocket, { WebSocketServer } from "ws";
 import { SigningKey, VerificationError } from "../../dist/index.js";
-import { collectItems, collectUpdates } from "../support/helpers.js";
+import { mockMonotonicClock } from "../support/clock.js";
+import { buildTransfer, collectItems, collectUpdates } from "../support/helpers.js";
 import { Localnet, settleTransaction } from "../support/localnet.js";
 
 const [key, other] = await Promise.all([1, 2].map((index) => SigningKey.deriveTestAccount(index)));
@@ -98,4 +99,25 @@ test.each([
 test("a repeated market of an order history is not decoded", async () => {
   falsifiedMember = "markets";
   await expect(callMethod("getOrderHistory", [address])).rejects.toThrow("must ascend");
+});
+
+test("a history leaves a node that is slow to serve its pages", async () => {
+  const direct = localnet.createClient();
+  const session = direct.openSession(other);
+  for (let index = 0; index < 6; index++)
+    await settleTransaction(direct, await session.signOperation(buildTransfer(other)));
+  falsifiedMember = undefined;
+  const advanceMonotonicClock = mockMonotonicClock(true);
+  let slowPageCount = 0;
+  proxy.once("connection", (socket) =>
+    socket.on("message", (text) => {
+      if (JSON.parse(text).method !== "getAccountHistory") return;
+      slowPageCount++;
+      advanceMonotonicClock(100_000);
+    }),
+  );
+  const endpoints = [`127.0.0.1:${proxy.address().port}`, localnet.endpoints[0]];
+  const client = localnet.createClient({ endpoints, requestTimeoutMs: 60_000, maxBlockAgeMs: 1e6 });
+  expect(await collectItems(client.getAccountHistory(other.address, { pageSize: 1 }))).toHaveLength(6);
+  expect(slowPageCount).toBe(2);
 });
