@@ -25,6 +25,8 @@ export class Endpoint {
   suspendedUntil?: number;
   #suspensionMs = MIN_SUSPENSION_MS;
   #connection?: Connection;
+  /** The replaced connections that may still await answers. */
+  #draining: Connection[] = [];
   #isClosed = false;
   readonly #url: URL;
   readonly #settings: Settings;
@@ -39,6 +41,9 @@ export class Endpoint {
   getConnection(): Connection {
     if (this.#isClosed) throw new ClientClosedError();
     if (this.#connection?.isUsable) return this.#connection;
+    this.#draining = [...this.#draining, this.#connection ?? []]
+      .flat()
+      .filter(({ closeError }) => !closeError);
     try {
       const socket = openSocket(this.#url, this.#url.protocol === "wss:" ? this.#settings : {});
       this.#connection = new Connection(socket, this.#settings.connectTimeoutMs);
@@ -79,7 +84,8 @@ export class Endpoint {
 
   close(): void {
     this.#isClosed = true;
-    this.#connection?.close(new ClientClosedError());
+    for (const connection of [...this.#draining, this.#connection])
+      connection?.close(new ClientClosedError());
   }
 }
 

@@ -12,7 +12,7 @@ import {
 import { resolveOptions } from "../../dist/options.js";
 import { Reader } from "../../dist/reader.js";
 import { iterateBook } from "../../dist/streams/book.js";
-import { advanceClock, freezeClock } from "../support/clock.js";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { collectItems, collectUpdates, waitUntil } from "../support/helpers.js";
 import { generateValidator, MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
@@ -31,6 +31,20 @@ test.each(["", "\n", null])("a ca of %j does not select the default authorities"
 });
 
 describe("a read", () => {
+  test("on a replaced connection throws when the client closes", async () => {
+    const advanceMonotonicClock = mockMonotonicClock();
+    const node = await startNode(chain, {
+      getAccount: () => new Promise(() => {}),
+      getStatus: () => (node.countCalls("getStatus") > 1 ? {} : Promise.reject(buildRpcError("NodeBehind"))),
+    });
+    const client = createClient([node]);
+    const reading = client.getBalance(address);
+    advanceMonotonicClock(2000);
+    await client.getStatus();
+    client.close();
+    await expect(reading).rejects.toThrow(ClientClosedError);
+  });
+
   test("is never below a height that the client has verified", async () => {
     const lagging = await startNode(chain.createFork());
     chain.commitBlock();
