@@ -119,6 +119,11 @@ impl Context {
         if matches!(event, Event::Certified { .. } | Event::Replied { .. }) {
             state.router.set_block_interval(&self.config, self.get_block_interval());
         }
+        if matches!(event, Event::Certified { .. } | Event::Probed { .. } | Event::SubmittedInSession { .. })
+            && let Some(latest) = self.chain.verifier.get_highest_header()
+        {
+            state.router.record_block_time(latest.header.time);
+        }
         state.router.handle_event(
             event,
             Now { monotonic: self.driver.read_time(), wall: Timestamp::read_system_clock() },

@@ -239,6 +239,7 @@ impl SessionSigner {
         }
         let payload = self.signer.build_payload(operation, memo);
         let bytes = encode_payload(&payload)?;
+        self.session.evict_old_slots(Timestamp::read_system_clock());
         let transaction = self.session.reserve_position(&payload, select_window)?.sign_payload(&bytes)?;
         self.signer.track_orders(&payload, transaction).inspect(record_signing)
     }

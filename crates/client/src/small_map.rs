@@ -38,7 +38,7 @@ impl<K: Ord, V> SmallMap<K, V> {
         single.map(|item| &mut item.1).or_else(|| self.tree.get_mut(key))
     }
 
-    pub fn range(&self, keys: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+    pub fn range(&self, keys: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> + Clone {
         let single = self.single.as_ref().filter(|item| keys.contains(&item.0));
         single.map(|(key, value)| (key, value)).into_iter().chain(self.tree.range(keys))
     }

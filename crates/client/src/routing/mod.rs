@@ -17,7 +17,7 @@ mod streams;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Height, MonotonicTime, Now, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, Now, Timestamp, Transaction, TransactionId};
 
 pub use self::health::Fault;
 use self::overdue::OverdueChecks;
@@ -227,6 +227,12 @@ impl<C> Router<C> {
         self.checks.set_timing(resend_timeout, block_interval);
     }
 
+    /// Takes the time of a verified header, which alone ends a window for a session. Call it with each
+    /// [`Event::Certified`] and [`Event::Probed`].
+    pub fn record_block_time(&mut self, block_time: Timestamp) {
+        self.streams.record_block_time(block_time);
+    }
+
     /// Returns the route with `order` as its preference. `order` must not be empty.
     pub fn add_route(&mut self, order: &[EndpointIndex]) -> RouteId {
         self.routes.add_route(order)
@@ -294,7 +300,7 @@ impl<C> Router<C> {
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         if self.next_tick_at.is_some_and(|time| time <= now) {
             self.streams.handle_tick(&mut self.routes, now);
-            let is_in_use = self.routes.handle_tick(now, &mut self.actions);
+            let is_in_use = self.routes.handle_tick(self.streams.needs_block_time(), now, &mut self.actions);
             self.apply_changes(now);
             let overdue_checks = self.checks.start_checks(&mut self.streams, &self.routes, now);
             for call in overdue_checks.into_iter().chain(self.streams.take_fee_checks()) {

@@ -8,6 +8,8 @@
 //! which has the position of the abandoned one and no payload. A caller's transaction is never signed again, but the
 //! items of an abandoned cancel are [reissued](reissues).
 
+mod expiries;
+pub(crate) mod gate;
 mod order_log;
 mod order_users;
 mod recent_orders;
@@ -29,6 +31,8 @@ use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
 };
 
+use self::expiries::Expiries;
+use self::gate::{Reason, TransactionStatus};
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
 use self::reissues::{OrderKey, list_order_keys};
@@ -83,6 +87,11 @@ struct State {
     last_submitted: Timestamp,
     /// The highest `valid_from` that was abandoned.
     last_abandoned: Timestamp,
+    /// The number of abandonments, by which a router notices those of another.
+    abandonment_count: u64,
+    expiries: Expiries,
+    /// The `valid_from` up to which the session may have forgotten its orders.
+    retention_start: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
     /// The abandoned orders above the floor that a node may have, by `valid_from`.
@@ -148,9 +157,20 @@ impl State {
         self.floor.map_or(Timestamp(0), |(valid_from, _)| valid_from)
     }
 
-    /// Returns the `valid_from` up to which the session may have forgotten its orders.
-    fn get_retention_start(&self) -> Timestamp {
-        self.last_valid_from - 2 * MAX_VALIDITY_WINDOW
+    fn is_abandoned(&self, valid_from: Timestamp) -> bool {
+        self.get_floor() < valid_from
+            && valid_from <= self.last_abandoned
+            && self.retained.get(&valid_from).is_none()
+    }
+
+    fn has_submitted_successor(&self, valid_from: Timestamp) -> bool {
+        let mut successors = self.retained.range((Excluded(valid_from), Unbounded));
+        successors.any(|(time, slot)| slot.transaction.is_some() && !self.leading_cancels.contains_key(time))
+    }
+
+    fn insert_slot(&mut self, valid_from: Timestamp, slot: Slot) {
+        self.expiries.min_expires_at = self.expiries.min_expires_at.min(slot.expires_at);
+        self.retained.insert(valid_from, slot);
     }
 
     /// Returns the `after` for `valid_from`. A window that has ended by then precedes it without being named.
@@ -163,23 +183,31 @@ impl State {
         if let Some(cancel) = payload.and_then(|payload| self.renamings.record_signing(payload, window)) {
             self.insert_leading_cancel(window.valid_from, cancel);
         }
-        while let Some(&oldest) = self.retained.first_key()
-            && window.valid_from - oldest > 2 * MAX_VALIDITY_WINDOW
-        {
-            self.abandon_slot(oldest);
-        }
-        self.forget_abandoned_orders(window.valid_from - 2 * MAX_VALIDITY_WINDOW);
-        self.retained.insert(window.valid_from, Slot::new(window.expires_at, payload));
+        self.insert_slot(window.valid_from, Slot::new(window.expires_at, payload));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
         self.last_expires_at = self.last_expires_at.max(window.expires_at);
     }
 
-    fn abandon_slot(&mut self, valid_from: Timestamp) {
-        let Some(slot) = self.retained.remove(&valid_from) else { return };
+    /// Every abandonment comes from here. Returns false if the slot stays retained, because `reason` does not apply to it.
+    fn abandon_slot(&mut self, valid_from: Timestamp, reason: Reason) -> bool {
+        let Some(slot) = self.retained.get(&valid_from) else { return true };
+        let status = TransactionStatus {
+            is_removal: slot.is_removal,
+            is_submitted: slot.transaction.is_some(),
+            is_accepted: slot.verdict == Verdict::Accepted,
+            has_submitted_successor: self.has_submitted_successor(valid_from),
+            expires_at: slot.expires_at,
+        };
+        if !reason.applies_to(status) {
+            return false;
+        }
+        tracing::debug!(valid_from = valid_from.0, ?reason, "a session abandons a transaction");
+        let slot = self.retained.remove(&valid_from).expect("the slot is retained");
+        self.abandonment_count += 1;
         self.last_abandoned = self.last_abandoned.max(valid_from);
         self.leading_cancels.remove(&valid_from);
         if slot.transaction.is_none() && self.leading_cancels.contains_key(&(valid_from - POSITION_STEP)) {
-            self.abandon_slot(valid_from - POSITION_STEP);
+            self.abandon_slot(valid_from - POSITION_STEP, Reason::RejectedRemoval);
         }
         self.unretained_orders.extend(slot.order_keys.iter().map(|key| (valid_from, *key)));
         if slot.router_count > 0 && slot.has_order() {
@@ -188,6 +216,7 @@ impl State {
         if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
             self.insert_leading_cancel(valid_from, cancel);
         }
+        true
     }
 
     /// Does nothing if explicit windows have left no position directly before `successor`.
@@ -195,7 +224,7 @@ impl State {
         let valid_from = successor - POSITION_STEP;
         if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
             let slot = Slot { is_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW, None) };
-            self.retained.insert(valid_from, slot);
+            self.insert_slot(valid_from, slot);
             self.leading_cancels.insert(valid_from, cancel);
         }
     }
@@ -212,7 +241,7 @@ impl Reservation {
     pub fn sign_payload(self, payload: &[u8]) -> Result<Transaction, SigningError> {
         self.session.sign_at_position(self.after, self.window, payload).map_err(|error| {
             let mut state = self.session.0.state.lock();
-            state.abandon_slot(self.window.valid_from);
+            state.abandon_slot(self.window.valid_from, Reason::Unsubmitted);
             if state.last_valid_from == self.window.valid_from {
                 state.last_valid_from = self.previous_valid_from;
             }

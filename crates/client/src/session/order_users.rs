@@ -30,7 +30,7 @@ impl OrderUse {
         self.session.upgrade().is_some_and(|session| {
             let state = session.state.lock();
             state.get_floor() < self.valid_from.max(state.last_reissued)
-                && state.get_retention_start() < self.valid_from
+                && state.retention_start < self.valid_from
         })
     }
 }

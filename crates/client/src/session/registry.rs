@@ -132,6 +132,7 @@ pub(crate) fn reserve_default_position(
             shard.insert_session(address, session)
         }
     };
+    session.evict_old_slots(window.valid_from);
     Some(session.reserve_position(payload, || window))
 }
 
@@ -174,6 +175,7 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
         None => shard.insert_session(signer, Session::new(position.session_id, sign_transaction)),
     };
     let payload = Payload::from_bytes(transaction.get_payload()).ok();
+    session.evict_old_slots(Timestamp::read_system_clock());
     session.0.state.lock().append_slot(transaction.get_window(), payload.as_ref());
     drop(shard);
     if let Some(payload) = payload {

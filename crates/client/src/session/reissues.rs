@@ -70,7 +70,7 @@ impl Slot {
 
 impl LastUses {
     fn new(state: &State) -> Self {
-        let mut uses = Self { retention_start: state.get_retention_start(), ..Self::default() };
+        let mut uses = Self { retention_start: state.retention_start, ..Self::default() };
         for (&time, slot) in state.retained.range(..) {
             uses.orders.extend(slot.order_keys.iter().map(|key| (*key, time)));
             if let Some(payload) = slot.decode_removal().filter(|payload| !is_atomic(payload)) {

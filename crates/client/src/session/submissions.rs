@@ -7,6 +7,7 @@ use jonquil_exchange::Payload;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
+use super::gate::Reason;
 use super::{Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
@@ -19,26 +20,40 @@ impl State {
         if valid_from <= self.get_floor() || self.last_valid_from < valid_from {
             return None;
         }
-        if valid_from <= self.last_abandoned && self.retained.get(&valid_from).is_none() {
+        if self.is_abandoned(valid_from) && self.expiries.block_time < expires_at {
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
             let is_removal = payload.as_ref().is_some_and(|it| it.operation.is_removal());
-            self.retained.insert(valid_from, Slot { is_removal, ..Slot::new(expires_at, payload.as_ref()) });
+            self.insert_slot(valid_from, Slot { is_removal, ..Slot::new(expires_at, payload.as_ref()) });
         }
         let slot = self.retained.get_mut(&valid_from)?;
         slot.transaction.get_or_insert_with(|| transaction.clone());
         Some(slot)
     }
 
-    /// Abandons the slots in `times` that `is_selected`, and returns their times in ascending order.
+    /// Abandons each slot in `times` for the result of `select_reason`, and returns the abandoned times in ascending order.
     fn abandon_slots(
         &mut self,
         times: Range<Timestamp>,
-        mut is_selected: impl FnMut(Timestamp, &Slot) -> bool,
+        mut select_reason: impl FnMut(Timestamp, &Slot) -> Option<Reason>,
     ) -> Vec<Timestamp> {
-        let slots = self.retained.range(times).filter(|(time, slot)| is_selected(**time, slot));
-        let times = Vec::from_iter(slots.map(|(time, _)| *time));
-        times.iter().for_each(|time| self.abandon_slot(*time));
-        times
+        let slots =
+            self.retained.range(times).filter_map(|(time, slot)| Some((*time, select_reason(*time, slot)?)));
+        let abandoned =
+            Vec::from_iter(slots).into_iter().filter(|(time, reason)| self.abandon_slot(*time, *reason));
+        abandoned.map(|(time, _)| time).collect()
+    }
+
+    fn abandon_refused_slot(&mut self, valid_from: Timestamp) {
+        _ = self.abandon_slot(valid_from, Reason::Refused)
+            || self.abandon_slot(valid_from, Reason::RejectedRemoval);
+    }
+
+    /// Returns the `after` of the skip that `transaction` needs, or `None` if it names no abandoned transaction.
+    fn find_skip_predecessor(&self, transaction: &Transaction) -> Option<Option<Timestamp>> {
+        transaction
+            .get_after()
+            .filter(|after| self.is_abandoned(*after))
+            .map(|after| self.find_predecessor(after))
     }
 }
 
@@ -75,6 +90,9 @@ impl Session {
     /// The confirmation must be verified.
     pub(crate) fn record_confirmation(&self, transaction: &Transaction) {
         let (valid_from, mut state) = (transaction.get_window().valid_from, self.0.state.lock());
+        if valid_from > state.get_floor() {
+            state.expiries.expiry_count = 0;
+        }
         state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
@@ -97,8 +115,21 @@ impl Session {
         !state.leading_cancels.is_empty()
     }
 
-    pub(crate) fn abandon_transaction(&self, valid_from: Timestamp) {
-        self.0.state.lock().abandon_slot(valid_from);
+    /// Abandons a transaction that nodes have called invalid, unless another router has its acceptance.
+    pub(crate) fn abandon_invalid(&self, valid_from: Timestamp) {
+        self.record_refusal(valid_from, None);
+        self.0.state.lock().abandon_refused_slot(valid_from);
+    }
+
+    /// Call it when a router forgets the transaction at `valid_from` without an outcome.
+    pub(crate) fn release_submission(&self, valid_from: Timestamp) {
+        if let Some(slot) = self.0.state.lock().retained.get_mut(&valid_from) {
+            slot.router_count = slot.router_count.saturating_sub(1);
+        }
+    }
+
+    pub(crate) fn get_abandonment_count(&self) -> u64 {
+        self.0.state.lock().abandonment_count
     }
 
     /// Abandons a transaction that is about to be reported as refused, unless another router has its submission too. Returns
@@ -109,7 +140,7 @@ impl Session {
         if let Some(slot) = state.retained.get_mut(&valid_from).filter(|_| can_refuse) {
             slot.router_count = slot.router_count.saturating_sub(1);
             if slot.router_count == 0 {
-                state.abandon_slot(valid_from);
+                state.abandon_refused_slot(valid_from);
             }
         }
         can_refuse
@@ -117,22 +148,27 @@ impl Session {
 
     /// Abandons what the overdue removal at `valid_from` must not wait for. Returns the times in ascending order, and the
     /// reissued cancels. It passes a removal only if that is invalid, and no retained order or removal before it can
-    /// make it payable.
+    /// make it payable. It passes accepted transactions only with `omission`.
     pub(crate) fn abandon_predecessors(
         &self,
         valid_from: Timestamp,
-        includes_accepted: bool,
+        omission: Option<Reason>,
     ) -> (Vec<Timestamp>, Vec<Transaction>) {
         let mut state = self.0.state.lock();
         let (floor, mut may_be_funded, mut removals) = (state.get_floor(), false, Vec::new());
         let times = state.abandon_slots(Timestamp(0)..valid_from, |time, slot| {
             let is_valid_removal = slot.is_removal && (may_be_funded || slot.invalid_floor != Some(floor));
-            let is_retained = is_valid_removal || !includes_accepted && slot.verdict == Verdict::Accepted;
+            let is_retained = is_valid_removal || omission.is_none() && slot.verdict == Verdict::Accepted;
             may_be_funded |= is_retained && (slot.is_removal || slot.has_order());
             if !is_retained && let Some(payload) = slot.decode_removal() {
                 removals.push((time, payload));
             }
-            !is_retained
+            let reason = if slot.is_removal {
+                Reason::RejectedRemoval
+            } else {
+                omission.unwrap_or(Reason::Unaccepted)
+            };
+            (!is_retained).then_some(reason)
         });
         let reissues = self.reissue_invalid(&mut state, &removals);
         drop(state);
@@ -140,7 +176,7 @@ impl Session {
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {
-        self.0.state.lock().abandon_slots(times, |_, slot| slot.transaction.is_none() && !slot.is_removal);
+        self.0.state.lock().abandon_slots(times, |_, slot| (!slot.is_removal).then_some(Reason::Unsubmitted));
     }
 
     /// Returns the `valid_from` of the latest confirmed transaction, or 0.
@@ -180,15 +216,14 @@ impl Session {
     /// itself names the previous retained transaction, which a proposer could otherwise invalidate with it.
     pub(crate) fn sign_skip(&self, transaction: &Transaction) -> Option<Transaction> {
         let valid_from = transaction.get_after()?;
-        let after = {
-            let state = self.0.state.lock();
-            let is_abandoned = state.get_floor() < valid_from
-                && valid_from <= state.last_abandoned
-                && state.retained.get(&valid_from).is_none();
-            is_abandoned.then(|| state.find_predecessor(valid_from))?
-        };
+        let after = self.0.state.lock().find_skip_predecessor(transaction)?;
         let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
         self.sign_at_position(after, ValidityWindow { valid_from, expires_at }, &[]).ok()
+    }
+
+    /// Whether `transaction` needs a skip that does not name `sent_after`, which its last send waited for.
+    pub(crate) fn needs_new_skip(&self, transaction: &Transaction, sent_after: Option<Timestamp>) -> bool {
+        self.0.state.lock().find_skip_predecessor(transaction).is_some_and(|after| after != sent_after)
     }
 
     /// Returns the oldest submitted transactions in `times`, for a router that does not have

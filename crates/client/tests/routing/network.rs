@@ -201,6 +201,7 @@ impl Network {
     fn commit_block(&mut self) {
         (self.height, self.next_block_at) = (self.height + 1, self.time + BLOCK_INTERVAL);
         self.chain.time = self.get_now().wall;
+        self.router.record_block_time(self.chain.time);
         let mut batches = vec![Vec::new(); self.behaviors.len()];
         for transaction in self.pool.take_transactions() {
             let id = transaction.get_id();

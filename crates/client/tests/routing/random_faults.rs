@@ -179,6 +179,7 @@ impl Model {
         let confirmations = committed.map(|id| (id, ())).collect();
         node.height = height;
         self.send_response(Event::Confirmed { endpoint, confirmations });
+        self.router.record_block_time(self.chain.time);
         self.send_response(Event::Certified { endpoint, height });
     }
 

@@ -308,6 +308,7 @@ impl Model {
             let committed = self.nodes[endpoint].subscriptions.extract_if(.., is_committed);
             let confirmations = committed.map(|(_, id)| (id, ())).collect();
             self.send_response(client, Event::Confirmed { endpoint, confirmations });
+            self.clients[client].router.record_block_time(self.chain.time);
             self.send_response(client, Event::Certified { endpoint, height });
         }
     }

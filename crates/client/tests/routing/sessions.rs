@@ -1,5 +1,6 @@
 //! What the router sends when a node lacks a predecessor, and when it abandons one. Times are in milliseconds.
 
+mod block_time;
 mod cancels;
 
 use std::collections::BTreeMap;
@@ -28,6 +29,9 @@ struct Fixture {
     route: RouteId,
     session: Session,
     time: u64,
+    /// How far the block time is ahead of the clock, or `None` while the chain commits nothing.
+    block_time_lead: Option<i64>,
+    probe_count: usize,
     transactions: Vec<Transaction>,
     calls: Vec<(CallId, Vec<Transaction>)>,
     resolutions: BTreeMap<usize, Resolution<()>>,
@@ -57,6 +61,8 @@ impl Fixture {
             router,
             session: create_session(SIGNER, 0),
             time: 0,
+            block_time_lead: Some(0),
+            probe_count: 0,
             transactions: Vec::new(),
             calls: Vec::new(),
             resolutions: BTreeMap::new(),
@@ -97,6 +103,11 @@ impl Fixture {
         let mut sends = Vec::new();
         for _ in 0..duration {
             self.time += 1;
+            if let Some(lead) = self.block_time_lead {
+                self.router.record_block_time(Timestamp(
+                    build_now(self.time).wall.0.saturating_add_signed(lead * 1000),
+                ));
+            }
             self.router.handle_timeout(build_now(self.time).monotonic);
             while let Some(action) = self.router.poll_action() {
                 match action {
@@ -107,6 +118,7 @@ impl Fixture {
                     Action::Resolve { id, resolution, .. } => {
                         _ = self.resolutions.insert(self.find_index(id), resolution)
                     }
+                    Action::Probe(_) => self.probe_count += 1,
                     _ => {}
                 }
             }
@@ -549,26 +561,6 @@ fn cancel_passes_an_invalid_removal_within_400_ms_unless_an_order_before_that_ca
             );
         }
     }
-}
-
-#[test]
-fn busy_session_skips_to_a_transaction_that_can_still_commit_when_its_first_one_expires() {
-    let mut fixture = Fixture::new(&[0]);
-    let mut sends = String::new();
-    while !sends.contains("skip") {
-        assert!(fixture.time < 5100);
-        sends = if let Some((_, items)) = fixture.calls.first() {
-            fixture.answer_call(&vec![Reply::Pending { was_pending: true }; items.len()])
-        } else if fixture.time >= 50 * fixture.transactions.len() as u64 {
-            let expires_at = build_now(fixture.time + 5000).wall;
-            fixture.submit_in_window(PAYMENT, ValidityWindow { expires_at, ..fixture.build_window(0) })
-        } else {
-            fixture.advance_time(1)
-        };
-    }
-    let skip = fixture.calls.iter().flat_map(|(_, items)| items).find(|item| item.is_skip()).unwrap();
-    assert_eq!(skip.get_after(), None);
-    assert!(skip.get_window().expires_at > build_now(fixture.time + 900).wall, "{sends}");
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub(super) struct History {
     cancels: BTreeMap<(Address, OrderId), Timestamp>,
 }
 
-fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
+pub(super) fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
     (transaction.get_nonce_key(), transaction.get_window().valid_from)
 }
 

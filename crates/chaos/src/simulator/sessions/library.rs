@@ -28,6 +28,8 @@ pub(super) struct Library {
     pub routes: Vec<RouteId>,
     /// The clock of the process.
     pub wall: Timestamp,
+    /// The time of the highest block that an endpoint has shown.
+    pub block_time: Timestamp,
     /// What an endpoint has answered with `pending`.
     pub accepted_ids: BTreeSet<TransactionId>,
     /// By endpoint, each with its next `sequence`.
@@ -93,6 +95,7 @@ impl Library {
             routes: route_orders.iter().map(|order| router.add_route(order)).collect(),
             router,
             wall: Timestamp(0),
+            block_time: Timestamp(0),
             accepted_ids: BTreeSet::new(),
             links: BTreeMap::new(),
             closed_links: Vec::new(),
@@ -109,6 +112,12 @@ impl Library {
     }
 
     pub fn handle_event(&mut self, event: Event<Height>, context: &Context<'_>) {
+        if let Event::Certified { height, .. } | Event::Probed { result: Ok(height), .. } = event
+            && let Some(reference) = context.checker.get_block(height)
+        {
+            self.block_time = self.block_time.max(reference.block.get_header().time);
+            self.router.record_block_time(self.block_time);
+        }
         self.router.handle_event(event, Now { monotonic: context.now, wall: self.wall });
     }
 

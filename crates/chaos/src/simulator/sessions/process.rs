@@ -10,7 +10,7 @@ use jonquil_client::routing::{Event, Resolution};
 use jonquil_client::session::{RecentOrders, Session};
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
-    ChainId, Genesis, Height, MonotonicTime, SigningKey, Timestamp, Transaction, TransactionId,
+    ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
     ValidityWindow,
 };
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use rand::seq::IndexedRandom;
 
 use super::defects::{SecondSignatures, weaken_position};
 use super::endpoint::Endpoint;
-use super::history::Outcome;
+use super::history::{Outcome, get_position};
 use super::library::Library;
 use super::{Context, is_removal};
 use crate::simulator::Defect;
@@ -27,8 +27,10 @@ use crate::simulator::violation::{Checked, require};
 
 /// A later removal may abandon a transaction that no node has accepted within this time, which is one tick below 400 ms.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(375);
-/// After this time it may also abandon an accepted transaction, but a cancel only if it has reissued that.
+/// After this much block time it may also abandon an accepted transaction, but a cancel only if it has reissued that.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// After an expiry, the library may abandon the successors that have less than this left.
+const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(4);
 
 /// What survives a restart.
 #[derive(Clone)]
@@ -63,13 +65,17 @@ pub(super) struct Process {
     /// The application has stored these bytes, so they survive a restart.
     unresolved: BTreeMap<TransactionId, Submission>,
     /// These wait for the end of their windows.
-    scans: Vec<Transaction>,
+    scans: Vec<Submission>,
+    /// The `expires_at` of each submitted transaction that has no confirmation, by session and `valid_from`.
+    unconfirmed_ends: BTreeMap<(NonceKey, Timestamp), Timestamp>,
 }
 
 struct Submission {
     transaction: Transaction,
     submitted_at: MonotonicTime,
     window_ends_at: MonotonicTime,
+    /// For a removal, the block time from which it may pass accepted predecessors.
+    omission_deadline: Option<Timestamp>,
     /// A refusal says nothing about an earlier submission.
     is_repeated: bool,
 }
@@ -101,6 +107,7 @@ impl Process {
             trailing_cancels: BTreeMap::new(),
             unresolved,
             scans,
+            unconfirmed_ends: BTreeMap::new(),
         }
     }
 
@@ -190,9 +197,13 @@ impl Process {
             transaction: transaction.clone(),
             submitted_at: context.now,
             window_ends_at: context.now + (window.expires_at - self.library.wall),
+            omission_deadline: is_removal(&transaction).then(|| {
+                window.valid_from.max(self.library.wall).max(self.library.block_time) + CONFIRMATION_TIMEOUT
+            }),
             is_repeated,
         };
         self.unresolved.insert(transaction.get_id(), submission);
+        self.unconfirmed_ends.insert(get_position(&transaction), window.expires_at);
         let route = *self.library.routes.choose(context.rng).expect("a process has a route");
         for cancel in self.trailing_cancels.get(&transaction.get_id()).cloned().unwrap_or_default() {
             self.library.handle_event(Event::TrailingCancelSubmitted { route, transaction: cancel }, context);
@@ -220,10 +231,51 @@ impl Process {
             return Ok(());
         }
         let is_lost = context.checker.get_inclusion_height(transaction.get_id()).is_none()
-            && context.wall.max(self.library.wall) < transaction.get_window().expires_at
+            && context.wall < transaction.get_window().expires_at
+            && !self.is_within_margin(transaction)
             && context.list_open_order_ids(transaction.get_signer()).contains(&order_id);
         require!(!is_lost, OrderOpenAfterCancel, "the library has passed {transaction:?} without a reissue");
         Ok(())
+    }
+
+    /// Whether the verified block time has ended a predecessor of `transaction`, and has almost ended `transaction`.
+    fn is_within_margin(&self, transaction: &Transaction) -> bool {
+        let (position @ (session, _), block_time) = (get_position(transaction), self.library.block_time);
+        let mut predecessors = self.unconfirmed_ends.range((session, Timestamp(0))..position);
+        transaction.get_window().expires_at < block_time + MAX_EXPIRY_MARGIN
+            && predecessors.any(|(_, expires_at)| *expires_at <= block_time)
+    }
+
+    /// Whether time has given the library a reason to abandon `submission`. The local clock gives none.
+    fn has_abandonment_reason(&self, submission: &Submission, context: &Context<'_>) -> bool {
+        let (transaction, block_time) = (&submission.transaction, self.library.block_time);
+        let (session, valid_from) = get_position(transaction);
+        let lacks_acceptance =
+            !is_removal(transaction) && !self.library.accepted_ids.contains(&transaction.get_id());
+        // The time at which the library has submitted a reissue is unknown here.
+        let precedes_overdue_reissue = || {
+            let (log, timeout) = (
+                self.signing_log.lock(),
+                if lacks_acceptance { ACCEPTANCE_TIMEOUT } else { CONFIRMATION_TIMEOUT },
+            );
+            let mut later = log.transactions.iter().rev().take_while(|it| *it != transaction);
+            submission.submitted_at + timeout <= context.now
+                && later.any(|it| {
+                    it.get_nonce_key() == session
+                        && is_removal(it)
+                        && !self.unconfirmed_ends.contains_key(&get_position(it))
+                })
+        };
+        let is_overdue_removal = |later: &Submission| {
+            let is_unaccepted = lacks_acceptance && later.submitted_at + ACCEPTANCE_TIMEOUT <= context.now;
+            later.transaction.get_nonce_key() == session
+                && later.transaction.get_window().valid_from > valid_from
+                && later.omission_deadline.is_some_and(|deadline| is_unaccepted || deadline <= block_time)
+        };
+        transaction.get_window().expires_at <= block_time
+            || self.is_within_margin(transaction)
+            || (self.unresolved.values().any(is_overdue_removal) || precedes_overdue_reissue())
+                && (!is_removal(transaction) || self.is_reissued(transaction))
     }
 
     /// Returns the transactions that have got an outcome.
@@ -232,40 +284,33 @@ impl Process {
         endpoints: &[Option<Endpoint>],
         context: &mut Context<'_>,
     ) -> Checked<Vec<(Transaction, Outcome)>> {
-        for (id, Submission { transaction, submitted_at, window_ends_at, .. }) in &self.unresolved {
-            let timeout = if is_removal(transaction) || self.library.accepted_ids.contains(id) {
-                CONFIRMATION_TIMEOUT
-            } else {
-                ACCEPTANCE_TIMEOUT
-            };
-            let has_ended =
-                *window_ends_at <= context.now || transaction.get_window().expires_at <= self.library.wall;
+        let resolutions = self.library.run_step(endpoints, context)?;
+        for submission in self.unresolved.values().chain(&self.scans) {
             // A second signature supersedes the first by design.
-            if has_ended
-                || context.defect == Some(Defect::SignsAgain)
-                || *submitted_at + timeout <= context.now
-                    && (!is_removal(transaction) || self.is_reissued(transaction))
+            if context.defect == Some(Defect::SignsAgain) || self.has_abandonment_reason(submission, context)
             {
-                context.history.allow_abandonment(transaction);
+                context.history.allow_abandonment(&submission.transaction);
             }
         }
         let mut outcomes = Vec::new();
-        for (id, resolution) in self.library.run_step(endpoints, context)? {
+        for (id, resolution) in resolutions {
             context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
             // The library has signed any other itself.
-            let Some(Submission { transaction, is_repeated, window_ends_at, .. }) =
-                self.unresolved.remove(&id)
-            else {
-                continue;
-            };
-            context.history.allow_abandonment(&transaction);
+            let Some(submission) = self.unresolved.remove(&id) else { continue };
+            let Submission { is_repeated, window_ends_at, .. } = submission;
+            let transaction = submission.transaction.clone();
+            match resolution {
+                Resolution::Confirmed(_) => _ = self.unconfirmed_ends.remove(&get_position(&transaction)),
+                Resolution::Refused(_) => context.history.allow_abandonment(&transaction),
+                Resolution::WindowEnded | Resolution::Superseded(_) => {}
+            }
             match resolution {
                 // The confirmation may be that of another ID.
                 Resolution::Confirmed(_) | Resolution::Superseded(_)
                     if context.defect == Some(Defect::SignsAgain) => {}
                 Resolution::Confirmed(height) => outcomes.push((transaction, Outcome::Confirmed(height))),
                 Resolution::Refused(_) if !is_repeated => outcomes.push((transaction, Outcome::Refused)),
-                Resolution::Refused(_) | Resolution::WindowEnded => self.scans.push(transaction),
+                Resolution::Refused(_) | Resolution::WindowEnded => self.scans.push(submission),
                 Resolution::Superseded(successor_id) => {
                     context.count_effect("early resolutions");
                     let height = context.checker.get_inclusion_height(successor_id);
@@ -284,11 +329,10 @@ impl Process {
             }
         }
         let (height, time) = (context.checker.get_height(), context.checker.get_block_time());
-        let ended = self.scans.extract_if(.., |transaction| transaction.get_window().expires_at <= time);
-        outcomes
-            .extend(ended.map(|transaction| {
-                (transaction.clone(), scan_blocks(transaction.get_id(), height, context))
-            }));
+        let ended = self.scans.extract_if(.., |it| it.transaction.get_window().expires_at <= time);
+        outcomes.extend(ended.map(|Submission { transaction, .. }| {
+            (transaction.clone(), scan_blocks(transaction.get_id(), height, context))
+        }));
         outcomes
             .iter()
             .try_for_each(|(transaction, outcome)| context.check_outcome(transaction.get_id(), *outcome))?;

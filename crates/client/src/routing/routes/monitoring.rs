@@ -25,8 +25,13 @@ const LAG_MOVE_INTERVAL: Duration = Duration::from_secs(6);
 const MAX_SLOW_ENDPOINT_COUNT: usize = 2;
 
 impl Routes {
-    /// Returns whether any route is in use.
-    pub fn handle_tick<C>(&mut self, now: MonotonicTime, actions: &mut VecDeque<Action<C>>) -> bool {
+    /// Returns whether any route is in use. A route with one endpoint is probed only with `needs_block_time`.
+    pub fn handle_tick<C>(
+        &mut self,
+        needs_block_time: bool,
+        now: MonotonicTime,
+        actions: &mut VecDeque<Action<C>>,
+    ) -> bool {
         self.last_tick = (now, self.get_run_time(now));
         let (mut is_any_in_use, mut busy_routes) = (false, Vec::new());
         for id in (0..self.routes.len()).map(RouteId) {
@@ -42,6 +47,9 @@ impl Routes {
                 self.start_probes(id, now, actions);
             } else {
                 route.submission_count = 0;
+                if is_in_use && needs_block_time {
+                    self.start_probes(id, now, actions);
+                }
             }
         }
         self.renew_watches(&busy_routes, now, actions);

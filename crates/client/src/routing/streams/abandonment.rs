@@ -4,21 +4,20 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use jonquil_types::{Backoff, MonotonicTime, Now, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, Now, Transaction, TransactionId};
 
 use super::entry::{Cause, Entry, Position, Refusal, State};
 use super::{Stream, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Resolution, TICK_INTERVAL};
 use crate::session::Session;
+use crate::session::gate::{Reason, compute_omission_deadline};
 
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK_INTERVAL);
 /// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
 /// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
 const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
-/// A skip after an expiry passes no transaction that has this many times `resend_timeout` left.
-const MAX_EXPIRY_MARGIN_FACTOR: u32 = 4;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// Replaces it while only payments wait. Their callers store each one first, and can wait long for a database.
@@ -57,6 +56,9 @@ impl Entry {
 
 impl<C> Streams<C> {
     pub(super) fn enter_session(&mut self, entry: &Entry, session: &Session) {
+        if !self.streams.contains_key(&entry.get_stream_key()) {
+            session.apply_block_time(self.block_time.latest, false);
+        }
         session.record_submission(&entry.transaction, entry.is_removal);
         let early_window_end =
             Some(entry.get_window_end()).filter(|time| *time < self.get_expiry_time(entry));
@@ -65,71 +67,34 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Abandons `id` in its session. A successor that a node has accepted already is resent, for its skip.
-    fn leave_session(&mut self, id: TransactionId, now: MonotonicTime) {
+    /// Resends the successor of the abandoned `id`, for its skip, if a node has accepted that already.
+    fn resend_successor(&mut self, id: TransactionId, now: MonotonicTime) {
         let entry = &self.entries[&id];
         let stream = &self.streams[&entry.get_stream_key()];
-        let Some(session) = stream.session.as_ref().filter(|_| entry.state != State::Abandoned) else {
+        if stream.session.is_none() || entry.state == State::Abandoned {
             return;
-        };
-        session.abandon_transaction(entry.get_valid_from());
+        }
         let later_positions = (Excluded(entry.get_position()), Unbounded);
         let successor =
             stream.ids.range(later_positions).find(|(_, id)| self.entries[*id].state != State::Abandoned);
         if let Some((_, &successor_id)) = successor
             && let successor = &self.entries[&successor_id]
             && successor.state == State::Pending
-            && successor.get_window_end() > now
+            && successor.transaction.get_window().expires_at > self.block_time.latest
             && successor.get_valid_from() < entry.transaction.get_window().expires_at
         {
             self.queue_entry(successor_id, now);
         }
     }
 
-    /// Abandons `id`, whose window has ended, with the overdue successors that would expire before a block has its skip.
-    /// In a busy session each of them would otherwise block the next one until that expires too, without end. The time
-    /// that it leaves for that block doubles with each expiry since the last confirmation.
-    pub(super) fn end_window(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
-        let (entry, timeout) = (&self.entries[&id], self.config.resend_timeout);
-        let key = entry.get_stream_key();
-        let stream = &self.streams[&key];
-        let is_expiring = |entry: &Entry, margin| {
-            entry.get_window_end() - now < margin
-                && now - entry.submitted_at.monotonic > timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)
-        };
-        let iter_later =
-            || stream.ids.range((Excluded(entry.get_position()), Unbounded)).map(|(_, id)| &self.entries[id]);
-        let last = iter_later().next_back();
-        if entry.state != State::Abandoned
-            && is_expiring(entry, timeout)
-            && let Some(last) = last.filter(|last| !is_expiring(last, timeout))
-        {
-            let max_margin = (last.get_window_end() - now)
-                .clamp(timeout, timeout.saturating_mul(MAX_EXPIRY_MARGIN_FACTOR));
-            let margin = Backoff::new(timeout, max_margin).compute_delay(stream.expiry_count);
-            let expiring = iter_later().take_while(|later| is_expiring(later, margin));
-            let ids = Vec::from_iter(expiring.map(|later| later.transaction.get_id()));
-            let has_margin = self.pass_entries(&ids, routes, now);
-            self.get_stream(key).expiry_count += u32::from(has_margin);
-        }
-        self.leave_session(id, now);
-    }
-
-    /// Abandons `ids`, which ascend in one stream, up to a removal that their session cannot reissue. Returns whether it has
-    /// abandoned all.
-    pub(super) fn pass_entries(
-        &mut self,
-        ids: &[TransactionId],
-        routes: &mut Routes,
-        now: MonotonicTime,
-    ) -> bool {
-        let Some(first) = ids.first().map(|id| &self.entries[id]) else { return true };
-        let (key, Some(session)) = (first.get_stream_key(), self.get_session(first)) else { return false };
+    /// Abandons `ids`, which ascend in one stream, up to a removal that their session cannot reissue.
+    pub(super) fn pass_entries(&mut self, ids: &[TransactionId], routes: &mut Routes, now: MonotonicTime) {
+        let Some(first) = ids.first().map(|id| &self.entries[id]) else { return };
+        let (key, Some(session)) = (first.get_stream_key(), self.get_session(first)) else { return };
         let times = Vec::from_iter(ids.iter().map(|id| self.entries[id].get_valid_from()));
         let (passed_count, cancels) = session.reissue_removals(&times);
-        ids[..passed_count].iter().for_each(|id| self.abandon_entry(*id, routes, now));
+        ids[..passed_count].iter().for_each(|id| self.abandon_invalid_entry(*id, routes, now));
         self.add_reissued_cancels(key, cancels, routes, now);
-        passed_count == ids.len()
     }
 
     /// No caller could react to their refusal, so they are resent like transactions that may be pending.
@@ -150,9 +115,25 @@ impl<C> Streams<C> {
         }
     }
 
+    pub(super) fn abandon_invalid_entry(
+        &mut self,
+        id: TransactionId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let entry = &self.entries[&id];
+        self.get_session(entry).inspect(|session| session.abandon_invalid(entry.get_valid_from()));
+        self.abandon_entry(id, routes, now);
+    }
+
+    /// Call it when the session has abandoned `id`.
+    fn abandon_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+        self.resend_successor(id, now);
+        self.stop_entry(id, routes, now);
+    }
+
     /// Stops sending `id`, and reports it as refused unless a node may have it.
-    pub(super) fn abandon_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
-        self.leave_session(id, now);
+    pub(super) fn stop_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
         self.set_state(id, State::Abandoned);
         self.timers.set_timer(id, now);
         if self.entries[&id].history.is_unaccepted() {
@@ -189,19 +170,21 @@ impl<C> Streams<C> {
                     self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
                 stream.last_released = stream.last_released.max(entry.get_valid_from());
             }
+            if entry.get_window_end() <= now {
+                self.mark_overdue(id);
+            }
+            let entry = &self.entries[&id];
             if entry.state == State::Abandoned {
                 if self.get_session(entry).is_some() && !self.try_supersede_entry(id, routes, now) {
                     self.timers.set_timer(id, now + FLOOR_CHECK_INTERVAL);
                 }
             } else if entry.state == State::Held && self.is_stale(entry, routes, now) {
                 self.refuse_entry(id, routes, now);
-            } else if entry.get_window_end() <= now {
-                self.end_window(id, routes, now);
             } else if self.needs_fee_check(entry, now) {
                 self.check_fees(id, routes, now);
             } else if entry.is_overdue_removal(now) && !self.is_invalid_without_predecessor(entry) {
                 let passes_accepted =
-                    entry.history.refusal_count > 0 && self.count_acceptance_timeouts(entry, now) > 0;
+                    entry.history.refusal_count > 0 && self.find_omission(entry, now).is_some();
                 let position = overdue_removals.entry((entry.get_stream_key(), passes_accepted)).or_default();
                 *position = entry.get_position().max(*position);
             }
@@ -223,6 +206,21 @@ impl<C> Streams<C> {
         age.div_duration_f32(self.config.resend_timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR)) as u32
     }
 
+    /// Returns the reason for which `removal` passes accepted predecessors, once the chain has had the time to include them.
+    fn find_omission(&self, removal: &Entry, now: MonotonicTime) -> Option<Reason> {
+        let (block_time, timeout) =
+            (self.block_time.latest, self.config.resend_timeout.saturating_mul(ACCEPTANCE_TIMEOUT_FACTOR));
+        let deadline = compute_omission_deadline(
+            removal.get_valid_from(),
+            removal.submitted_at.wall,
+            removal.submission_block_time,
+            timeout,
+        );
+        // The deadline is too early if the clock was behind and the block time stale.
+        (deadline <= block_time && now - removal.submitted_at.monotonic >= timeout)
+            .then_some(Reason::Omitted { block_time, deadline })
+    }
+
     /// Call it when a copy shows that the overdue transaction `id` is uncommitted, at a node that reports no stall.
     pub(super) fn release_blocked_removals(
         &mut self,
@@ -232,14 +230,20 @@ impl<C> Streams<C> {
     ) {
         let entry = &self.entries[&id];
         let (key, Some(session)) = (entry.get_stream_key(), self.get_session(entry)) else { return };
-        let is_blocked = |later: &&Entry| later.is_removal && self.count_acceptance_timeouts(later, now) > 0;
-        let removal = self.streams[&key]
-            .ids
-            .range(entry.get_position()..)
-            .map(|(_, id)| &self.entries[id])
-            .rfind(is_blocked);
-        let Some(position) = removal.map(Entry::get_position) else { return };
+        let iter_removals = || {
+            let later = self.streams[&key].ids.range(entry.get_position()..).map(|(_, id)| &self.entries[id]);
+            later.filter(|later| later.is_removal && self.count_acceptance_timeouts(later, now) > 0)
+        };
+        let position =
+            iter_removals().rfind(|it| self.find_omission(it, now).is_some()).map(Entry::get_position);
+        let Some(position) = position else {
+            if iter_removals().next().is_some() {
+                self.get_stream(key).uncommitted_id = Some(id);
+            }
+            return;
+        };
         if entry.get_position() < position
+            && entry.is_removal
             && self.count_acceptance_timeouts(entry, now) >= 3
             && !session.has_pending_predecessor(entry.get_valid_from())
         {
@@ -260,7 +264,9 @@ impl<C> Streams<C> {
         let Some(Stream { session: Some(session), ids, held_ids, .. }) = self.streams.get(&key) else {
             return;
         };
-        let (abandoned_times, cancels) = session.abandon_predecessors(position.0, passes_accepted);
+        let removal = ids.get(&position).map(|id| &self.entries[id]).filter(|_| passes_accepted);
+        let omission = removal.and_then(|removal| self.find_omission(removal, now));
+        let (abandoned_times, cancels) = session.abandon_predecessors(position.0, omission);
         if abandoned_times.is_empty() && !held_ids.contains_key(&position) {
             return;
         }

@@ -16,6 +16,10 @@ pub(super) struct Entry {
     /// The index in the order of submission.
     pub sequence: u64,
     pub submitted_at: Now,
+    /// The latest verified block time at its submission.
+    pub submission_block_time: Timestamp,
+    /// The `after` of its last send, or of the skip in that send.
+    pub sent_after: Option<Timestamp>,
     pub is_removal: bool,
     /// Nodes serve it first, and its signer was within the fair rate.
     pub has_priority: bool,
@@ -115,7 +119,13 @@ impl SendHistory {
 }
 
 impl Entry {
-    pub fn new(transaction: Transaction, route: RouteId, sequence: u64, now: Now) -> Self {
+    pub fn new(
+        transaction: Transaction,
+        route: RouteId,
+        sequence: u64,
+        now: Now,
+        block_time: Timestamp,
+    ) -> Self {
         let has_priority = classify_payload(transaction.get_payload()) == Priority::High;
         Self {
             is_removal: has_priority && is_removal(&transaction),
@@ -123,6 +133,8 @@ impl Entry {
             route,
             sequence,
             submitted_at: now,
+            submission_block_time: block_time,
+            sent_after: None,
             has_priority,
             state: State::Held,
             attempt_number: 0,
@@ -152,6 +164,7 @@ impl Entry {
         self.submitted_at.wall + (now - self.submitted_at.monotonic)
     }
 
+    /// By the local clock, which ends the submission but abandons nothing.
     pub fn get_window_end(&self) -> MonotonicTime {
         self.convert_time(self.transaction.get_window().expires_at)
     }

@@ -4,6 +4,7 @@
 //! it uses one endpoint at a time, moves as a whole, and holds new transactions until it has decided on a refusal.
 
 mod abandonment;
+mod block_time;
 mod entry;
 mod fee_checks;
 mod refusals;
@@ -20,6 +21,7 @@ use jonquil_types::{
 };
 
 use self::abandonment::UNSUBMITTED_TIMEOUT;
+use self::block_time::BlockTime;
 use self::entry::{Entry, Position, State};
 use self::fee_checks::FEE_CHECK_DELAY;
 pub(super) use self::sending::{Attempt, CallItem};
@@ -61,8 +63,12 @@ struct Stream {
     fee_check_delay: Backoff,
     /// Only the first omission is checked, because in a stream that never drains, each end of a block looks like one.
     has_checked_omission: bool,
-    /// The expiries that have blocked the stream since its last confirmation.
-    expiry_count: u32,
+    /// The last reply was neither a timeout nor an unavailability. Otherwise an expiry is no sign of too small a margin.
+    is_served: bool,
+    /// That of the session when the stream last followed its abandonments.
+    abandonment_count: u64,
+    /// A transaction that a resend has found uncommitted before the block time had reached the deadline of a later removal.
+    uncommitted_id: Option<TransactionId>,
     /// The attempts up to this number began before the last confirmation.
     last_confirmation_number: u64,
     endpoint: EndpointIndex,
@@ -83,6 +89,7 @@ pub(super) struct Streams<C> {
     timers: Timers,
     /// One for each entry. It is first set to `request_timeout`, so that a resolved entry does not occupy it for long.
     expiry_timers: Timers,
+    block_time: BlockTime,
     resume_times: BTreeSet<(MonotonicTime, StreamKey)>,
     /// The streams for [`Self::advance_streams`].
     changed_keys: VecDeque<StreamKey>,
@@ -114,7 +121,9 @@ impl Stream {
             next_fee_check_at: now,
             fee_check_delay: FEE_CHECK_DELAY,
             has_checked_omission: false,
-            expiry_count: 0,
+            is_served: false,
+            abandonment_count: 0,
+            uncommitted_id: None,
             last_confirmation_number: 0,
             endpoint,
             tried: Vec::new(),
@@ -172,6 +181,7 @@ impl<C> Streams<C> {
             flush_times: FlushTimes::default(),
             timers: Timers::default(),
             expiry_timers: Timers::default(),
+            block_time: BlockTime::default(),
             resume_times: BTreeSet::new(),
             changed_keys: VecDeque::new(),
             waiting_keys: BTreeSet::new(),
@@ -227,7 +237,7 @@ impl<C> Streams<C> {
 
     fn create_entry(&mut self, route: RouteId, transaction: Transaction, now: Now) -> Entry {
         self.last_number += 1;
-        Entry::new(transaction, route, self.last_number, now)
+        Entry::new(transaction, route, self.last_number, now, self.block_time.latest)
     }
 
     fn add_entry(&mut self, mut entry: Entry, session: Option<Session>, routes: &mut Routes) {
@@ -333,7 +343,7 @@ impl<C> Streams<C> {
         }
         stream.resume_delay.reset_delay();
         stream.fee_check_delay.reset_delay();
-        (stream.expiry_count, stream.last_confirmation_number) = (0, self.last_number);
+        stream.last_confirmation_number = self.last_number;
         let (is_waiting, submitted_at) = (stream.resume_at.is_some(), entry.submitted_at.monotonic);
         // Only a third entry can be a removal behind an omitted one.
         let may_block_removal = stream.ids.len() > 2 && !stream.has_checked_omission;
@@ -365,6 +375,7 @@ impl<C> Streams<C> {
         stream.set_state(&mut entry, State::Abandoned);
         if stream.ids.is_empty() {
             self.streams.remove(&key);
+            self.block_time.overdue_positions.remove(&key);
         } else if stream.is_paused() {
             self.changed_keys.push_back(key);
         }
@@ -378,14 +389,7 @@ impl<C> Streams<C> {
 
     pub fn handle_tick(&mut self, routes: &mut Routes, now: MonotonicTime) {
         for id in self.expiry_timers.take_due_ids(now) {
-            match self.entries.get(&id).map(|entry| self.get_expiry_time(entry)) {
-                Some(time) if time > now => self.expiry_timers.set_timer(id, time),
-                Some(_) => {
-                    self.end_window(id, routes, now);
-                    self.resolve_entry(id, Resolution::WindowEnded, routes, now);
-                }
-                None => {}
-            }
+            self.handle_expiry_timer(id, routes, now);
         }
         for (endpoint, outbox) in self.outboxes.iter().enumerate() {
             routes.record_load(endpoint, outbox.get_answer_delay(now), outbox.is_saturated(now));
@@ -393,6 +397,7 @@ impl<C> Streams<C> {
         self.submission_budgets.retain(|_, budget| !budget.get_debt(now).is_zero());
         self.changed_keys.extend(std::mem::take(&mut self.waiting_keys));
         self.handle_timers(routes, now);
+        self.apply_block_time(routes, now);
         self.check_omissions(routes, now);
         while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {
             self.resume_first_stream(routes, now);

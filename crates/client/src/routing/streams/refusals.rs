@@ -55,7 +55,7 @@ impl<C> Streams<C> {
                 Decision::Move(endpoint) => target = target.or(Some(endpoint)),
                 Decision::Wait => must_wait = true,
                 Decision::Refuse => self.refuse_entry(id, routes, now),
-                Decision::Abandon => self.abandon_entry(id, routes, now),
+                Decision::Abandon => self.abandon_invalid_entry(id, routes, now),
                 Decision::SetState(state) => self.set_state(id, state),
             }
         }
@@ -81,7 +81,9 @@ impl<C> Streams<C> {
         routes: &Routes,
         now: MonotonicTime,
     ) -> Decision {
-        let (stream, has_ended) = (&self.streams[&entry.get_stream_key()], entry.get_window_end() <= now);
+        let stream = &self.streams[&entry.get_stream_key()];
+        let has_ended = entry.transaction.get_window().expires_at <= self.block_time.latest
+            || entry.get_window_end() <= now && stream.session.is_none();
         if refusal.cause == Cause::MissingPredecessor && entry.history.refusal_count == 1 {
             Decision::Move(stream.endpoint)
         } else if refusal.can_fail_over
@@ -92,9 +94,9 @@ impl<C> Streams<C> {
             Decision::Wait
         } else if entry.history.is_unaccepted() {
             Decision::Refuse
-        } else if refusal.cause == Cause::Invalid || has_ended {
+        } else if refusal.cause == Cause::Invalid {
             Decision::Abandon
-        } else if self.can_send(entry) {
+        } else if self.can_send(entry) && !has_ended {
             // A resend is the only prompt way to an outcome for a transaction that may be pending.
             Decision::Wait
         } else {

@@ -69,7 +69,7 @@ fn record_predecessor_reply<C>(
                     session.record_refusal(valid_from, Some(sent_floor));
                     return false;
                 }
-                session.abandon_transaction(valid_from);
+                session.abandon_invalid(valid_from);
             }
             cause @ (Cause::Invalid | Cause::Unavailable) if is_verdict(&error) => {
                 session.record_refusal(valid_from, (cause == Cause::Invalid).then_some(sent_floor));
@@ -119,6 +119,8 @@ impl<C> Streams<C> {
                 Reply::Failed(error) => get_cause(error) == Cause::MissingPredecessor,
                 reply => matches!(reply, Reply::Pending { .. }),
             };
+            self.streams.get_mut(&key).expect("each entry is in a stream").is_served =
+                !matches!(&reply, Reply::Failed(error) if get_cause(error) == Cause::Unavailable);
             match reply {
                 Reply::Confirmed(_, confirmation) => self.confirm_entry(id, confirmation, routes, now),
                 Reply::Pending { was_pending } => {
@@ -151,7 +153,6 @@ impl<C> Streams<C> {
         let entry = &self.entries[&id];
         if let Some(session) = self.get_session(entry)
             && entry.state != State::Abandoned
-            && entry.get_window_end() > now
         {
             session.record_acceptance(&entry.transaction);
         }

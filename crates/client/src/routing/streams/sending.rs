@@ -44,13 +44,21 @@ impl Attempt {
 }
 
 impl Call {
-    fn push_transaction(&mut self, item: CallItem, transaction: Transaction, session: Option<&Session>) {
-        if let Some(skip) = session.and_then(|session| session.sign_skip(&transaction)) {
-            self.push_transaction(CallItem::Skip, skip, None);
-        }
+    /// Returns the `after` of `transaction`, or that of its skip.
+    fn push_transaction(
+        &mut self,
+        item: CallItem,
+        transaction: Transaction,
+        session: Option<&Session>,
+    ) -> Option<Timestamp> {
+        let after = match session.and_then(|session| session.sign_skip(&transaction)) {
+            Some(skip) => self.push_transaction(CallItem::Skip, skip, None),
+            None => transaction.get_after(),
+        };
         self.byte_count += transaction.get_size();
         self.items.push(item);
         self.transactions.push(transaction);
+        after
     }
 
     /// Whether one more attempt fits, behind one more predecessor, each with a skip.
@@ -240,8 +248,9 @@ impl<C> Streams<C> {
         attempt.is_pipelined = stream.sent_count + stream.refused_count > 0;
         attempt.floor =
             session.filter(|_| entry.is_removal || entry.history.may_be_pending).map(Session::get_floor);
-        call.push_transaction(CallItem::Attempt(attempt), entry.transaction.clone(), session);
-        let history = &mut self.get_entry(attempt.id).history;
+        let after = call.push_transaction(CallItem::Attempt(attempt), entry.transaction.clone(), session);
+        let Entry { history, sent_after, .. } = self.get_entry(attempt.id);
+        *sent_after = after;
         history.send_count += 1;
         history.open_call_count += 1;
     }

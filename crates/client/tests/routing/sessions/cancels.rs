@@ -7,7 +7,11 @@ use super::*;
 impl Fixture {
     /// Answers each item with `build_reply` of its index, or accepts it if it is a skip, until a send has a skip or the time
     /// reaches `end_time`. Returns the last sends.
-    fn answer_until_skip(&mut self, end_time: u64, build_reply: impl Fn(usize) -> Reply<()>) -> String {
+    pub(super) fn answer_until_skip(
+        &mut self,
+        end_time: u64,
+        build_reply: impl Fn(usize) -> Reply<()>,
+    ) -> String {
         let mut sends = String::new();
         while self.time < end_time && !sends.contains("skip") {
             let build_reply = |item: &Transaction| {
@@ -22,7 +26,7 @@ impl Fixture {
     }
 
     /// Submits each operation with a window that ends at its time.
-    fn submit_expiring(&mut self, operations: impl IntoIterator<Item = (Operation, u64)>) {
+    pub(super) fn submit_expiring(&mut self, operations: impl IntoIterator<Item = (Operation, u64)>) {
         for (operation, end_time) in operations {
             let expires_at = build_now(end_time).wall;
             self.submit_in_window(operation, ValidityWindow { expires_at, ..self.build_window(0) });
@@ -62,7 +66,7 @@ impl Fixture {
     }
 }
 
-fn report_pending(_index: usize) -> Reply<()> {
+pub(super) fn report_pending(_index: usize) -> Reply<()> {
     Reply::Pending { was_pending: true }
 }
 
@@ -145,28 +149,6 @@ fn unpaid_cancel_is_not_passed_while_an_accepted_cancel_can_release_its_fee() {
 }
 
 #[test]
-fn expiring_cancel_is_passed_only_if_it_is_reissued_or_repeated() {
-    let revocation = Operation::RevokeKey { key: PublicKey([8; 32]) };
-    for (removal, last_operation, expected_sends, expected_items) in [
-        (build_cancel(1), PAYMENT, "skip(3) 4 5", vec![build_cancel(1)]),
-        (CANCEL, PAYMENT, "skip(1) 2", vec![]),
-        (build_atomic_batch([7, 1]), PAYMENT, "skip(1) 2", vec![]),
-        (build_cancel(1), build_atomic_batch([7, 1]), "skip(3) 4 5", vec![build_cancel(1)]),
-        (CANCEL, CANCEL, "skip(3) 4", vec![]),
-        (CANCEL, build_order(0, 2), "skip(1) 2", vec![]),
-        (build_cancel(1), build_order(0, 1), "skip(1) 2", vec![]),
-        (revocation, PAYMENT, "skip(1) 2", vec![]),
-    ] {
-        let mut fixture = Fixture::new(&[0]);
-        let operations = [PAYMENT, build_order(0, 1), removal, PAYMENT, last_operation];
-        fixture.submit_expiring(operations.into_iter().zip([5000, 5500, 5900, 5950, 20_000]));
-        fixture.answer_until_skip(4900, |_| build_refusal(RateLimited));
-        assert_eq!(fixture.answer_until_skip(5100, |_| build_refusal(RateLimited)), expected_sends);
-        assert_eq!(fixture.list_items_from(5), expected_items);
-    }
-}
-
-#[test]
 fn cancel_that_a_node_keeps_accepting_is_reissued_when_a_later_cancel_passes_it() {
     let mut fixture = Fixture::new(&[0]);
     fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
@@ -196,22 +178,6 @@ fn cancel_that_blocks_another_is_resent_every_100_ms_while_it_is_refused_for_cap
             build_refusal(RateLimited),
             build_refusal(PredecessorMissing),
         ]);
-    }
-}
-
-#[test]
-fn each_skip_after_an_expiry_leaves_its_successor_twice_as_long_until_one_commits() {
-    let mut fixture = Fixture::new(&[0]);
-    fixture.submit_expiring((0..200).map(|index| (PAYMENT, 5000 + 50 * index)));
-    for expected_lifetime in [1000, 2000, 4000] {
-        fixture.answer_until_skip(15_000, report_pending);
-        let skip = fixture.calls.iter().flat_map(|(_, items)| items).rfind(|item| item.is_skip()).unwrap();
-        let lifetime = (skip.get_window().expires_at - build_now(fixture.time).wall).as_millis() as u64;
-        assert!(lifetime.abs_diff(expected_lifetime) < 100, "{lifetime} ms, expected {expected_lifetime}");
-        let end_time = fixture.time + lifetime - 10;
-        while fixture.time < end_time {
-            fixture.answer_until_skip(end_time, report_pending);
-        }
     }
 }
 
