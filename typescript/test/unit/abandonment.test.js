@@ -92,6 +92,18 @@ test("cancels that no node takes are all refused", async () => {
   );
 });
 
+// See docs/known-issues.md. The verdict of one of two endpoints could be false.
+test.fails("a cancel passes an unpaid one that no node includes, although one of two endpoints is down", async () => {
+  const node = await startNode(chain);
+  node.interceptTransaction = ({ payload }) => payload?.operation.orderId === 1n && INVALID;
+  const down = await startNode(chain, {
+    sendTransactions: () => Promise.reject(buildRpcError("NodeBehind")),
+  });
+  await submitOperations(createClient([node, down]), [cancel, { ...cancel, orderId: 2n }]);
+  await waitUntil(() => down.countCalls("sendTransactions") >= 5 || chain.listTransactions().length > 0);
+  expect(chain.listTransactions()).toHaveLength(2);
+});
+
 describe("the next endpoint is used", () => {
   test("if a node spaces out the confirmations of a backlog", async () => {
     const advanceMonotonicClock = mockMonotonicClock(true);

@@ -11,6 +11,7 @@ import {
   key,
   listStatuses,
   place,
+  RATE_LIMITED,
   submitOperations,
   transfer,
 } from "../support/sessions.js";
@@ -52,6 +53,9 @@ function refuseTransactions(...descriptions) {
 }
 
 test("a skip names the leading cancel, which has the expiry of the caller's", async () => {
+  // The skip would not need to name a leading cancel that is confirmed already.
+  node.overrides.sendTransactions = (params, context) =>
+    params.transactions.length === 1 ? [RATE_LIMITED] : node.sendTransactions(params, context);
   await executeOperations(renaming, { ...buildCancel(2n), lifetimeMs: 9000 });
   expect(listExecuted()).toEqual(["[cancel 1]", "skip", "cancel 2"]);
   const [leading, skip, cancel] = chain.listTransactions();
