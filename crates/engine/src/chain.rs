@@ -229,19 +229,21 @@ impl Chain {
 
     /// Whether a valid child of `parent` may be prevoted without an earlier prevote quorum. A block with older
     /// rules is valid but not fresh, because validators may have locked on it before an upgrade. The smallest possible
-    /// time is always plausible, so that a step back of all clocks does not halt the chain.
+    /// time is always plausible, so that a step back of all clocks does not halt the chain. A block may be
+    /// older by `disk_delay`, because its time precedes the writes of its proposer.
     pub(crate) fn is_fresh_child(
         &self,
         block: &Block,
         parent: Option<&Block>,
         arrived_at: Timestamp,
+        disk_delay: Duration,
     ) -> bool {
         let header = block.get_header();
         let tolerance =
             CLOCK_TOLERANCE + CLOCK_TOLERANCE_PER_ROUND * (header.round - self.get_first_round(parent).0).0;
         let latest_time = (arrived_at + tolerance).max(get_block_time(parent) + MIN_BLOCK_TIME_STEP);
         block.get_rules_version() == RulesVersion::LATEST
-            && (arrived_at - tolerance..=latest_time).contains(&header.time)
+            && (arrived_at - (tolerance + disk_delay)..=latest_time).contains(&header.time)
     }
 
     pub(crate) fn get_tip_time(&self) -> Timestamp {

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub(crate) is_shedding: bool,
     /// Until then the node lacks the gossip of the new blocks, which it missed while it was shedding.
     pub(crate) gossip_gap_ends_at: MonotonicTime,
+    /// How long a proposal may wait for slow disks before it is sent.
+    pub(crate) proposal_disk_delay: Duration,
     slot_grid: SlotGrid,
     newest_proposal: Option<(Height, ValidatorIndex, MonotonicTime)>,
     retired_height: Height,
@@ -91,6 +93,7 @@ impl Context {
             checkpoint_height: Height(0),
             is_shedding: false,
             gossip_gap_ends_at: MonotonicTime(0),
+            proposal_disk_delay: Duration::ZERO,
             newest_proposal: None,
             slot_grid: SlotGrid::new(block_interval),
             retired_height: peer_table.get_history().find_retired_height(),

@@ -93,6 +93,8 @@ pub enum Event {
     VoteLogSynced(u64),
     /// Every `Action::WriteBlockLog` up to this sequence number is fsynced.
     BlockLogSynced(u64),
+    /// One of the fsyncs of a write has ended. A driver may omit it for an fsync that took less than 100 ms.
+    FsyncFinished(LogKind),
     Executed {
         block_id: BlockId,
         output: Arc<ExecutionOutput>,
@@ -347,4 +349,10 @@ pub enum HaltReason {
     ResultMismatch { height: Height, local: Hash, certified: Hash },
     #[error("the certified block at height {height} does not extend the local chain")]
     ConflictingChain { height: Height },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum LogKind {
+    Blocks,
+    Votes,
 }

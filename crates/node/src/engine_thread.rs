@@ -238,8 +238,8 @@ impl<P: Protocol> EngineThread<P> {
             self.log_first_vote(&status);
         }
         ServingMetrics { serving_dropped_jobs: self.dropped_job_count }.add_counters(&mut status.counters);
+        self.ports.monitor.record_heartbeat(phase, status.disk_delay_ms);
         self.ports.status.write().replace_status(status);
-        self.ports.monitor.record_heartbeat(phase);
         if self.protocol.get_engine().is_ready_for_shutdown() {
             self.ports.shutdown_readiness.notify_one();
         }

@@ -89,7 +89,7 @@ impl FollowerPorts {
 
     fn publish_status(&self, status: EngineStatus) {
         let EngineStatus { phase, height, .. } = status;
-        self.monitor.record_heartbeat(phase);
+        self.monitor.record_heartbeat(phase, status.disk_delay_ms);
         self.upstreams.set_committed_height(height);
         if self.status.write().replace_status(status) != phase {
             tracing::info!(%height, "the phase is now {phase:?}");

@@ -9,7 +9,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, select_biased};
-use jonquil_engine::{BackfillJob, Event, ExecutionJob, Message, SyncRequest, TransactionSource, Verifier};
+use jonquil_engine::{
+    BackfillJob, Event, ExecutionJob, LogKind, Message, SyncRequest, TransactionSource, Verifier,
+};
 use jonquil_exchange::Exchange;
 use jonquil_follower::Publisher;
 use jonquil_mempool::FeeJob;
@@ -29,7 +31,7 @@ use crate::block_verifier::BlockVerifier;
 use crate::config::count_cores;
 use crate::engine_thread::queue_message;
 use crate::inbox::{Inbox, Input, Lane};
-use crate::monitoring::Monitor;
+use crate::monitoring::{Monitor, set_slow_fsync_handler};
 use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{self, Background, Idle, Normal};
 use crate::threads::ThreadSet;
@@ -106,6 +108,7 @@ pub(crate) fn spawn_storage(
 ) -> Result<StorageQueues> {
     let ((record_sender, records), handle_sync) = (bounded(MAX_QUEUED_BLOCK_JOBS), handle_event.clone());
     threads.spawn_watched_thread("block-log", Normal, move |heartbeat| {
+        report_slow_fsyncs(LogKind::Blocks, heartbeat.clone(), handle_sync.clone());
         run_block_log(block_log, &records, heartbeat, handle_sync)
     })?;
 
@@ -164,6 +167,8 @@ pub(crate) fn spawn_workers(
 
     let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
     threads.spawn_watched_thread("vote-log", Normal, move |heartbeat| {
+        let fsync_inbox = inbox.clone();
+        report_slow_fsyncs(LogKind::Votes, heartbeat.clone(), move |event| fsync_inbox.push_event(event));
         run_vote_log(workers.vote_log, &states, heartbeat, &inbox)
     })?;
 
@@ -249,6 +254,14 @@ fn spawn_verification(
         })?;
     }
     Ok(queue)
+}
+
+/// Keeps the calling thread from counting as blocked, and its disk as hung, while each of its fsyncs ends.
+fn report_slow_fsyncs(log: LogKind, heartbeat: ThreadHeartbeat, handle_event: impl Fn(Event) + 'static) {
+    set_slow_fsync_handler(move || {
+        heartbeat.record_beat();
+        handle_event(Event::FsyncFinished(log));
+    });
 }
 
 fn run_vote_log(

@@ -83,3 +83,35 @@ fn validator_with_a_blocked_log_votes_counts_dropped_lines_and_exits() {
     network.operators[0].wait_for_readiness("ok");
     network.operators[0].stop_node();
 }
+
+/// Each fsync takes 1.1 s once the file `slow` exists, so each write of the vote log takes over 2 s.
+const SLOW_FSYNC_SOURCE: &str = r#"
+#include <unistd.h>
+int fsync(int descriptor) { return access("slow", F_OK) ? 0 : usleep(1100000); }
+int fdatasync(int descriptor) { return fsync(descriptor); }
+"#;
+
+#[test]
+fn validator_that_completes_each_slow_fsync_is_not_halted() {
+    let mut network = Network::create_homes();
+    let [source_path, library_path] = ["fsync.c", "fsync.so"].map(|name| network.workspace.get_path(name));
+    std::fs::write(&source_path, SLOW_FSYNC_SOURCE).unwrap();
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).args([&library_path, &source_path]);
+    assert!(compiler.status().unwrap().success());
+    // These are exactly a quorum, so one halted validator leaves no margin.
+    for operator in &mut network.operators[..3] {
+        let mut command = network.workspace.build_command(&format!("node --home {}", operator.home));
+        operator.start_process(command.env("LD_PRELOAD", &library_path));
+    }
+    let operator = &network.operators[0];
+    operator.wait_for_readiness("ok");
+    std::fs::write(network.workspace.get_path("slow"), "").unwrap();
+    wait_until("the vote log has taken four slow writes", || {
+        let (_, page) = operator.fetch_page("/metrics").unwrap();
+        let has_halted_validator = page.contains("jonquil_failures_to_stall 0\n")
+            && page.contains("jonquil_reachable_validators 3\n");
+        assert!(!has_halted_validator, "a validator counts as halted");
+        operator.read_metric("fsync_seconds_sum{file=\"votes\"}") > Some(4.0)
+    });
+}

@@ -25,13 +25,11 @@ use jonquil_types::{
 };
 
 use self::disk_probe::DiskProbe;
-pub(crate) use self::disk_probe::MAX_COMMIT_DISK_DELAY;
 use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
 use self::participation::ParticipationTable;
 use self::pending_change::PendingChange;
 use self::timeouts::OwnPauses;
-use crate::Message;
 use crate::complaints::Complaints;
 use crate::context::Context;
 use crate::future_messages::FutureMessages;
@@ -40,6 +38,7 @@ use crate::signer::Signer;
 use crate::speeds::Speeds;
 use crate::sync::Mode;
 use crate::vote_relay::VoteRelay;
+use crate::{LogKind, Message};
 
 /// What the engine lends to each call.
 pub(crate) struct Parts<'a> {
@@ -290,6 +289,10 @@ impl Consensus {
 
     pub(crate) fn handle_vote_log_sync(&mut self, sequence: u64) {
         self.signer.record_sync(sequence);
+    }
+
+    pub(crate) fn handle_finished_fsync(&mut self, log: LogKind, now: MonotonicTime) {
+        self.disk_probe.record_fsync(log, now);
     }
 
     pub(crate) fn set_pending_change(&mut self, signed: Arc<SignedChange>, now: MonotonicTime) {

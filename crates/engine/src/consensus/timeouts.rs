@@ -100,7 +100,7 @@ impl Consensus {
         let (round_offset, now) = (self.get_round_offset(), context.now.monotonic);
         let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round_offset);
         let is_monitored = round_offset < FIRST_PLAIN_ROUND && proposer != context.get_own_index();
-        let disk_delay = self.disk_probe.estimate_proposal_delay();
+        let disk_delay = context.proposal_disk_delay;
         let last_heard_at = context.peers.get_last_heard_time(proposer);
         let failed_at = if !is_monitored {
             MonotonicTime(u64::MAX)

@@ -206,6 +206,7 @@ impl Engine {
                 pipeline.finish_validation(block_id, is_valid, ingress.get_mempool_mut(), context)
             }
             Event::VoteLogSynced(sequence) => consensus.handle_vote_log_sync(sequence),
+            Event::FsyncFinished(log) => consensus.handle_finished_fsync(log, now.monotonic),
             Event::BlockLogSynced(sequence) => {
                 pipeline.handle_block_log_sync(sequence, now);
                 sync.send_requests(pipeline, context);

@@ -5,9 +5,10 @@ use std::time::Duration;
 use jonquil_types::{Height, NodePhase, TokenBucket, ValidatorIndex};
 
 use crate::compute_max_active_lag;
-use crate::consensus::MAX_COMMIT_DISK_DELAY;
 use crate::context::Context;
 
+/// The longest time that an upstream's claim of slow disks adds to the stall timeout.
+const MAX_COMMIT_DISK_DELAY: Duration = Duration::from_secs(16);
 /// A height whose body was not pushed in time, or not alone, adds this to the score; any other subtracts 1.
 const MISS_PENALTY: u32 = 4;
 /// At this score another upstream pushes the bodies.

@@ -70,8 +70,8 @@ impl BlockPipeline {
             return;
         };
         let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
-        let fresh_round =
-            self.chain.is_fresh_child(block, parent, arrival_time).then_some(block.get_header().round);
+        let is_fresh = self.chain.is_fresh_child(block, parent, arrival_time, context.proposal_disk_delay);
+        let fresh_round = is_fresh.then_some(block.get_header().round);
         // A change is rare and costs at most one batch of signatures, so it needs no other thread.
         let is_valid = self.chain.is_valid_child(block, parent, schedule)
             && metadata.validator_change.as_ref().is_none_or(|signed| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_engine::{Message, Progress, compute_stall_timeout};
+use jonquil_engine::{Event, LogKind, Message, Progress, compute_stall_timeout};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     Ballot, Block, BlockPosition, Height, NodePhase, Round, Timestamp, ValidatorIndex, Vote,
@@ -146,6 +146,27 @@ fn consecutive_slow_writes_of_both_logs_are_no_hung_disk() {
     }
 }
 
+#[test]
+fn write_is_overdue_only_if_a_single_fsync_of_its_log_is() {
+    for (log, expected_halted) in [(LogKind::Votes, false), (LogKind::Blocks, true)] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        finish_handshake(&mut node, 0);
+        node.is_vote_log_paused = true;
+        node.deliver_certificate(Vote {
+            height: Height(1),
+            round: Round(0),
+            ballot: Ballot::Precommit(None),
+        });
+        for _ in 0..3 {
+            node.handle_event(Event::FsyncFinished(log));
+            deliver_heartbeats(&mut node, &[], Duration::from_millis(1750));
+        }
+        assert_eq!(node.last_sent_progress.is_halted, expected_halted, "with fsyncs of {log:?}");
+        deliver_heartbeats(&mut node, &[], Duration::from_millis(750));
+        assert!(node.last_sent_progress.is_halted);
+    }
+}
+
 /// Returns the time from a commit until the nil prevote of a validator that gets no proposal.
 fn measure_proposal_wait(is_disk_slow: bool) -> Duration {
     const WRITE_DURATION: Duration = Duration::from_millis(550);
@@ -176,6 +197,26 @@ fn validator_with_a_slow_disk_waits_longer_for_a_proposal() {
         [false, true].map(|is_disk_slow| measure_proposal_wait(is_disk_slow).as_millis());
     assert!((10_300..10_850).contains(&fast_ms), "{fast_ms} ms");
     assert!((11_800..13_000).contains(&slow_ms), "{slow_ms} ms");
+}
+
+#[test]
+fn proposal_that_waited_for_its_write_is_fresh_only_if_more_than_f_disks_are_slow() {
+    for slow_count in [1, 2] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        finish_handshake(&mut node, 0);
+        node.is_vote_log_paused = true;
+        for step in 0..24 {
+            for (index, peer) in PEERS.into_iter().enumerate() {
+                let write_duration_ms = if index < slow_count { 3000 } else { 0 };
+                let progress = Progress { height: Height(1), write_duration_ms, ..Progress::default() };
+                node.deliver_message(peer, Message::Status(progress));
+            }
+            node.advance_time(Duration::from_millis(250));
+            node.is_vote_log_paused = step < 20;
+        }
+        let block_id = Some(node.sent_proposals[0].block_id).filter(|_| slow_count == 2);
+        assert_eq!(node.sent_votes[0].ballot, Ballot::Prevote(block_id), "{slow_count} slow disks");
+    }
 }
 
 #[test]

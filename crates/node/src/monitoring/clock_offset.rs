@@ -17,17 +17,20 @@ pub(super) struct CommitTimes {
 
 impl CommitTimes {
     /// Returns `block_time` less `committed_at`. A block that arrived late also has a negative offset, so that counts
-    /// as 0 unless the node is caught up and its commits continue.
+    /// as 0 unless the node is caught up and its commits continue. Slow disks account for `disk_delay` of it.
     pub(super) fn compute_offset_seconds(
         self,
         phase: NodePhase,
         block_interval: Duration,
+        disk_delay: Duration,
         now: Timestamp,
     ) -> f64 {
         let offset_seconds = (self.block_time.0 as f64 - self.committed_at.0 as f64) / 1e6;
         let is_following = matches!(phase, NodePhase::Active | NodePhase::Stalled)
             && now - self.committed_at < compute_stall_timeout(block_interval);
-        if is_following { offset_seconds } else { offset_seconds.max(0.0) }
+        let min_offset_seconds =
+            if is_following { (offset_seconds + disk_delay.as_secs_f64()).min(0.0) } else { 0.0 };
+        offset_seconds.max(min_offset_seconds)
     }
 }
 
@@ -76,9 +79,24 @@ mod tests {
             (160, 103, NodePhase::Halted, 60.0),
         ] {
             let times = CommitTimes { block_time: to_time(block_seconds), committed_at: to_time(100) };
-            let offset =
-                times.compute_offset_seconds(phase, Duration::from_millis(135), to_time(now_seconds));
+            let offset = times.compute_offset_seconds(
+                phase,
+                Duration::from_millis(135),
+                Duration::ZERO,
+                to_time(now_seconds),
+            );
             assert_eq!(offset, expected, "{phase:?} at {now_seconds} s");
+        }
+    }
+
+    #[test]
+    fn slow_disks_account_for_a_negative_offset() {
+        let (committed_at, disk_delay) = (Timestamp(100_000_000), Duration::from_secs(20));
+        for (block_seconds, expected) in [(85, 0.0), (60, -20.0), (115, 15.0)] {
+            let times = CommitTimes { block_time: Timestamp(block_seconds * 1_000_000), committed_at };
+            let offset =
+                times.compute_offset_seconds(NodePhase::Active, Duration::ZERO, disk_delay, committed_at);
+            assert_eq!(offset, expected, "block time of {block_seconds} s");
         }
     }
 

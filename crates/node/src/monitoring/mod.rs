@@ -41,6 +41,7 @@ pub(crate) use self::metrics::Metrics;
 use self::resources::ResourceMetrics;
 use self::status_collector::StatusCollector;
 use self::timed_disk::TimedDisk;
+pub(crate) use self::timed_disk::set_slow_fsync_handler;
 use crate::Home;
 use crate::watchdog::Watchdog;
 
@@ -90,11 +91,12 @@ impl Monitor {
     }
 
     /// The thread that determines the phase calls this at least once a second.
-    pub(crate) fn record_heartbeat(&self, phase: NodePhase) {
+    pub(crate) fn record_heartbeat(&self, phase: NodePhase, disk_delay_ms: u32) {
         let (now, block_interval) = (Timestamp::read_system_clock(), self.get_block_interval());
         let last_commit = *self.metrics.last_commit.lock();
-        let offset_seconds =
-            last_commit.map_or(0.0, |times| times.compute_offset_seconds(phase, block_interval, now));
+        let disk_delay = Duration::from_millis(disk_delay_ms.into());
+        let offset_seconds = last_commit
+            .map_or(0.0, |times| times.compute_offset_seconds(phase, block_interval, disk_delay, now));
         self.metrics.block_time_offset_seconds.set(offset_seconds);
         self.clock_check.lock().record_offset(offset_seconds, phase, block_interval);
         self.engine_heartbeat.record_beat();

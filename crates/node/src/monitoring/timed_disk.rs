@@ -1,8 +1,9 @@
-//! A [`Disk`] that measures the fsyncs of the files that it creates.
+//! A [`Disk`] that measures the fsyncs of the files that it creates, and reports each slow fsync to its thread.
 
+use std::cell::OnceCell;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use jonquil_storage::{Disk, DiskFile, FileIdentity};
 use prometheus_client::metrics::histogram::Histogram;
@@ -11,6 +12,12 @@ use super::metrics::HistogramFamily;
 
 /// The first part of a path, which is also the label value.
 const FILE_KINDS: [&str; 3] = ["votes", "blocks", "checkpoints"];
+/// A report would wake the engine thread, which a vote on a fast disk must not wait for.
+const MIN_REPORTED_FSYNC_DURATION: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static SLOW_FSYNC_HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() };
+}
 
 pub(super) struct TimedDisk {
     pub(super) disk: Arc<dyn Disk>,
@@ -20,6 +27,22 @@ pub(super) struct TimedDisk {
 struct TimedFile {
     file: Box<dyn DiskFile>,
     fsync_seconds: Histogram,
+}
+
+/// `handler` runs after each slow fsync of the calling thread, and so shows progress inside a write.
+pub(crate) fn set_slow_fsync_handler(handler: impl Fn() + 'static) {
+    SLOW_FSYNC_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
+}
+
+/// Returns the duration of `sync`.
+fn run_fsync(sync: impl FnOnce() -> io::Result<()>) -> io::Result<Duration> {
+    let started_at = Instant::now();
+    sync()?;
+    let duration = started_at.elapsed();
+    if duration >= MIN_REPORTED_FSYNC_DURATION {
+        SLOW_FSYNC_HANDLER.with(|cell| cell.get().map(|handler| handler()));
+    }
+    Ok(duration)
 }
 
 impl Disk for TimedDisk {
@@ -58,7 +81,7 @@ impl Disk for TimedDisk {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        self.disk.sync_directory(directory)
+        run_fsync(|| self.disk.sync_directory(directory)).map(drop)
     }
 }
 
@@ -88,9 +111,6 @@ impl DiskFile for TimedFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        let started_at = Instant::now();
-        let result = self.file.sync_data();
-        self.fsync_seconds.observe(started_at.elapsed().as_secs_f64());
-        result
+        run_fsync(|| self.file.sync_data()).map(|duration| self.fsync_seconds.observe(duration.as_secs_f64()))
     }
 }
