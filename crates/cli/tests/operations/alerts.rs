@@ -226,7 +226,8 @@ fn each_alert_fires_on_its_condition_and_on_no_healthy_chain() {
     network.start_nodes([3]);
     let cut_off =
         Scrape::wait_for_values(&network.operators[3], 1, &[("failures_to_stall", 0.0), ("ready", 0.0)]);
-    cases.push(build_case(&cut_off, "NodeNotReady"));
+    // Its start may have committed a block from its log.
+    cases.push(build_case(&cut_off.change_series(&[("commit_age_seconds", 60.0, 1.0)]), "NodeNotReady"));
 
     network.operators[2].stop_node();
     cases.push(Case::new(
