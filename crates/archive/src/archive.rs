@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
 use crate::damage::{Damage, DamageQueue, IndexDamage};
-use crate::location::{build_damage_error, build_unreachable_error};
+use crate::location::{build_damage_error, build_unreachable_error, is_refused};
 use crate::read_ahead::ReadAheadCache;
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
@@ -80,7 +80,7 @@ impl Archive {
     }
 
     /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only
-    /// if `location` returns this node's marker, and `read` fails again.
+    /// if `location` returns this node's marker, and `read` fails again. A refused read stays an error.
     pub(crate) fn check_copy<T>(
         &self,
         location: &dyn Location,
@@ -98,7 +98,7 @@ impl Archive {
         }
         let reason = match result {
             Ok(Some(value)) => return Ok(Some(value)),
-            Err(error) if is_unreachable(&error) => return Err(error),
+            Err(error) if is_unreachable(&error) || is_refused(&error) => return Err(error),
             Err(error) => error.to_string(),
             Ok(None) => "its content has changed".to_owned(),
         };
@@ -108,7 +108,7 @@ impl Archive {
     }
 
     /// Returns the first copy that `read` accepts. Each location first gets a short timeout, unless it is the only one left,
-    /// and one that has recently failed is last. `report_loss` takes the index of each location whose copy is lost, and
+    /// and one that has recently failed is last. `report_loss` takes the index of each location whose copy is lost or refused, and
     /// that of the location with the returned one.
     fn find_copy<T>(
         &self,
@@ -135,6 +135,10 @@ impl Archive {
                     break;
                 }
                 Ok(None) => lost_indexes.push(index),
+                Err(error) if is_refused(&error) => {
+                    lost_indexes.push(index);
+                    last_error = Some(error);
+                }
                 Err(error) => {
                     self.failure_times.lock()[index] = Some(Instant::now());
                     match has_short_timeout {

@@ -17,7 +17,7 @@ use crate::bundle::{
 };
 use crate::damage::Damage;
 use crate::links::verify_links;
-use crate::location::build_damage_error;
+use crate::location::{build_damage_error, is_refused};
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{Archive, BundleId, HistoryReader, Location, is_unreachable};
 
@@ -212,8 +212,11 @@ impl Archiver {
         for (digest, path) in manifest.list_paths(id, digest) {
             let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
             let copies = self.archive.locations.iter().map(|location| {
-                self.archive
-                    .check_copy(&**location, &path, || location.read_object(&path, None).map(check_digest))
+                let read = || location.read_object(&path, None).map(check_digest);
+                match self.archive.check_copy(&**location, &path, read) {
+                    Err(error) if is_refused(&error) => Ok(None),
+                    result => result,
+                }
             });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
             if copies.contains(&None) {
@@ -287,11 +290,12 @@ impl Archiver {
 
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
         let history = HistoryReader { blocks: self.blocks.clone(), archive: Some(self.archive.clone()) };
+        let mut result = Ok(());
         for digest in id.list_manifests(location)? {
             let known_heights =
                 &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
             if known_heights.get(&id.get_heights().start) == Some(&id.get_heights()) {
-                break;
+                return Ok(());
             }
             let verify_manifest = |manifest: Manifest| {
                 let heights = manifest.get_heights();
@@ -315,9 +319,11 @@ impl Archiver {
                     manifest.iter().try_for_each(|manifest| self.record_bundle(id, digest, manifest))?
                 }
                 Err(error) if is_unreachable(&error) => return Err(error),
+                // The search must not count as complete.
+                Err(error) if is_refused(&error) => result = Err(error),
                 Err(error) => tracing::warn!("skipping a manifest of the archive {location}: {error}"),
             }
         }
-        Ok(())
+        result
     }
 }

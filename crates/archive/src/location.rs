@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 /// The objects of one chain. Paths are separated by `/`. A missing object is `ErrorKind::NotFound`, and a failure that
 /// says nothing about the object is `ErrorKind::NotConnected`. Any other error of a read may concern only its object.
+/// `ErrorKind::ResourceBusy` is an error response of a server, after which the object may still be intact.
 pub trait Location: fmt::Display + Send + Sync {
     /// The object appears atomically, and is then durable.
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()>;
@@ -24,6 +25,10 @@ pub trait Location: fmt::Display + Send + Sync {
 
 pub fn is_unreachable(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotConnected
+}
+
+pub(crate) fn is_refused(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ResourceBusy
 }
 
 pub(crate) fn build_damage_error(message: String) -> io::Error {

@@ -170,10 +170,13 @@ impl ObjectLocation {
                 error if is_transport_error(&error) => {
                     self.build_unreachable_error(self.secrets.describe_error(error))
                 }
-                error => io::Error::other(format!(
-                    "the archive {self} failed: {}",
-                    self.secrets.describe_error(error)
-                )),
+                error => io::Error::new(
+                    match self.root {
+                        Root::Bucket(_) => io::ErrorKind::ResourceBusy,
+                        Root::Directory(_) => io::ErrorKind::Other,
+                    },
+                    format!("the archive {self} failed: {}", self.secrets.describe_error(error)),
+                ),
             })
         };
         self.wait_for_request(deadline, request)

@@ -38,6 +38,8 @@ struct MemoryLocation {
     unsynced_paths: Arc<Mutex<BTreeSet<String>>>,
     /// The objects with a bad sector, until they are written again.
     unreadable_paths: Arc<Mutex<BTreeSet<String>>>,
+    /// The objects for which the server returns an error, until they are written again.
+    refused_paths: Arc<Mutex<BTreeSet<String>>>,
     /// Each request also counts as an operation of this disk, so that one crash point stops both.
     disk: SimulatedDisk,
     damages_writes: bool,
@@ -89,6 +91,7 @@ impl Location for MemoryLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.count_request()?;
         self.unreadable_paths.lock().remove(path);
+        self.refused_paths.lock().remove(path);
         if let Some(hook) = self.write_hook.lock().take_if(|_| path.ends_with(".manifest")) {
             hook();
         }
@@ -117,6 +120,9 @@ impl Location for MemoryLocation {
         self.count_request()?;
         if self.unreadable_paths.lock().contains(path) {
             return Err(io::Error::other("bad sector"));
+        }
+        if self.refused_paths.lock().contains(path) {
+            return Err(io::ErrorKind::ResourceBusy.into());
         }
         let bytes = self.objects.lock().get(path).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok(range.map_or(bytes.clone(), |range| bytes.slice(range.start as usize..range.end as usize)))
@@ -521,6 +527,44 @@ fn unreadable_object_is_a_lost_copy_only_if_the_marker_is_readable() {
     node.delete_segments().unwrap();
     assert_eq!(node.count_lost_copies(), 2);
     chain.assert_commits(&node, 1..=LAST_HEIGHT);
+}
+
+#[test]
+fn refused_object_stays_archived() {
+    for extension in [".data", ".manifest"] {
+        let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+        let disk = chain.build_disk(1);
+        chain.start_node(&disk, &locations).delete_segments().unwrap();
+        let mut node = chain.start_node(&disk, &locations);
+        *locations[0].refused_paths.lock() = locations[0].list_paths(extension).into_iter().collect();
+        assert!(node.history.read_commit(Height(1)).is_err());
+        _ = (node.archiver.repair_next_damage(), node.archiver.audit_next_bundle());
+        assert_eq!(node.history.find_missing_height(Height(LAST_HEIGHT)), Height(0), "{extension}");
+        assert_eq!(node.count_lost_copies(), 0);
+        locations[0].refused_paths.lock().clear();
+        chain.assert_commits(&node, 1..=LAST_HEIGHT);
+    }
+}
+
+#[test]
+fn refused_manifest_fails_an_import() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
+    *locations[0].refused_paths.lock() = locations[0].list_paths(".manifest").into_iter().collect();
+    let mut node = chain.start_node(&chain.build_disk(LAST_HEIGHT as usize), &locations);
+    node.archiver.start_import().unwrap();
+    assert!(node.archiver.import_next_bundle().is_err());
+}
+
+#[test]
+fn refused_object_is_replaced_from_another_copy() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    node.delete_segments().unwrap();
+    *locations[0].refused_paths.lock() = locations[0].list_paths(".data").into_iter().collect();
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
+    node.repair_damage();
+    assert!(locations[0].refused_paths.lock().is_empty());
 }
 
 #[test]

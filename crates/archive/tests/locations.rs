@@ -104,6 +104,17 @@ fn refused_read_is_no_unreachable_archive() {
 }
 
 #[test]
+fn error_response_is_no_damage() {
+    for status in [403, 429, 500, 503] {
+        let location = start_server(move |_, stream| write_head(stream, status, 0));
+        for range in [None, Some(0..1)] {
+            let error = location.read_object("object", range).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::ResourceBusy, "{error}");
+        }
+    }
+}
+
+#[test]
 fn systemd_unit_may_write_to_the_documented_directory() {
     let (manual, unit) =
         (include_str!("../../../docs/archive.md"), include_str!("../../../deploy/jonquil.service"));
