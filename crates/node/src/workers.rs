@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, select_biased};
@@ -359,7 +359,7 @@ fn run_checkpoints(
     jobs: &Receiver<CheckpointJob>,
     handle_event: impl Fn(Event),
 ) -> Result<()> {
-    let mut pause = None;
+    let mut pause = Some(Duration::ZERO);
     loop {
         match pause.map_or_else(|| Ok(jobs.recv()?), |pause| jobs.recv_timeout(pause)) {
             Ok(job) => worker.start_checkpoint(job)?,

@@ -255,7 +255,7 @@ pub fn boot_workers<A: Application>(
     retention.deletion_height = (!config.archives.is_empty()).then(|| deletion_height.clone());
     let needed_height = retention.get_needed_height().clone();
     let open_checkpoints = OpenCheckpointRegistry::default();
-    let workers = Workers {
+    let mut workers = Workers {
         vote_log: VoteLogWorker(vote_log),
         backfill: BackfillWorker::new(
             &block_log,
@@ -292,6 +292,10 @@ pub fn boot_workers<A: Application>(
         block_prover,
         deletion_height,
     };
+    if !config.archives.is_empty() {
+        // The fetch of the archive's gaps waits for deletions, which must not wait for the next checkpoint.
+        workers.checkpoint.apply_retention(checkpoint_height)?;
+    }
     Ok((
         BootState {
             history,

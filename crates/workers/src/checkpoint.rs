@@ -113,7 +113,7 @@ impl CheckpointWorker {
     }
 
     /// Writes one chunk, completes the file or continues the retention. Returns the pause before the next step, or `None`
-    /// when there is no work until the next `start_checkpoint`.
+    /// when there is no work until the next `start_checkpoint`. A start may leave work too.
     pub fn run_step(&mut self) -> Result<Option<Duration>, WorkerError> {
         match self.continue_checkpoint()? {
             None => Ok(self.retention.run_step()?.then_some(Duration::ZERO)),
@@ -171,6 +171,11 @@ impl CheckpointWorker {
         self.open_checkpoints.expire_leases(time, &self.checkpoints);
         self.event = active.job.restored_history_start.map(|_| Event::RestoreSynced(height));
         tracing::debug!(%height, history_start = %self.history_start, "wrote a checkpoint");
+        self.apply_retention(height)
+    }
+
+    /// `height` is that of the newest checkpoint. The following calls of `run_step` complete it.
+    pub(crate) fn apply_retention(&mut self, height: Height) -> StorageResult<()> {
         self.config
             .retained_blocks
             .map_or(Ok(()), |block_count| self.remove_old_blocks(height + 1 - block_count))

@@ -9,8 +9,8 @@ use jonquil_storage::{BlockReader, CheckpointStore};
 use jonquil_types::Height;
 use rangemap::RangeSet;
 
-/// The fetch of the archive's gaps pauses at this many unarchived blocks below the retention, or at `retained_blocks` if
-/// that is more. They would otherwise fill the disk while uploads fail.
+/// The fetch of the archive's gaps pauses at this many unarchived or fetched blocks below the retention, or at
+/// `retained_blocks` if that is more. They would otherwise fill the disk while uploads or deletions fail.
 const MIN_UPLOAD_BACKLOG: u64 = 1 << 14;
 
 /// Whether the archiver has searched the archives for bundles to import since the node could last verify more of them.
@@ -64,7 +64,7 @@ pub(crate) struct KeptHeights {
     /// `local`, and those gaps of the archive that may be fetched now.
     pub(crate) fetchable: RangeSet<Height>,
     pub(crate) missing: RangeSet<Height>,
-    /// Whether an import may still supply a missing height, or uploads must make room for one.
+    /// Whether an import may still supply a missing height, or the archiver must make room for one.
     pub(crate) awaits_archive: bool,
 }
 
@@ -126,7 +126,9 @@ impl HeightPolicy {
         let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
         let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);
         let max_backlog = self.retained_blocks.unwrap_or(u64::MAX).max(MIN_UPLOAD_BACKLOG);
-        let is_paused = self.limits_upload_backlog && count_heights(&(&gaps & &available)) >= max_backlog;
+        let fetched = &self.blocks.get_backfilled_heights() & &build_range(Height(1), first_height - 1);
+        let backlog = &(&gaps & &available) | &fetched;
+        let is_paused = self.limits_upload_backlog && count_heights(&backlog) >= max_backlog;
         // The replacement of a damaged block adds little to the backlog.
         let fetchable_gaps =
             &gaps & &build_range(if is_paused { earliest_height } else { Height(1) }, last_height);

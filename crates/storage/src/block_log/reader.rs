@@ -153,6 +153,13 @@ impl BlockReader {
         sealed_height.into_iter().chain(catalog.active.get_range().map(|range| range.first_height)).min()
     }
 
+    /// Returns the heights of the sealed segments that the backfill has written.
+    pub fn get_backfilled_heights(&self) -> RangeSet<Height> {
+        let catalog = self.catalog.read();
+        let groups = catalog.sealed.groups.iter().filter(|(id, _)| id.is_backfilled());
+        groups.flat_map(|(_, group)| group.heights.iter().cloned()).collect()
+    }
+
     /// Returns the highest stored height up to `height`, with or without receipts, or 0 if there is none.
     pub fn find_stored_height(&self, height: Height) -> Height {
         let catalog = self.catalog.read();

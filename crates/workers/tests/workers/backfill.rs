@@ -538,13 +538,31 @@ fn gap_of_the_archive_waits_while_the_upload_backlog_is_full() {
         let archived = archived.clone();
         move || archived.lock().clone()
     });
-    for is_paused in [true, false] {
+    // The fetched blocks are uploaded after the first pass, and deleted after the second.
+    for (is_paused, is_uploaded) in [(true, false), (true, true), (false, true)] {
         backfill_from(&mut node, &mut peer).unwrap();
         progress.finish_search(progress.start_search());
         let report = node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap();
         assert_eq!((report.missing_count > 0, report.awaits_archive), (is_paused, is_paused));
-        *archived.lock() = node.workers.block_reader.get_available_heights();
+        let blocks = &node.workers.block_reader;
+        archived.lock().extend(blocks.get_available_heights());
+        if is_uploaded {
+            blocks.remove_blocks_below(Height(LAST_HEIGHT - 1000)).unwrap();
+        }
     }
+}
+
+#[test]
+fn deletion_of_archived_blocks_resumes_at_a_start() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    (chain.config.retained_blocks, chain.config.archives) = (Some(1), vec!["archive".into()]);
+    let disk = chain.build_disk(LAST_HEIGHT - 10);
+    let mut node = chain.boot_node(&disk);
+    node.advance_to(LAST_HEIGHT).unwrap();
+    let mut workers = chain.boot_node(&disk).workers;
+    while workers.checkpoint.run_step().unwrap().is_some() {}
+    let [expected, actual] = [&node.workers, &workers].map(|it| *it.deletion_height.lock());
+    assert!(expected > Height(1) && actual == expected, "{actual} instead of {expected}");
 }
 
 #[test]
