@@ -1,6 +1,6 @@
 //! The file operations that storage needs, and their implementation on the real file system.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -8,9 +8,9 @@ use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::DirectoryLock;
 use crate::error::{IoContext, StorageResult};
 
-const LOCK_FILE_NAME: &str = "lock";
 const PAGE_BYTES: usize = 4096;
 
 /// What distinguishes a file from its copies. It survives a rename, a change of owner, a remount and a reboot,
@@ -81,14 +81,14 @@ pub(crate) fn get_parent_directory(path: &str) -> &str {
 #[derive(Debug)]
 pub struct FileSystemDisk {
     root: PathBuf,
-    lock_file: Option<File>,
+    _lock: DirectoryLock,
 }
 
 impl FileSystemDisk {
     /// Uses the existing directory `root` without locking it.
     pub fn new(root: impl Into<PathBuf>) -> Self {
         // The empty path, which is the parent of a bare file name, cannot be opened for fsync.
-        Self { root: Path::new(".").join(root.into()), lock_file: None }
+        Self { root: Path::new(".").join(root.into()), _lock: DirectoryLock::default() }
     }
 
     /// Creates `root` unless it exists, and locks it against other processes until the value is dropped.
@@ -97,21 +97,8 @@ impl FileSystemDisk {
         let display_path = root.display().to_string();
         let mut disk = Self::new(root);
         disk.create_directory("").add_context("create", &display_path)?;
-        let lock_file = File::create(disk.root.join(LOCK_FILE_NAME)).add_context("lock", &display_path)?;
-        let lock_result = lock_file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another process is using this data directory"),
-            TryLockError::Error(error) => error,
-        });
-        lock_result.add_context("lock", &display_path)?;
-        disk.lock_file = Some(lock_file);
+        disk._lock = DirectoryLock::lock_exclusive(&disk.root).add_context("lock", &display_path)?;
         Ok(disk)
-    }
-}
-
-impl Drop for FileSystemDisk {
-    /// Closing the file would not release the lock while a forked child has a duplicate of its descriptor.
-    fn drop(&mut self) {
-        let _ = self.lock_file.as_ref().map(File::unlock);
     }
 }
 

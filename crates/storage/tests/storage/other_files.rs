@@ -134,6 +134,25 @@ fn data_directory_is_locked_while_in_use() {
 }
 
 #[test]
+fn backup_of_hard_links_can_be_read_but_not_changed_beside_its_node() {
+    use jonquil_storage::DirectoryLock;
+    let directory = tempfile::tempdir().unwrap();
+    let [data, backup] = ["data", "backup"].map(|name| directory.path().join(name));
+    let disk = FileSystemDisk::open_exclusive(&data).unwrap();
+    std::fs::create_dir(&backup).unwrap();
+    std::fs::hard_link(data.join("lock"), backup.join("lock")).unwrap();
+    assert!(FileSystemDisk::open_exclusive(&backup).is_err() && DirectoryLock::lock_shared(&data).is_err());
+    let _reader = DirectoryLock::lock_shared(&backup).unwrap();
+    drop(disk);
+    assert!(FileSystemDisk::open_exclusive(&backup).is_err());
+    FileSystemDisk::open_exclusive(&data).unwrap();
+
+    let earlier_version_lock = std::fs::File::create(data.join("lock")).unwrap();
+    earlier_version_lock.try_lock().unwrap();
+    assert!(FileSystemDisk::open_exclusive(&data).is_err() && DirectoryLock::lock_shared(&data).is_err());
+}
+
+#[test]
 fn existing_directory_opens_below_a_parent_that_cannot_be_listed() {
     use std::os::unix::fs::PermissionsExt;
     // Without capabilities, which are per thread, permissions also apply to root.

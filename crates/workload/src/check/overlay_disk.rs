@@ -1,13 +1,12 @@
 //! Lets the storage code open a data directory without changing it. Opening a log rewrites its tail.
 
 use std::collections::BTreeSet;
-use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::{Result, bail};
-use jonquil_storage::{Disk, DiskFile, FileIdentity, FileSystemDisk};
+use anyhow::Result;
+use jonquil_storage::{DirectoryLock, Disk, DiskFile, FileIdentity, FileSystemDisk};
 use tempfile::TempDir;
 
 /// Reads `original`, and writes to a temporary directory.
@@ -18,7 +17,7 @@ pub struct OverlayDisk {
     hidden_paths: Mutex<BTreeSet<String>>,
     original_root: PathBuf,
     directory: TempDir,
-    _lock_file: Option<File>,
+    _lock: DirectoryLock,
 }
 
 fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -31,11 +30,7 @@ fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 impl OverlayDisk {
     /// Fails for a running node, and keeps a node from starting.
     pub fn open_directory(root: &Path) -> Result<Self> {
-        let lock_file = ignore_missing_file(File::open(root.join("lock")))?;
-        match lock_file.as_ref().map(File::try_lock_shared).transpose() {
-            Err(TryLockError::WouldBlock) => bail!("another process is using this data directory"),
-            result => result?,
-        };
+        let lock = DirectoryLock::lock_shared(root)?;
         let directory = TempDir::with_prefix("jonquil-check-")?;
         Ok(Self {
             original: FileSystemDisk::new(root),
@@ -43,7 +38,7 @@ impl OverlayDisk {
             hidden_paths: Mutex::default(),
             original_root: std::path::absolute(root)?,
             directory,
-            _lock_file: lock_file,
+            _lock: lock,
         })
     }
 
