@@ -132,6 +132,28 @@ pub struct BackfillReport {
     pub missing_tile_count: u64,
     /// Whether the pass over the tiles continues. The first one after `BackfillJob::Scan` verifies them all.
     pub is_in_tile_pass: bool,
+    /// Set for `BackfillJob::ReadLink`, if the block log has that header.
+    pub stored_link: Option<BlockLink>,
+}
+
+/// What a block states about earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockLink {
+    pub height: Height,
+    pub block_id: BlockId,
+    pub parent_id: BlockId,
+    pub included_result: Option<(Height, Hash)>,
+}
+
+impl BlockLink {
+    pub fn new(header: &Header, included_result: Option<(Height, Hash)>) -> Self {
+        Self {
+            height: header.height,
+            block_id: header.compute_id(),
+            parent_id: header.parent_id,
+            included_result,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,6 +229,8 @@ pub enum BackfillJob {
     RebuildTile(TileId),
     /// Continues the pass over the tiles, or starts one over the missing tiles.
     SeekTile,
+    /// Reads the link of a stored block for block sync, and changes no pass.
+    ReadLink(Height),
 }
 
 #[derive(Clone, Debug)]

@@ -139,6 +139,7 @@ impl Harness {
             BackfillJob::ResumePage { .. }
             | BackfillJob::StoreTile { .. }
             | BackfillJob::RebuildTile(_)
+            | BackfillJob::ReadLink(_)
             | BackfillJob::SeekTile => {
                 unreachable!("this worker reports no unproven page and no missing tile")
             }

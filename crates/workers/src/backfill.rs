@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
+use jonquil_engine::{BackfillJob, BackfillReport, BlockLink, HaltReason, PageVerdict, UnprovenDecision};
 use jonquil_storage::{
     AccumulatorReader, AccumulatorStore, BackfillWriter, BlockLog, BlockReader, ChangeProofStore,
     CheckpointStore, StorageResult,
@@ -185,7 +185,7 @@ impl BackfillWorker {
     }
 
     pub fn handle_job(&mut self, job: BackfillJob) -> Result<BackfillReport, WorkerError> {
-        let mut verdict = None;
+        let (mut verdict, mut stored_link) = (None, None);
         self.retired_height =
             self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
         (self.leaves, self.kept_heights) = (self.accumulator.create_reader(), self.policy.compute_heights());
@@ -199,6 +199,7 @@ impl BackfillWorker {
                 self.record_tile_attempt(id, has_gained_hashes, true);
             }
             BackfillJob::SeekTile => self.tile_scan.start_pass(),
+            BackfillJob::ReadLink(height) => stored_link = self.read_link(height),
             BackfillJob::Scan => {
                 self.tile_scan = TileScan::default();
                 self.policy.import_progress.request_search();
@@ -249,6 +250,7 @@ impl BackfillWorker {
             missing_tile,
             missing_tile_count: self.tile_scan.get_missing_count(),
             is_in_tile_pass: !self.tile_scan.is_finished(),
+            stored_link,
         })
     }
 
@@ -316,6 +318,12 @@ impl BackfillWorker {
 
     fn read_header(&self, height: Height) -> Option<Header> {
         Some(self.blocks.read_commit(height).ok()??.header)
+    }
+
+    /// A block with a damaged body still names its parent.
+    fn read_link(&self, height: Height) -> Option<BlockLink> {
+        let metadata = self.blocks.read_metadata(height).ok().flatten();
+        Some(BlockLink::new(&self.read_header(height)?, metadata.and_then(|it| it.0.get_included_result())))
     }
 
     fn find_missing_height(&self, limit: Height) -> Option<Height> {

@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_storage::SimulatedDisk;
-use jonquil_types::{Ballot, Height, MonotonicTime, SigningState, VoteKind, encode_value};
+use jonquil_types::{
+    Ballot, Height, MonotonicTime, ParameterChange, SigningState, ValidatorChange, VoteKind, encode_value,
+};
 
 use super::network::{LinkEffect, LinkRule};
 use super::node::Node;
@@ -76,7 +78,7 @@ fn get_stored_height(simulation: &Simulation, index: NodeIndex) -> Height {
 }
 
 /// Runs the first `running_count` validators. `prepare_restart` returns the damaged
-/// height of each validator. All then restart, and must commit again.
+/// heights, which go to the validators in turn. All then restart, and must commit again.
 fn assert_chain_resumes(
     running_count: usize,
     configure: impl Fn(&mut Simulation),
@@ -96,7 +98,7 @@ fn assert_chain_resumes(
             (0..running_count).for_each(|index| simulation.stop_process(index, true));
             simulation.network.rules.clear();
             for (index, height) in damaged_heights.into_iter().enumerate() {
-                damage_block(&mut simulation, index, height);
+                damage_block(&mut simulation, index % running_count, height);
             }
             let height = simulation.checker.get_height();
             let target_height = height + 2 * simulation.get_height_window(height);
@@ -119,6 +121,28 @@ fn commit_on_first_validator(simulation: &mut Simulation) -> Checked<Height> {
 #[test]
 fn all_validators_resume_with_a_different_damaged_block() {
     assert_chain_resumes(4, |_| (), |_| Ok([3, 6, 9, 12].map(Height).into()));
+}
+
+#[test]
+fn all_validators_resume_if_each_has_the_only_copy_of_a_block_below_a_change() {
+    assert_chain_resumes(
+        4,
+        |_| (),
+        |simulation| {
+            let committee = simulation.genesis.to_committee();
+            let parameters = ParameterChange { block_interval_us: Some(100_000), settings: Vec::new() };
+            simulation.submit_change(ValidatorChange::from_parameters(&committee, parameters), &[0, 1, 2, 3]);
+            simulation.run_until(|it| !it.is_set_changing())?;
+            let height = simulation.checker.get_height();
+            simulation.run_until(|it| has_stored_commit(it, height))?;
+            // Only one validator has each of the heights 5, 10, 15, 20 and 25.
+            Ok([[5, 5, 5, 10], [15, 10, 10, 15], [20, 20, 15, 20], [25, 25, 25, 30]]
+                .concat()
+                .into_iter()
+                .map(Height)
+                .collect())
+        },
+    );
 }
 
 #[test]

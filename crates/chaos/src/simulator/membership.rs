@@ -100,6 +100,13 @@ impl Simulation<'_> {
         } else {
             ValidatorChange::new(committee, removed, added)
         };
+        self.submit_change(change, nodes);
+    }
+
+    /// Does nothing unless the next set is large enough, and tolerates the impaired validators.
+    pub fn submit_change(&mut self, change: ValidatorChange, nodes: &[NodeIndex]) {
+        let (history, seed) = (self.verifier.get_history(), self.options.seed);
+        let committee = history.get_latest();
         let Ok(next) = change.build_next_set(committee) else { return };
         if next.get_count() < MIN_VALIDATOR_COUNT
             || self.count_members(&self.list_impaired(), &next) > next.get_fault_tolerance()

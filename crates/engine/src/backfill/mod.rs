@@ -96,6 +96,8 @@ pub struct Backfill {
     invalid_page_count: u64,
     /// The missing heights and tiles when the backfill was last not pending.
     lost_count: u64,
+    /// The height of a `BackfillJob::ReadLink` that waits for the worker.
+    link_height: Option<Height>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -109,6 +111,7 @@ enum PassStage {
 /// A job that the worker has not finished.
 #[derive(Default)]
 struct RunningJob {
+    /// Whether it leaves the pass over the heights unchanged.
     is_for_tile: bool,
     /// The sender of the page or the tile that it stores.
     source: Option<ValidatorIndex>,
@@ -176,6 +179,10 @@ impl Backfill {
         self.tiles.search.record_connection(peer, now);
     }
 
+    pub(crate) fn request_link(&mut self, height: Height) {
+        self.link_height = Some(height);
+    }
+
     /// Forgets all that refers to the peer indexes of another epoch, and with it every denial.
     pub(crate) fn enter_epoch(&mut self, epoch: Epoch) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
@@ -227,6 +234,10 @@ impl Backfill {
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         self.enter_epoch(context.epoch);
         self.log_loss();
+        if let Some(height) = self.link_height.take_if(|_| self.job.is_none()) {
+            self.job = Some(RunningJob { is_for_tile: true, ..RunningJob::default() });
+            return Some(BackfillAction::RunJob(BackfillJob::ReadLink(height)));
+        }
         if let Some(action) = self.poll_tile_action(context) {
             return Some(action);
         }

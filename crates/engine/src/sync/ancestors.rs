@@ -14,8 +14,8 @@ use jonquil_types::{
 };
 
 use super::get_block_window;
-use crate::SyncRequest;
 use crate::context::{Context, Role};
+use crate::{BlockLink, SyncRequest};
 
 /// Bounds the memory. Further above the lowest known ID, only those of multiples of this height stay, and the blocks
 /// between are fetched once more.
@@ -23,6 +23,8 @@ const MAX_CONSECUTIVE_IDS: u64 = if cfg!(test) { 32 } else { 1 << 18 };
 
 /// A peer that lacked a proof may have fetched its tiles since.
 const PROOF_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// A read of the own block log may have failed only once.
+const LINK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Link {
     sender: ValidatorIndex,
@@ -38,6 +40,8 @@ pub(super) struct TrustedAncestors {
     proven: ProvenLeaves,
     /// Every peer has failed to prove this height, and when that was.
     unprovable: Option<(Height, MonotonicTime)>,
+    /// The height whose link was last requested from the own block log, and when that was.
+    last_link_read: Option<(Height, MonotonicTime)>,
     block_ids: BTreeMap<Height, BlockId>,
     result_hashes: BTreeMap<Height, Hash>,
     /// The unchecked blocks of the window that ends at `get_lowest_height`.
@@ -177,6 +181,27 @@ impl TrustedAncestors {
                 self.follow_link(block.get_height(), Link::new(own_index, block));
             }
         }
+    }
+
+    /// Returns whether to read the link of `height`, which no peer has sent, from the own block log. After a start at a
+    /// gap, that may have the only copy.
+    pub(super) fn try_start_link_read(&mut self, height: Height, now: MonotonicTime) -> bool {
+        let is_due =
+            self.last_link_read.is_none_or(|last| last.0 != height || now - last.1 >= LINK_RETRY_DELAY);
+        if is_due {
+            self.last_link_read = Some((height, now));
+        }
+        is_due
+    }
+
+    /// Returns whether `link` has the ID that a checked block names.
+    pub(super) fn insert_stored_link(&mut self, link: BlockLink, own_index: ValidatorIndex) -> bool {
+        let BlockLink { height, block_id, parent_id, included_result } = link;
+        let is_checked = self.block_ids.get(&height) == Some(&block_id);
+        if is_checked {
+            self.follow_link(height, Link { sender: own_index, block_id, parent_id, included_result });
+        }
+        is_checked
     }
 
     fn follow_link(&mut self, height: Height, link: Link) {

@@ -193,6 +193,11 @@ impl Sync {
     }
 
     pub(crate) fn finish_backfill_job(&mut self, report: BackfillReport, context: &Context) {
+        if let Some(link) = report.stored_link
+            && self.ancestors.insert_stored_link(link, context.peers.get_own_index())
+        {
+            self.blocks.record_walk_progress(context.now.monotonic);
+        }
         match report.verdict {
             Some(PageVerdict::Unproven(subject)) => {
                 self.page_poll = Some(DecisionPoll::new(subject, context.now.monotonic))
@@ -449,6 +454,13 @@ impl Sync {
             && self.downloader.has_failed_everywhere(request, context)
         {
             self.ancestors.record_unprovable(height, context.now.monotonic);
+        }
+        if let Some(request @ SyncRequest::Block(height)) = self.downloader.get_awaited_request()
+            && height > self.get_window_start(pipeline)
+            && self.downloader.has_failed_everywhere(request, context)
+            && self.ancestors.try_start_link_read(height, context.now.monotonic)
+        {
+            self.backfill.request_link(height);
         }
         let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
         self.snapshot.advance_stage(needs_snapshot, &self.downloader, pipeline, context);
