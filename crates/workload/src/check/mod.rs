@@ -7,6 +7,7 @@ mod chains;
 mod clients;
 mod homes;
 mod overlay_disk;
+mod rate_limits;
 mod sessions;
 mod sources;
 mod transactions;

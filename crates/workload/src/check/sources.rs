@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use jonquil_api::{BlockResult, ErrorKind};
+use jonquil_api::ErrorKind;
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, VerificationError};
 use jonquil_node::GENESIS_FILE_NAME;
 use jonquil_types::{CertifiedHeader, ChainId, Genesis, Height, ValidatorIndex};
-use tokio::time::{Instant, sleep_until};
 
 use super::homes::{read_changes, read_homes};
+use super::rate_limits::{Source, find_rpc_error, read_from_any};
 use super::{BlockBody, CheckReport, NodeChain, Records, check_records};
 use crate::driver::fetch_status;
 use crate::{CheckArguments, History};
@@ -22,10 +22,6 @@ const CONCURRENT_HEADER_COUNT: usize = 16;
 const CONCURRENT_BODY_COUNT: usize = 16;
 /// Long enough for a full block over a slow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// A read that a node refuses for its rate is repeated for this long.
-const RATE_LIMIT_TIMEOUT: Duration = Duration::from_secs(60);
-/// The concurrent reads share one rate, so a node's hint for one of them is too short.
-const MIN_RATE_LIMIT_DELAY: Duration = Duration::from_millis(50);
 
 /// Runs `jonquil check`. Fails if no chain can be read; a violation is part of the result.
 pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
@@ -95,11 +91,12 @@ async fn read_endpoints(
     unchecked: &mut Vec<String>,
 ) -> Result<()> {
     let chain_id = client.get_chain_id();
-    let nodes: Vec<_> = (0..addresses.len()).map(|index| client.with_endpoint_order(&[index])).collect();
+    let nodes: Vec<_> =
+        (0..addresses.len()).map(|index| Source::new(client.with_endpoint_order(&[index]))).collect();
     let fetches = (0..nodes.len()).map(|index| fetch_chain(&nodes[index], &addresses[index], chain_id));
     let results: Vec<_> =
         stream::iter(fetches.collect::<Vec<_>>()).buffered(CONCURRENT_NODE_COUNT).collect().await;
-    let mut holders: BTreeMap<Height, Vec<&Client>> = BTreeMap::new();
+    let mut holders: BTreeMap<Height, Vec<&Source<Client>>> = BTreeMap::new();
     for ((node, address), result) in nodes.iter().zip(addresses).zip(results) {
         match result {
             Ok((chain, _)) if !records.is_honest(chain.validator) => {}
@@ -116,26 +113,35 @@ async fn read_endpoints(
     // The set may have changed while the headers were read.
     fetch_changes(client, addresses.len(), records).await?;
     holders.retain(|height, _| !records.bodies.contains_key(height));
-    let fetches: Vec<_> = holders.iter().map(|(height, nodes)| fetch_body(nodes, *height)).collect();
+    let fetches: Vec<_> = holders.into_iter().map(|(height, nodes)| fetch_body(nodes, height)).collect();
     let bodies: Vec<_> = stream::iter(fetches).buffer_unordered(CONCURRENT_BODY_COUNT).collect().await;
     records.bodies.extend(bodies.into_iter().flatten());
     Ok(())
 }
 
 /// Returns the node's headers, unverified, and a description of the heights that it did not serve.
-async fn fetch_chain(node: &Client, address: &str, chain_id: ChainId) -> Result<(NodeChain, Option<String>)> {
-    let status = fetch_status(node).await?;
+async fn fetch_chain(
+    source: &Source<Client>,
+    address: &str,
+    chain_id: ChainId,
+) -> Result<(NodeChain, Option<String>)> {
+    let status = fetch_status(&source.node).await?;
     ensure!(status.chain_id == chain_id, "it serves another chain, {}", status.chain_id);
     let heights = status.earliest_height.0.max(1)..=status.engine.height.0;
     let mut answers = stream::iter(heights)
-        .map(|height| fetch_header(node, Height(height)))
+        .map(|height| read_from_any(vec![source], move |node| fetch_header(node, Height(height))))
         .buffered(CONCURRENT_HEADER_COUNT);
     let (mut headers, mut cause) = (Vec::new(), "pruned, or before a snapshot".to_owned());
     while let Some(answer) = answers.next().await {
         match answer {
             Ok(header) => headers.push(header),
             // The history before a restored snapshot has bodies but no results, so it has no header.
-            Err(error) if headers.is_empty() && is_rpc_error(&error) => cause = format!("{error:#}"),
+            Err(error)
+                if headers.is_empty()
+                    && find_rpc_error(&error).is_some_and(|it| it.kind != ErrorKind::RateLimited) =>
+            {
+                cause = format!("{error:#}")
+            }
             Err(error) => {
                 cause = format!("{error:#}");
                 break;
@@ -145,53 +151,31 @@ async fn fetch_chain(node: &Client, address: &str, chain_id: ChainId) -> Result<
     drop(answers);
     let missing_count = status.engine.height.0 - headers.len() as u64;
     let omission = (missing_count > 0).then(|| format!("{missing_count} heights of {address}: {cause}"));
-    let evidence = node.get_evidence().await.ok();
+    let evidence = source.node.get_evidence().await.ok();
     Ok((
         NodeChain { name: address.to_owned(), validator: status.validator_index, headers, evidence },
         omission,
     ))
 }
 
-fn is_rpc_error(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<ClientError>().is_some_and(|error| error.get_rpc_error().is_some())
-}
-
-/// Waits while `node` answers `RateLimited`.
-async fn fetch_block(node: &Client, height: Height, detail: BlockDetail) -> Result<BlockResult, ClientError> {
-    let deadline = Instant::now() + RATE_LIMIT_TIMEOUT;
-    loop {
-        let result = node.fetch_unverified_block(height, detail).await;
-        let error = result.as_ref().err().and_then(ClientError::get_rpc_error);
-        let Some(error) = error.filter(|it| it.kind == ErrorKind::RateLimited && Instant::now() < deadline)
-        else {
-            return result;
-        };
-        sleep_until(
-            deadline.min(Instant::now() + error.retry_after.unwrap_or_default().max(MIN_RATE_LIMIT_DELAY)),
-        )
-        .await;
-    }
-}
-
 async fn fetch_header(node: &Client, height: Height) -> Result<CertifiedHeader> {
-    let block = fetch_block(node, height, BlockDetail::Header).await?;
+    let block = node.fetch_unverified_block(height, BlockDetail::Header).await?;
     let certified = block.certified_header.context("the answer has no certifiedHeader")?.decode_value()?;
     ensure!(certified.header.height == height, "the answer for height {height} has another height");
     Ok(certified)
 }
 
-/// Asks each of `nodes` in turn, starting at another one for each height.
-async fn fetch_body(nodes: &[&Client], height: Height) -> Option<(Height, BlockBody)> {
-    for attempt in 0..nodes.len() {
-        let node = nodes[(height.0 as usize % nodes.len() + attempt) % nodes.len()];
-        let Ok(answer) = fetch_block(node, height, BlockDetail::Full).await else { continue };
+/// Asks each of `holders` in turn, starting at another one for each height.
+async fn fetch_body(mut holders: Vec<&Source<Client>>, height: Height) -> Option<(Height, BlockBody)> {
+    let first_index = height.0 as usize % holders.len();
+    holders.rotate_left(first_index);
+    let body = read_from_any(holders, |node| async move {
+        let answer = node.fetch_unverified_block(height, BlockDetail::Full).await?;
         let decode_body = move || {
-            let (block, receipts) = answer.contents?.decode_value().ok()?;
-            Some(BlockBody::new(&block, Some(&receipts)))
+            let (block, receipts) = answer.contents.context("the answer has no contents")?.decode_value()?;
+            Ok(BlockBody::new(&block, Some(&receipts)))
         };
-        if let Ok(Some(body)) = tokio::task::spawn_blocking(decode_body).await {
-            return Some((height, body));
-        }
-    }
-    None
+        tokio::task::spawn_blocking(decode_body).await?
+    });
+    Some((height, body.await.ok()?))
 }
