@@ -64,7 +64,20 @@ struct Watcher<'a> {
     stalled_height: Option<Height>,
 }
 
-impl Watcher<'_> {
+impl<'a> Watcher<'a> {
+    fn new(client: &'a Client, endpoints: &'a [String]) -> Self {
+        Self {
+            client,
+            endpoints,
+            endpoint_index: 0,
+            stored_height: client.get_highest_height(),
+            progress: None,
+            was_advancing: true,
+            stall_count: 0,
+            stalled_height: None,
+        }
+    }
+
     fn get_stall_time(&self) -> Duration {
         MIN_STALL_TIME.max(self.client.get_block_interval().saturating_mul(STALL_BLOCK_COUNT))
     }
@@ -131,7 +144,10 @@ impl Watcher<'_> {
         let (Observation { status, header, timelines, .. }, (previous, _)) =
             (observation, self.progress.as_ref()?);
         let has_timelines = timelines.first().is_some_and(|first| first.height == previous.height);
-        if has_timelines && status.started_at <= previous.time {
+        // The node's clock may differ from the block time, so only durations are compared.
+        let predates_blocks =
+            |last: &BlockTimeline| last.committed_at - status.started_at >= header.time - previous.time;
+        if has_timelines && timelines.last().is_some_and(predates_blocks) {
             return None;
         }
         let (mut ranges, mut stalls) = (vec![(previous.clone(), header.clone())], Vec::new());
@@ -169,10 +185,7 @@ impl Watcher<'_> {
         let (height, seen_at) =
             (header.height, self.progress.get_or_insert_with(|| (header.clone(), Instant::now())).1);
         // The local time since the last new certificate bounds what a node can conceal.
-        let last_commit_time = timelines
-            .last()
-            .filter(|_| unreported_stalls.is_none())
-            .map_or(header.time, |timeline| timeline.committed_at);
+        let last_commit_time = timelines.last().map_or(header.time, |timeline| timeline.committed_at);
         let open_gap = (status.time - last_commit_time).max(seen_at.elapsed());
         let closed_gaps = timelines
             .array_windows()
@@ -241,16 +254,7 @@ fn format_line(line: &Line, has_switched: bool) -> String {
 }
 
 async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<()> {
-    let mut watcher = Watcher {
-        client: &session.client,
-        endpoints: &arguments.session.endpoints,
-        endpoint_index: 0,
-        stored_height: session.client.get_highest_height(),
-        progress: None,
-        was_advancing: true,
-        stall_count: 0,
-        stalled_height: None,
-    };
+    let mut watcher = Watcher::new(&session.client, &arguments.session.endpoints);
     let mut ticks = tokio::time::interval(arguments.interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for line_index in 0..arguments.count.unwrap_or(u64::MAX) {
@@ -286,4 +290,47 @@ async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<(
 /// Runs until `--count` lines are printed or the reader of standard output exits.
 pub async fn watch_chain(session: &Session, arguments: &StatusArguments) -> Result<()> {
     ignore_closed_output(print_lines(session, arguments).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_client::ClientConfig;
+    use jonquil_types::testing::build_genesis;
+    use jonquil_types::{Block, BlockPosition, Hash};
+
+    use super::*;
+
+    /// Returns the stall count after two consecutive blocks. The times are true milliseconds, and each block has its
+    /// time and that of its commit.
+    async fn count_stalls(clock_offset_ms: i64, started_at_ms: u64, blocks: [(u64, u64); 2]) -> u64 {
+        let to_time = |ms: u64| Timestamp((1_000_000 + ms) * 1000);
+        let read_node_clock = |ms| Timestamp(to_time(ms).0.saturating_add_signed(clock_offset_ms * 1000));
+        let (genesis, endpoints) =
+            (build_genesis(0, 4, Duration::from_millis(100), Hash::default()), ["127.0.0.1:1".to_owned()]);
+        let client = Client::new(&genesis, &endpoints, ClientConfig::default()).unwrap();
+        let (mut watcher, mut timelines) = (Watcher::new(&client, &endpoints), Vec::new());
+        for (height, (block_time_ms, committed_at_ms)) in (1..).map(Height).zip(blocks) {
+            let position = BlockPosition { height, time: to_time(block_time_ms), ..BlockPosition::default() };
+            let header = Block::new(position, Default::default(), Vec::new()).get_header().clone();
+            let (started_at, time) = (read_node_clock(started_at_ms), read_node_clock(committed_at_ms));
+            let status = NodeStatus { started_at, time, ..NodeStatus::default() };
+            timelines.push(BlockTimeline { height, committed_at: time, ..BlockTimeline::default() });
+            let observation = Observation { endpoint_index: 0, status, header, timelines: timelines.clone() };
+            watcher.build_line(&observation).await;
+        }
+        watcher.stall_count
+    }
+
+    #[tokio::test]
+    async fn stall_count_does_not_depend_on_the_clock_of_the_endpoint() {
+        for offset_ms in [0, 10_000, -10_000] {
+            assert_eq!(count_stalls(offset_ms, 0, [(1000, 1100), (1100, 1200)]).await, 0, "{offset_ms} ms");
+            // The first block precedes an outage of 4 s, and commits after the restart.
+            assert_eq!(
+                count_stalls(offset_ms, 5000, [(1000, 5100), (5100, 5200)]).await,
+                1,
+                "{offset_ms} ms"
+            );
+        }
+    }
 }
