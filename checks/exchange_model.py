@@ -59,6 +59,11 @@ SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
 
 
+def is_removal(operation: Json) -> bool:
+    names = {item["op"] for item in operation.get("items", [operation])}
+    return names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}
+
+
 def encode_failure(reason: str) -> bytes:
     return bytes([FAILURE_TAG, REASONS[reason]])
 
@@ -657,8 +662,7 @@ class State:
 
     def execute_removal(self, account: str, operation: Json) -> bytes:
         """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
-        names = {item["op"] for item in operation.get("items", [operation])}
-        if names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}:
+        if is_removal(operation):
             before, receipt = self.copy_state(), self.execute_operation(account, operation)
             self.delete_unused_balances()
             removed = [order for key, order in before.orders.items() if key not in self.orders]

@@ -15,6 +15,8 @@ from record import Call, Transaction, get_notification_height
 from transactions import ORDER_OPERATIONS
 
 MIN_CASE_COUNT = 5
+MAX_DEPENDENT_COUNT = 16
+"""The consecutive skips and unpaid removals that one fee covers."""
 MAX_FINAL_STREAM_LAG = 10.0
 """Seconds by which a stream that fails over may be behind when the clients stop."""
 
@@ -99,10 +101,23 @@ def check_parameters(history: History) -> Iterator[str]:
 
 
 def check_fees(history: History) -> Iterator[str]:
-    """Honest proposers include no transaction that cannot pay. `check_balances` compares the amounts."""
-    for transaction_id, receipt in history.replay.receipts.items():
-        if receipt == model.encode_failure("insufficient_fee") and not history.record.liars:
-            yield f"{transaction_id} at {history.own_positions[transaction_id]} cannot pay its fee"
+    """Honest proposers include an unpaid transaction only as a removal before a paying successor.
+
+    `check_balances` compares the amounts.
+    """
+    if history.record.liars:
+        return
+    # By height, session and `after`: the dependents from the successor up to the paying transaction.
+    dependent_counts: dict[tuple[int, str, int, int | None], int] = {}
+    for transaction_id, position in reversed(history.own_positions.items()):
+        item, count = history.transactions[transaction_id], 0
+        session = position[0], item.signer, item.nonce
+        is_unpaid = history.replay.receipts[transaction_id] == model.encode_failure("insufficient_fee")
+        if is_unpaid or item.is_skip:
+            count = dependent_counts.get((*session, item.valid_from), MAX_DEPENDENT_COUNT) + 1
+        if is_unpaid and (count > MAX_DEPENDENT_COUNT or not model.is_removal(item.payload["operation"])):
+            yield f"{transaction_id} at {position} cannot pay its fee"
+        dependent_counts[*session, item.after] = count
 
 
 def check_charges(history: History) -> Iterator[str]:

@@ -20,6 +20,9 @@ pub const ALIAS_SKIP_COUNT: u32 = 16;
 /// Aliases that the unsponsored cancel-alls of one transaction, outside an all-or-nothing batch, can skip without
 /// affording the steps. It applies from rules version 6 on.
 pub const MAX_EXEMPT_ALIASES: u32 = 64;
+/// A cancel-all without a free balance stops once its transaction has removed this many orders, unless those release
+/// the fee or one is unsponsored. It bounds the work that is undone for no fee, from rules version 6 on.
+pub const MAX_UNFUNDED_CANCELS: usize = 106;
 /// Matches and cancels of one all-or-nothing batch, plus those of the block's aborted batches before it.
 pub const MAX_BLOCK_REVERSIBLE_STEPS: u32 = 8192;
 /// Pages of the cancel log that the overtaken orders of one block can read.

@@ -69,7 +69,7 @@ impl Ledger<'_, '_> {
         reason: OrderEndReason,
     ) -> (u32, Option<OrderId>) {
         let (mut order_count, mut next_order_id) = (0, Some(from_order_id));
-        while let Some(start_id) = next_order_id {
+        while let Some(start_id) = next_order_id.filter(|_| self.count_unfunded_cancels() != Some(0)) {
             let selection = self.select_orders(owner, market, start_id, end_id);
             self.prefetch_cancels(owner, &selection.orders);
             for &(order_id, order) in &selection.orders {
@@ -112,7 +112,8 @@ impl Ledger<'_, '_> {
         let mut selection = Selection::default();
         // An item without steps must not read a whole batch.
         let count = (self.budget.count_available_steps(Step::Cancel) as usize)
-            .clamp(MIN_CANDIDATE_COUNT, PREFETCH_BATCH_LENGTH);
+            .clamp(MIN_CANDIDATE_COUNT, PREFETCH_BATCH_LENGTH)
+            .min(self.count_unfunded_cancels().unwrap_or(usize::MAX));
         let candidates = self.list_candidates(owner, market, (start_id, end_id), count + 1);
         for (index, (order_id, order)) in candidates.into_iter().enumerate() {
             let is_selected = market.is_none_or(|market| market == order.level.market);

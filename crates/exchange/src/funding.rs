@@ -273,7 +273,7 @@ pub(crate) fn find_unpaid(
     }
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
-    let mut verdicts = DraftVerdicts::default();
+    let mut verdicts = DraftVerdicts::new(Exchange::is_removal);
     Exchange::execute_filtered_block(block, &mut overlay, |transaction, execute_transaction| {
         verdicts.check_transaction(transaction, execute_transaction);
     });

@@ -70,6 +70,8 @@ pub struct Ledger<'a, 'state> {
     pub deposit_change: i128,
     /// The deposits that the current transaction has refunded to `account`, if `sponsor` is its payer.
     pub sponsored_account_refund: u128,
+    /// The length of `order_ends` at the start of the current unpaid removal, unless that cancels everything.
+    pub unpaid_end_count: Option<usize>,
     /// The orders with a sponsor's deposit that have ended since the start of the last unpaid removal.
     pub sponsored_removal_count: usize,
     /// The balances that the end of the current transaction deletes if they have a deposit and are unused.
@@ -113,6 +115,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             paid_fee: 0,
             deposit_change: 0,
             sponsored_account_refund: 0,
+            unpaid_end_count: None,
             sponsored_removal_count: 0,
             emptied_balances: Vec::new(),
         }

@@ -4,7 +4,7 @@
 use jonquil_state::{OverlayBuilder, State};
 use jonquil_types::{Address, RulesVersion};
 
-use crate::budget::WorkBudget;
+use crate::budget::{MAX_UNFUNDED_CANCELS, WorkBudget};
 use crate::execution::TransactionContext;
 use crate::ledger::Ledger;
 use crate::schema::{Balance, InlineBytes, OrderOrigin, build_order_key};
@@ -16,9 +16,11 @@ impl TransactionContext<'_, '_, '_> {
     pub fn execute_unpaid_removal(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
         let end_count = self.ledger.order_ends.len();
         self.ledger.sponsored_removal_count = 0;
+        self.ledger.unpaid_end_count = (!operation.is_complete_cancel_all()).then_some(end_count);
         self.ledger.tables.begin_savepoint(self.ledger.overlay);
         let result = self.execute_operation(operation, &[]);
         let ledger = &mut *self.ledger;
+        ledger.unpaid_end_count = None;
         ledger.flush_order_count();
         ledger.delete_unused_balances();
         // One sponsored batch would otherwise buy a free transaction per order, for none of the account's own funds.
@@ -35,6 +37,15 @@ impl TransactionContext<'_, '_, '_> {
         }
         ledger.pay_step_fees();
         result
+    }
+}
+
+impl Ledger<'_, '_> {
+    /// Returns how many more orders a cancel-all can remove while its transaction may still be undone for its fee.
+    pub(crate) fn count_unfunded_cancels(&self) -> Option<usize> {
+        let order_count = self.order_ends.len() - self.unpaid_end_count?;
+        (self.sponsored_removal_count == order_count && self.get_payer_funds() < self.fee.into())
+            .then(|| MAX_UNFUNDED_CANCELS.saturating_sub(order_count))
     }
 }
 

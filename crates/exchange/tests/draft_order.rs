@@ -5,7 +5,7 @@ mod support;
 use jonquil_exchange::*;
 use jonquil_state::Application;
 use jonquil_state::FeeVerdict::{Deferred, Paid, Unpaid};
-use jonquil_types::Block;
+use jonquil_types::{Block, MAX_DEPENDENT_COUNT};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::*;
@@ -70,5 +70,28 @@ fn transaction_is_uncertain_once_the_debits_of_ancestors_and_predecessors_can_le
         let parent = build_draft(&chain, 0, vec![(1, build_order(7, Side::Buy, 1, quantity))]);
         let debits = chain.sum_debits(&parent);
         assert_eq!(Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft), expected);
+    }
+}
+
+#[test]
+fn paid_successor_covers_at_most_16_unpaid_removals_and_skips() {
+    let mut chain = Chain::new(FEE, [(1, 0, 100)]);
+    chain.commit_timed(1, 0, build_order(7, Side::Buy, 1, 90));
+    let [unpaid, paid, payment] = [build_cancel(8), build_cancel(7), build_transfer(2, 1)]
+        .map(|operation| Payload::from(operation).to_bytes());
+    let build_run = |count| [vec![&unpaid[..]; count], vec![&paid[..]]].concat();
+    for (payloads, expected) in [
+        (vec![&unpaid[..], &[], &unpaid, &paid], vec![Paid; 4]),
+        (vec![&unpaid, &[], &unpaid], vec![Unpaid, Deferred, Unpaid]),
+        (vec![&unpaid, &payment, &paid], vec![Unpaid, Unpaid, Deferred]),
+        (build_run(MAX_DEPENDENT_COUNT), vec![Paid; MAX_DEPENDENT_COUNT + 1]),
+        (
+            build_run(MAX_DEPENDENT_COUNT + 1),
+            [vec![Unpaid; MAX_DEPENDENT_COUNT + 1], vec![Deferred]].concat(),
+        ),
+    ] {
+        let build_item = |(time, payload)| build_session_transaction(1, time, u32::from(time > 1), payload);
+        let draft = chain.build_raw_block((1..).zip(payloads).map(build_item).collect());
+        assert_eq!(chain.check_draft(&draft), expected);
     }
 }

@@ -180,6 +180,25 @@ fn aliases_make_no_cancel_of_a_sponsored_order_free() {
     assert_eq!(fixture.chain.list_order_ends(0), []);
 }
 
+/// Otherwise one successor's fee would cover the cancels of a whole block, and their rollback.
+#[test]
+fn unpaid_cancel_all_stops_after_106_sponsored_orders_that_release_no_fee() {
+    let limit = MAX_UNFUNDED_CANCELS as u64;
+    for (bid_id, operation, is_effective) in [
+        (limit - 1, build_cancel_all(0, 0), true),
+        (limit, build_cancel_all(0, 0), false),
+        (limit, Operation::CancelAll { market: None, from_order_id: 0 }, true),
+    ] {
+        let mut fixture = Fixture::new(1);
+        (0..2 * limit).filter(|id| *id != bid_id).for_each(|id| fixture.place_sponsored_ask(id));
+        fixture.commit_payload(build_placement(0, bid_id, Side::Buy));
+        fixture.set_free_balance(0);
+        assert_eq!(fixture.find_claim(0, operation.clone()).is_some(), is_effective);
+        assert_eq!(fixture.commit_payload(operation) != UNPAID, is_effective, "bid {bid_id}");
+        assert_eq!(fixture.list_order_ids().len() as u64, if is_effective { 0 } else { 2 * limit });
+    }
+}
+
 fn draw_removal(random: &mut ChaCha8Rng) -> Operation {
     let draw_item = |random: &mut ChaCha8Rng| match random.random_range(0..4) {
         0 => Operation::CancelAll { market: None, from_order_id: random.random_range(0..3) * 30 },

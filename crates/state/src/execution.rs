@@ -22,6 +22,7 @@ const EXPECTED_KEYS_PER_TRANSACTION: usize = 4;
 /// What the check of a draft decides for one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FeeVerdict {
+    /// It pays its fee, needs none, or a successor's fee covers it.
     Paid,
     /// It leaves the draft, and the pool may drop it.
     Unpaid,

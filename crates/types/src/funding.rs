@@ -1,6 +1,18 @@
 //! What the committed state says about the fee of a transaction. It guides admission, never block validity.
 
-use crate::{Address, Hash};
+use crate::{Address, Hash, Transaction};
+
+/// Limit on the consecutive skips and unpaid removals of a client session that the fee of one successor covers.
+pub const MAX_DEPENDENT_COUNT: usize = 16;
+/// Limit on their summed sizes.
+pub const MAX_DEPENDENT_BYTES: usize = 4096;
+
+/// Whether the fee of one successor covers `dependents`. It takes at most `MAX_DEPENDENT_COUNT + 1` of them.
+pub fn is_within_dependent_limits<'a>(dependents: impl IntoIterator<Item = &'a Transaction>) -> bool {
+    let mut dependents = dependents.into_iter();
+    let byte_count: usize = dependents.by_ref().take(MAX_DEPENDENT_COUNT).map(Transaction::get_size).sum();
+    byte_count <= MAX_DEPENDENT_BYTES && dependents.next().is_none()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Funding {

@@ -419,10 +419,14 @@ impl Transaction {
 
     /// Whether this is a skip at the position that `successor` waits for, and `successor` is no skip.
     pub fn is_skip_for(&self, successor: &Self) -> bool {
-        self.is_skip()
-            && !successor.is_skip()
+        self.is_skip() && self.is_predecessor_of(successor)
+    }
+
+    /// Whether this is at the position that `successor` waits for, and at most one of the two is a skip.
+    pub fn is_predecessor_of(&self, successor: &Self) -> bool {
+        successor.get_after() == Some(self.get_window().valid_from)
             && self.get_nonce_key() == successor.get_nonce_key()
-            && successor.get_after() == Some(self.get_window().valid_from)
+            && !(self.is_skip() && successor.is_skip())
     }
 
     /// A skip only advances the floor of its client session: it has no fee, effect or history entry.

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use jonquil_engine::Verifier;
 use jonquil_exchange::{Exchange, FailureReason, Receipt, compute_asset_totals};
-use jonquil_state::{State, execute_block};
+use jonquil_state::{Application, State, execute_block};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     Ballot, Block, BlockId, Certificate, CertifiedBlock, ChainId, ChangeError, Epoch, ExecutionOutput,
     Genesis, Hash, Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, SigningState, Timestamp,
-    Transaction, TransactionId, ValidatorHistory, ValidatorIndex, Vote, VoteKind,
+    Transaction, TransactionId, ValidatorHistory, ValidatorIndex, Vote, VoteKind, is_within_dependent_limits,
 };
 
 use super::ViolationKind;
@@ -234,19 +234,33 @@ impl Checker {
         let is_first_epoch = self.validator_history.get_committees().len() == 1;
         let is_honest =
             self.faulty.is_empty() || (is_first_epoch && !self.faulty.contains(&block.get_header().proposer));
-        let mut receipts = output.receipts.iter_receipts().flat_map(Receipt::from_bytes);
-        let index =
-            receipts.position(|receipt| receipt.get_failure_reason() == Some(FailureReason::InsufficientFee));
-        require!(
-            !is_honest || index.is_none(),
-            UnpaidTransaction,
-            "index {index:?} at height {}",
-            block.get_height()
-        );
-        let last_items =
-            BTreeMap::from_iter(block.get_transactions().iter().map(|it| (it.get_nonce_key(), it)));
-        let skip = last_items.into_values().find(|transaction| transaction.is_skip());
-        require!(!is_honest || skip.is_none(), UnpaidTransaction, "the skip {skip:?} has no successor");
+        if !is_honest {
+            return Ok(());
+        }
+        // The skips and unpaid removals of each session that no paying successor has covered yet.
+        let mut sessions = BTreeMap::<_, Vec<&Transaction>>::new();
+        for (transaction, receipt) in block.get_transactions().iter().zip(output.receipts.iter_receipts()) {
+            let failure = Receipt::from_bytes(receipt).ok().and_then(|receipt| receipt.get_failure_reason());
+            let mut dependents = sessions.remove(&transaction.get_nonce_key()).unwrap_or_default();
+            let last = dependents.last();
+            require!(
+                last.is_none_or(|last| last.is_predecessor_of(transaction)),
+                UnpaidTransaction,
+                "{last:?} has no successor"
+            );
+            if transaction.is_skip() || failure == Some(FailureReason::InsufficientFee) {
+                dependents.push(transaction);
+                require!(
+                    (transaction.is_skip() || Exchange::is_removal(transaction.get_payload()))
+                        && is_within_dependent_limits(dependents.iter().copied()),
+                    UnpaidTransaction,
+                    "no fee covers {transaction:?} at height {}",
+                    block.get_height()
+                );
+                sessions.insert(transaction.get_nonce_key(), dependents);
+            }
+        }
+        require!(sessions.is_empty(), UnpaidTransaction, "{sessions:?} have no successor");
         Ok(())
     }
 

@@ -19,7 +19,7 @@ pub(super) struct SampledTransaction {
 
 /// Has only gossiped transactions, so that padding a block with private ones hides nothing.
 pub(super) struct Sample {
-    /// Has no skip, because its successor decides its block and its index there.
+    /// Has no skip or unpaid removal, because its successor decides its block.
     pub transactions: Vec<SampledTransaction>,
     /// Transactions that each sampled one stands for.
     pub stride: usize,
@@ -38,7 +38,7 @@ impl Sample {
         let ids: Vec<_> = members.clone().map(|(_, transaction)| transaction.get_id()).collect();
         for ((index, transaction), availability) in members.zip(mempool.list_availabilities(&ids)) {
             let Some(availability) = availability else { continue };
-            if !transaction.is_skip() {
+            if !availability.is_dependent {
                 let (valid_from, priority) =
                     (transaction.get_window().valid_from, mempool.classify_transaction(transaction));
                 sample.transactions.push(SampledTransaction { index, valid_from, priority, availability });

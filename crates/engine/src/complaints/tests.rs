@@ -219,6 +219,30 @@ fn skip_directly_before_a_payment_is_not_misordered() {
     assert!(!is_proposal_blamed(&transactions, &[0, 0, 2, 2, 3, 3], &transactions));
 }
 
+#[test]
+fn unpaid_cancel_that_waits_for_its_successor_is_not_omitted() {
+    let sign_all = |after, valid_from, payload| {
+        let position = SessionPosition { session_id: 0, after };
+        let sign_account =
+            |account| sign_session_transaction(ChainId::default(), account, position, valid_from, payload);
+        Vec::from_iter((0..100).map(sign_account))
+    };
+    let cancels = sign_all(None, Timestamp(1), b"cancel");
+    let successors = sign_all(Some(Timestamp(1)), Timestamp(2), b"payment");
+    let mut fixture = Fixture::new();
+    fixture.mempool = fixture.mempool.with_removal_function(|payload| payload == b"cancel");
+    fixture.mempool.set_fee(1);
+    fixture.insert_from_origins(&cancels, &[0, 2, 3]);
+    fixture
+        .mempool
+        .remove_unpaid(&Vec::from_iter(cancels.iter().map(Transaction::get_id)), fixture.now.monotonic);
+    fixture.advance_time(2 * BLOCK_INTERVAL);
+    fixture.commit_proposal(SUSPECT, &[], Default::default());
+    fixture.insert_from_origins(&successors, &[0, 2, 3]);
+    fixture.commit_proposal(OTHER_PROPOSER, &[cancels, successors].concat(), Default::default());
+    assert!(!fixture.complaints.has_complaint(SUSPECT, fixture.height));
+}
+
 /// Origin 4 has left the set.
 #[test]
 fn predecessors_from_another_origin_frame_no_proposer() {

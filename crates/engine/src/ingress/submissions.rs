@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use foldhash::HashSet;
 use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, PREFETCH_COUNT};
-use jonquil_types::{MonotonicTime, Transaction, VerifiedTransaction};
+use jonquil_types::{Funding, MonotonicTime, Transaction, VerifiedTransaction};
 
 use super::holdings::{Allowance, CreditKind};
 use super::signature_jobs::{JobDraft, Verdict};
@@ -42,7 +43,7 @@ impl Ingress {
         let call_number = self.calls.open_call(token, transactions.len());
         let arrived_at = context.now.monotonic - wait_time;
         self.calls.set_height(conditions.height);
-        let (mut items, mut skip) = (transactions.into_iter(), None);
+        let (mut items, mut skip, mut follows_dependent) = (transactions.into_iter(), None, false);
         for index in 0.. {
             if index % PREFETCH_COUNT == 0 {
                 self.mempool.prefetch_lookups(items.as_slice());
@@ -56,11 +57,13 @@ impl Ingress {
                 client: forwarded_clients.get(index).copied().unwrap_or(client),
                 credit_kind: CreditKind::default(),
                 predecessor,
+                follows_dependent: std::mem::take(&mut follows_dependent),
             };
+            let known_result = self.mempool.find_known_result(&transaction).filter(|result| {
+                skip.is_none() && !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id()))
+            });
             // A resend adds no work for the other validators, and must learn its status even in an overload.
-            if let Some(result) = self.mempool.find_known_result(&transaction).filter(|_| skip.is_none())
-                && !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id()))
-            {
+            if let Some(result) = known_result.filter(|result| result.is_err() || !ticket.follows_dependent) {
                 self.mempool.accept_resend(&transaction, predecessor);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
@@ -79,6 +82,9 @@ impl Ingress {
                     );
                 }
             } else {
+                follows_dependent = self.mempool.can_be_dependent(&transaction)
+                    && items.as_slice().first().is_some_and(|next| transaction.is_predecessor_of(next))
+                    && (known_result.is_none() || self.mempool.is_dependent(&transaction.get_id()));
                 self.queue_submission(
                     Submission { ticket, transaction, skip: skip.take(), arrived_at },
                     context,
@@ -276,17 +282,22 @@ impl Ingress {
     /// Takes the oldest verified submissions. `funding` is `None` on a chain without a fee.
     pub(crate) fn insert_submissions(
         &mut self,
-        transactions: Vec<VerifiedTransaction>,
-        funding: Option<FundingList>,
+        mut transactions: Vec<VerifiedTransaction>,
+        mut funding: Option<FundingList>,
         conditions: &Conditions,
         context: &mut Context,
     ) {
         self.calls.set_height(conditions.height);
-        let tickets: Vec<_> = self.verified.drain(..transactions.len()).collect();
+        let mut tickets: Vec<_> = self.verified.drain(..transactions.len()).collect();
         if let Some(refusal) = conditions.refusal {
             return tickets
                 .into_iter()
                 .for_each(|ticket| self.finish_unpublished(ticket, Err(refusal), context));
+        }
+        if let Some(funding) = &mut funding
+            && tickets.iter().any(|ticket| self.calls.has_dependents(*ticket))
+        {
+            self.insert_dependents(&mut tickets, &mut transactions, &mut funding.items);
         }
         transactions.iter().for_each(|transaction| transaction.prefetch_id());
         let predecessors: Vec<_> = tickets.iter().map(|ticket| ticket.predecessor).collect();
@@ -298,20 +309,55 @@ impl Ingress {
             origin,
             now,
         );
-        let mut follows_new_skip = false;
+        // The sessions whose last published transaction is a dependent.
+        let mut open_sessions = HashSet::default();
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
-            let is_new_skip = transaction.is_skip() && result == Ok(Inserted::New);
+            let key = transaction.get_nonce_key();
             // The other pools may have dropped a pending successor while it was blocked. Each copy takes credit.
-            if result == Ok(Inserted::New) || follows_new_skip {
+            let is_copied = !open_sessions.is_empty() && open_sessions.remove(&key) && result.is_ok();
+            if result == Ok(Inserted::New) || is_copied {
+                if self.mempool.can_be_dependent(&transaction)
+                    && self.mempool.is_dependent(&transaction.get_id())
+                {
+                    open_sessions.insert(key);
+                }
                 self.publish_transaction(transaction.into_inner(), ticket, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
                 self.record_resend(&transaction, context);
+                if self.mempool.awaits_successor(&transaction, result) {
+                    self.calls.store_dependent(ticket, transaction);
+                }
                 self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
             }
-            follows_new_skip = is_new_skip;
         }
         self.start_signature_jobs(conditions, context);
+    }
+
+    /// Inserts before each submission the dependents of its call that an earlier job has decided without it.
+    fn insert_dependents(
+        &mut self,
+        tickets: &mut Vec<Ticket>,
+        transactions: &mut Vec<VerifiedTransaction>,
+        funding: &mut Vec<Funding>,
+    ) {
+        let mut items = Vec::with_capacity(tickets.len());
+        for ((ticket, transaction), item) in
+            tickets.drain(..).zip(transactions.drain(..)).zip(funding.drain(..))
+        {
+            if ticket.follows_dependent {
+                for (ticket, dependent) in self.calls.reopen_dependents(ticket) {
+                    self.credit.charge_work(ticket);
+                    items.push((
+                        ticket,
+                        dependent,
+                        Funding { balance: 0, removal: None, allowance: None, ..item },
+                    ));
+                }
+            }
+            items.push((ticket, transaction, item));
+        }
+        (*tickets, *transactions, *funding) = items.into_iter().collect();
     }
 
     fn record_resend(&mut self, transaction: &Transaction, context: &Context) {

@@ -14,6 +14,8 @@ pub(super) struct Ticket {
     pub(super) charge: Charge,
     pub(super) credit_kind: CreditKind,
     pub(super) predecessor: Option<PredecessorId>,
+    /// The previous transaction of the call is its predecessor, and may need its fee.
+    pub(super) follows_dependent: bool,
 }
 
 pub(super) struct Submission {

@@ -115,6 +115,31 @@ fn remove_skip_results<'a>(items: impl Iterator<Item = &'a Item>, admission: Adm
     Admission { height: admission.height, results: items.filter_map(take_result).collect() }
 }
 
+/// Returns the ascending `open_indexes` with those of `sent_indexes` that must accompany them. Otherwise an upstream could
+/// censor a session by accepting either an unpaid removal or its successor, since no other admits one of them alone.
+fn add_dependent_indexes(
+    items: &[Item],
+    sent_indexes: &[usize],
+    open_indexes: Vec<usize>,
+    Delivery { results, .. }: &Delivery,
+) -> Vec<usize> {
+    let is_refused = |index: usize, error: AdmissionError| results[index] == Err(error.into());
+    let is_open = |index: &usize| open_indexes.binary_search(index).is_ok();
+    if results.iter().all(Result::is_ok) {
+        return open_indexes;
+    }
+    let runs = sent_indexes.chunk_by(|left, right| items[*left].may_depend_on(&items[*right]));
+    let select_indexes = |run: &[usize]| {
+        let is_broken = run.windows(2).any(|pair| {
+            is_refused(pair[0], AdmissionError::InsufficientFee)
+                || is_refused(pair[1], AdmissionError::PredecessorMissing)
+        });
+        let is_resent = is_broken && run.iter().any(|index| is_open(index) || results[*index].is_ok());
+        Vec::from_iter(run.iter().copied().filter(|index| is_resent || is_open(index)))
+    };
+    runs.flat_map(select_indexes).collect()
+}
+
 impl Dispatcher {
     pub fn new(upstreams: Arc<Upstreams>) -> Self {
         Self {
@@ -154,11 +179,12 @@ impl Dispatcher {
                     admission.as_ref().is_some_and(|it| lacks_only_predecessors(iter_sent(), it));
                 let (open_indexes, accepted_count) = self.record_attempt(
                     upstream,
-                    attempt.indexes,
+                    attempt.indexes.clone(),
                     admission,
                     &expected_refusals,
                     &mut delivery,
                 );
+                let open_indexes = add_dependent_indexes(&items, &attempt.indexes, open_indexes, &delivery);
                 self.record_accepted_retries(accepted_count, retry_count);
                 retry_count += 1;
                 // Without this, an upstream that refuses everything would stay the first choice.

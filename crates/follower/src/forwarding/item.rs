@@ -1,6 +1,7 @@
 //! The unit of forwarding. A validator admits a skip only directly before its successor, so the two are sent, retried
 //! and resent together, and share the successor's result.
 
+use jonquil_exchange::decode_payload;
 use jonquil_mempool::ClientId;
 use jonquil_rpc::SUBMISSION_OVERHEAD_BYTES;
 use jonquil_types::{PredecessorId, Timestamp, Transaction, TransactionId};
@@ -46,6 +47,13 @@ impl Item {
     /// Returns the floor that the session must reach before the item can execute.
     pub fn get_required_floor(&self) -> Option<Timestamp> {
         self.skip.as_ref().unwrap_or(&self.transaction).get_after()
+    }
+
+    /// Whether the item is a removal that, if it cannot pay, an upstream admits only in one call with `next`.
+    pub fn may_depend_on(&self, next: &Self) -> bool {
+        self.transaction.is_predecessor_of(next.skip.as_ref().unwrap_or(&next.transaction))
+            && decode_payload(self.transaction.get_payload())
+                .is_ok_and(|payload| payload.operation.is_removal())
     }
 
     /// Whether an honest upstream can answer `PredecessorMissing`.

@@ -1,8 +1,9 @@
 use std::cell::Cell;
 
+use jonquil_exchange::{Operation, Payload};
 use jonquil_mempool::ClientId;
 use jonquil_rpc::CallArrival;
-use jonquil_types::testing::{build_genesis, derive_account_key, sign_transaction};
+use jonquil_types::testing::{build_genesis, derive_account_key, sign_session_transaction, sign_transaction};
 use jonquil_types::{
     BlockPosition, ChainId, Hash, PredecessorId, SessionPosition, Transaction, ValidityWindow,
 };
@@ -524,4 +525,25 @@ async fn refusal_waits_for_no_height_without_a_certificate() {
     answer_attempts(&mut forwarder, &mut sessions, Height(1 << 40), |_, _| used).await;
     let Admission { height, results } = reply.try_recv().unwrap();
     assert_eq!((height, results), (Height(1), vec![used]));
+}
+
+#[tokio::test]
+async fn an_unpaid_removal_goes_to_the_next_upstream_with_its_successor() {
+    let (unpaid, now) = (Err(AdmissionError::InsufficientFee.into()), Timestamp::read_system_clock());
+    let payload = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    let transactions = [(None, now), (Some(now), Timestamp(now.0 + 1))].map(|(after, valid_from)| {
+        let position = SessionPosition { session_id: 0, after };
+        sign_session_transaction(ChainId::default(), 0, position, valid_from, &payload)
+    });
+    for results in [[unpaid, MISSING], [unpaid, ACCEPTED], [ACCEPTED, MISSING]] {
+        let mut forwarder = build_connected_forwarder(2);
+        let mut sessions = [0, 1].map(|index| forwarder.dispatcher.upstreams.connect_test_session(index));
+        let (source, reply) = (SubmissionSource::HoldingClient, oneshot::channel().0);
+        forwarder.forward_transactions(source, transactions.to_vec(), Vec::new(), reply);
+        let (_, sender) = sessions[0].take_submission().unwrap();
+        sender.send(Admission { height: Height(0), results: results.to_vec() }).unwrap();
+        assert!(forwarder.deliveries.next().now_or_never().is_none(), "{results:?}");
+        let (items, _) = sessions[1].take_submission().unwrap();
+        assert_eq!(Vec::from_iter(items.into_iter().map(|item| item.0)), transactions, "{results:?}");
+    }
 }

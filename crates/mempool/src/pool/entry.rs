@@ -29,7 +29,8 @@ pub enum Location {
     Suspended,
     /// No structure, not even the expiry index, because an undecided block has the entry's nonce or position.
     Included,
-    /// Only the expiry index, because the entry is a skip: its successor finds it by position. It has no other location.
+    /// Only the expiry index, because its successor finds the entry by position. A skip has no other location, and a
+    /// removal of a client session has this one instead of `Suspended`.
     Dependent {
         /// Whether it counts toward the capacity for post-dated transactions.
         is_post_dated: bool,
@@ -87,6 +88,10 @@ impl Location {
         matches!(self, Self::Deferred(_) | Self::Queue)
     }
 
+    pub fn is_dependent(self) -> bool {
+        matches!(self, Self::Dependent { .. })
+    }
+
     /// Whether the entry counts toward the capacity for post-dated transactions.
     pub fn is_post_dated(self) -> bool {
         matches!(self, Self::PostDated | Self::Dependent { is_post_dated: true })
@@ -99,7 +104,8 @@ impl Entry {
     }
 
     pub fn get_availability(&self) -> Availability {
-        Availability { origin: self.origin, arrived_at: self.arrived_at, blocked_height: self.blocked_height }
+        let Self { origin, arrived_at, blocked_height, location, .. } = *self;
+        Availability { origin, arrived_at, blocked_height, is_dependent: location.is_dependent() }
     }
 
     pub fn get_sort_key(&self) -> SortKey {

@@ -62,7 +62,7 @@ impl Mempool {
     pub(super) fn is_blocked(&self, entry: &Entry, previous: Option<Timestamp>) -> bool {
         entry.compare_with_floor(previous) == SessionStatus::Blocked
             && !self.is_released(&entry.transaction, self.replay_set.get_committed_time())
-            || entry.transaction.is_skip() && self.find_skip_successor(&entry.transaction).is_none()
+            || entry.transaction.is_skip() && self.find_successor(&entry.transaction).is_none()
     }
 
     /// Starts or stops the timer of the entry at `slot`, and returns the deadline of a timer that it has stopped.
@@ -85,9 +85,7 @@ impl Mempool {
         }
         // A skip waits as long as its successor, and must not count toward the admission window for that long.
         if entry.transaction.is_skip()
-            && self
-                .find_skip_successor(&entry.transaction)
-                .is_some_and(|it| it.location == Location::PostDated)
+            && self.find_successor(&entry.transaction).is_some_and(|it| it.location == Location::PostDated)
         {
             self.mark_skip_post_dated(slot);
         }

@@ -271,7 +271,7 @@ impl Mempool {
         entry
     }
 
-    /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry or a skip stays.
+    /// Moves the entry at `slot` out of its queue, or back. A post-dated entry or a skip stays.
     pub(super) fn set_suspended(&mut self, slot: Slot, is_suspended: bool) {
         let Entry { ref transaction, location, .. } = self.queues.entries[slot];
         let weight = self.quota.get_weight(transaction.get_size());
@@ -281,14 +281,21 @@ impl Mempool {
                     self.deferred.take_slot(position);
                 }
                 self.index_expiry(slot);
-                self.queues.entries[slot].location = Location::Suspended;
             }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
-            (Location::Suspended, false) => {
+            (Location::Suspended | Location::Dependent { .. }, false) if !transaction.is_skip() => {
                 self.queues.entries[slot].blocked_height = self.committed_height + RESUMPTION_HEIGHT_COUNT;
-                self.enqueue_slot(slot);
+                return self.enqueue_slot(slot);
             }
-            _ => {}
+            _ => return,
+        }
+        let is_dependent = self.can_be_dependent(self.get_slot_transaction(slot));
+        let entry = &mut self.queues.entries[slot];
+        entry.location =
+            if is_dependent { Location::Dependent { is_post_dated: false } } else { Location::Suspended };
+        if let Some((fees, reservation)) = self.fees.as_mut().zip(entry.reservation.take_if(|_| is_dependent))
+        {
+            fees.release_reservation(reservation);
         }
     }
 }

@@ -41,11 +41,16 @@ impl Mempool {
         let Entry { ref transaction, location, nonce_key, valid_from, .. } = *entry;
         assert_eq!(self.find_by_id(&transaction.get_id()), Some(slot), "slot in the prefix index");
         assert_eq!(self.find_holder(transaction), Some(slot), "slot in the nonce index");
-        let is_dependent = matches!(location, Location::Dependent { .. });
+        let is_dependent = location.is_dependent();
+        let is_unscheduled = is_dependent || location == Location::Suspended;
         assert_eq!(
             is_dependent,
-            transaction.is_skip(),
-            "slot {slot} must be a dependent if and only if it is a skip"
+            transaction.is_skip() || is_unscheduled && self.can_be_dependent(transaction),
+            "slot {slot} must be a dependent if and only if it is a skip or an unpaid removal of a client session"
+        );
+        assert!(
+            !(is_dependent && location.is_post_dated()) || transaction.is_skip(),
+            "the unpaid removal at slot {slot} counts as post-dated"
         );
         assert!(
             !is_dependent || entry.reservation.is_none(),

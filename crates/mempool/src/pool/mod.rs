@@ -3,7 +3,7 @@
 //!
 //! Invariant: the pool holds at most one transaction per version 1 nonce, and one per client session and `valid_from`.
 //! Once `remove_committed` has finished, it holds none that a committed transaction excludes. Selection relies on both.
-//! An entry keeps its slot until it leaves the pool, and a skip is in no queue or cursor.
+//! An entry keeps its slot until it leaves the pool, and a dependent is in no queue or cursor.
 
 mod block_records;
 mod blocks;
@@ -11,6 +11,7 @@ mod commit;
 mod conflicts;
 mod containers;
 mod deferred;
+mod dependents;
 mod entry;
 mod expiry;
 mod fees;
@@ -319,7 +320,7 @@ impl Mempool {
         self.get_transaction_count() - self.post_dated.get_count()
     }
 
-    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, the skips, and those
+    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, the dependents, and those
     /// that [`Self::prepare_selection`] has found in undecided blocks.
     pub fn get_selectable_count(&self) -> usize {
         self.queues.queued_count + self.deferred.get_count()

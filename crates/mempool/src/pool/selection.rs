@@ -9,7 +9,10 @@ use std::iter;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{MonotonicTime, NonceKey, Now, SessionStatus, Timestamp, Transaction, TransactionId};
+use jonquil_types::{
+    MAX_DEPENDENT_COUNT, MonotonicTime, NonceKey, Now, SessionStatus, Timestamp, Transaction, TransactionId,
+    is_within_dependent_limits,
+};
 
 use super::blocks::find_branch_expiry;
 use super::containers::Slot;
@@ -76,6 +79,8 @@ struct Selection<'a> {
     selected: Vec<(usize, &'a Entry)>,
     /// The entries that were selected outside the round robin: matured ones, and those that it found blocked.
     extra_entries: Vec<&'a Entry>,
+    /// The selected dependents that are no skips. They are ordered like any other entry.
+    unpaid_removals: Vec<&'a Entry>,
     /// The selected skips, by the ID of their successor.
     skips: HashMap<TransactionId, &'a Entry, FixedState>,
     /// The `valid_from` of the last selected entry of each client session.
@@ -109,6 +114,7 @@ impl Mempool {
             now: now.monotonic,
             selected: Vec::with_capacity(self.get_selectable_count().min(request.max_count)),
             extra_entries: Vec::new(),
+            unpaid_removals: Vec::new(),
             skips: HashMap::with_hasher(FixedState::with_seed(self.seed)),
             floors: HashMap::with_capacity_and_hasher(
                 (self.queues.queued_count + deferred_account_count).min(request.max_count),
@@ -170,7 +176,7 @@ fn read_ahead<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
 
 impl<'a> Selection<'a> {
     fn get_selected_count(&self) -> usize {
-        self.selected.len() + self.extra_entries.len() + self.skips.len()
+        self.selected.len() + self.extra_entries.len() + self.unpaid_removals.len() + self.skips.len()
     }
 
     fn has_space(&self) -> bool {
@@ -211,10 +217,10 @@ impl<'a> Selection<'a> {
         let mempool = self.mempool;
         let find_next = |floor| mempool.find_next_slot(key, floor).map(|slot| &mempool.queues.entries[slot]);
         while self.extra_entries.len() < max_count && self.has_space() {
-            let next = match find_next(self.find_branch_floor(key)) {
-                Some(skip) if skip.transaction.is_skip() => find_next(Some(skip.valid_from)),
-                next => next,
-            };
+            let next =
+                iter::successors(find_next(self.find_branch_floor(key)), |it| find_next(Some(it.valid_from)))
+                    .take(MAX_DEPENDENT_COUNT + 1)
+                    .find(|entry| !entry.location.is_dependent());
             let Some(entry) = next.filter(|entry| entry.location.is_selectable()) else { return };
             let Offer::Selected = self.offer_entry(entry) else { return };
             self.extra_entries.push(entry);
@@ -223,6 +229,7 @@ impl<'a> Selection<'a> {
 
     /// `selected` has `account_count` accounts.
     fn into_transactions(mut self, mut account_count: usize) -> Vec<Transaction> {
+        self.extra_entries.append(&mut self.unpaid_removals);
         if !self.extra_entries.is_empty() {
             let mut numbers = HashMap::with_hasher(FixedState::with_seed(self.mempool.seed));
             numbers.extend(
@@ -282,12 +289,12 @@ impl<'a> Selection<'a> {
             cursor.owed_turn_count -= 1;
             return Some(cursor);
         }
-        let entry = &self.mempool.queues.entries[cursor.slot];
+        let (entry, earlier_bytes) = (&self.mempool.queues.entries[cursor.slot], self.selected_bytes);
         match self.offer_entry(entry) {
             Offer::Selected => {
                 self.selected.push((cursor.account_number, entry));
                 self.origin_fractions[entry.origin.to_usize()] += self.compute_block_fraction(entry);
-                cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
+                cursor.owed_turn_count = (self.selected_bytes - earlier_bytes - 1) / TURN_BYTES;
             }
             Offer::Skipped => {}
             Offer::Blocked => self.blocked_sessions.push(entry.nonce_key),
@@ -327,38 +334,47 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Returns the skip with which the block could include the blocked `transaction` next.
-    fn find_ready_skip(&self, transaction: &Transaction) -> Option<&'a Entry> {
-        self.mempool.find_predecessor(transaction).filter(|skip| {
-            skip.transaction.is_skip()
-                && skip.get_window().contains_time(self.request.block_time)
-                && self.compute_status(skip) == SessionStatus::Ready
-        })
+    /// Returns the dependents with which the block could include the blocked `transaction` next, newest first.
+    fn find_ready_dependents(&self, transaction: &Transaction) -> Option<Vec<&'a Entry>> {
+        let mut dependents = Vec::new();
+        let first = (self.mempool.iter_earlier_dependents(transaction).take(MAX_DEPENDENT_COUNT))
+            .take_while(|entry| entry.get_window().contains_time(self.request.block_time))
+            .inspect(|entry| dependents.push(*entry))
+            .find_map(|entry| Some(self.compute_status(entry)).filter(|it| *it != SessionStatus::Blocked))?;
+        let is_covered = is_within_dependent_limits(dependents.iter().map(|entry| &*entry.transaction));
+        (first == SessionStatus::Ready && is_covered).then_some(dependents)
     }
 
-    /// If the result is `Selected`, it charges `entry` to the block, with its skip if it needs one.
+    /// If the result is `Selected`, it charges `entry` to the block, with the dependents that it needs.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
         let (transaction, window) = (&entry.transaction, entry.get_window());
         if !window.contains_time(self.request.block_time) {
             self.skipped_count += usize::from(self.request.block_time < window.valid_from);
             return Offer::Skipped;
         }
-        let skip = match self.compute_status(entry) {
-            SessionStatus::Ready => None,
+        let dependents = match self.compute_status(entry) {
+            SessionStatus::Ready => Vec::new(),
             SessionStatus::Superseded => return Offer::Skipped,
-            SessionStatus::Blocked => match self.find_ready_skip(transaction) {
+            SessionStatus::Blocked => match self.find_ready_dependents(transaction) {
+                Some(dependents) => dependents,
                 None => return Offer::Blocked,
-                skip => skip,
             },
         };
-        if !self.charge_entries(skip.into_iter().chain([entry])) {
+        if !self.charge_entries(dependents.iter().copied().chain([entry])) {
             return Offer::Postponed;
         }
         if entry.is_in_session {
             self.floors.insert(entry.nonce_key, entry.valid_from);
         }
-        if let Some(skip) = skip {
-            self.skips.insert(transaction.get_id(), skip);
+        let mut successor = transaction;
+        for dependent in dependents {
+            if dependent.transaction.is_skip() {
+                self.skips.insert(successor.get_id(), dependent);
+            } else {
+                self.origin_fractions[dependent.origin.to_usize()] += self.compute_block_fraction(dependent);
+                self.unpaid_removals.push(dependent);
+            }
+            successor = &dependent.transaction;
         }
         Offer::Selected
     }

@@ -13,6 +13,8 @@ pub struct Availability {
     pub arrived_at: MonotonicTime,
     /// Up to this height it may have waited for its funds, or for a predecessor that has committed since.
     pub blocked_height: Height,
+    /// It is a skip or an unpaid removal, so its successor decides its block.
+    pub is_dependent: bool,
 }
 
 impl Mempool {
@@ -31,15 +33,16 @@ impl Mempool {
         Some(&self.queues.entries[slot])
     }
 
-    /// Returns the next entry of the session of `skip`, if that waits for it.
-    pub(super) fn find_skip_successor(&self, skip: &Transaction) -> Option<&Entry> {
-        let slot = self.find_next_slot(skip.get_nonce_key(), Some(skip.get_window().valid_from))?;
-        Some(&self.queues.entries[slot]).filter(|entry| skip.is_skip_for(&entry.transaction))
+    /// Returns the next entry of the session of `transaction`, if that waits for it.
+    pub(super) fn find_successor(&self, transaction: &Transaction) -> Option<&Entry> {
+        let slot =
+            self.find_next_slot(transaction.get_nonce_key(), Some(transaction.get_window().valid_from))?;
+        Some(&self.queues.entries[slot]).filter(|entry| transaction.is_predecessor_of(&entry.transaction))
     }
 
     /// Returns the earliest block time at which this pool proposes `transaction`. A skip waits for its successor.
     pub fn find_earliest_inclusion(&self, transaction: &Transaction) -> Timestamp {
-        let successor = transaction.is_skip().then(|| self.find_skip_successor(transaction)).flatten();
+        let successor = transaction.is_skip().then(|| self.find_successor(transaction)).flatten();
         successor.map_or(transaction.get_window().valid_from, |entry| entry.valid_from)
     }
 

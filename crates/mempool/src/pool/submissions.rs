@@ -1,19 +1,37 @@
 //! The transactions of this validator's own clients. Unlike gossip, they are refused if their predecessor is missing.
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use jonquil_types::{
     Height, MonotonicTime, NonceKey, Now, PredecessorId, Transaction, TransactionId, ValidatorIndex,
-    VerifiedTransaction,
+    VerifiedTransaction, is_within_dependent_limits,
 };
 
-use super::entry::{Acceptance, SortKey};
+use super::entry::{Acceptance, Entry, Location, SortKey};
 use super::gaps::GAP_TIMEOUT;
 use super::insertion::Requirements;
 use super::{AdmissionError, FundingList, Inserted, Mempool};
 
+/// A submitted skip or unpaid removal that waits for its successor.
+struct Dependent {
+    /// The index of its result.
+    index: usize,
+    transaction: VerifiedTransaction,
+    /// `None` if it is already pending.
+    entry: Option<Entry>,
+}
+
+/// Empties the consecutive `dependents` unless `transaction` waits for the last one.
+fn clear_unless_successor(dependents: &mut Vec<Dependent>, transaction: &Transaction) {
+    if dependents.last().is_some_and(|last| !last.transaction.is_predecessor_of(transaction)) {
+        dependents.clear();
+    }
+}
+
 impl Mempool {
     /// Returns one result for each of `transactions`. `predecessors` and `funding` are in the same order, and a
-    /// missing item of either is not checked. A skip is stored only if the next transaction is its successor, and is
-    /// accepted or pending.
+    /// missing item of either is not checked. Skips and unpaid removals are stored only with a successor that is
+    /// accepted or pending. A skip must be directly before its own successor.
     pub fn insert_submissions(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
@@ -25,6 +43,7 @@ impl Mempool {
         let funding_height = funding.map(|list| list.height).unwrap_or_default();
         self.release_settled(funding_height);
         let (mut results, mut skip) = (Vec::with_capacity(transactions.len()), None::<VerifiedTransaction>);
+        let mut sessions = HashMap::<_, Vec<Dependent>, _>::with_hasher(FixedState::with_seed(self.seed));
         self.visit_prefetched(transactions, true, |mempool, transaction| {
             let index = results.len();
             if let Some((fees, upcoming)) =
@@ -36,39 +55,98 @@ impl Mempool {
                 skip = Some(transaction);
                 return results.push(Err(AdmissionError::SkipWithoutSuccessor));
             }
-            let skip_entry = skip.take().filter(|skip| skip.is_skip_for(&transaction)).map(|skip| {
-                mempool.check_replay(&skip)?;
-                mempool.build_entry(
-                    skip,
-                    Requirements { refuses_gap: true, ..Default::default() },
-                    origin,
-                    now,
-                )
-            });
+            let key = transaction.get_nonce_key();
+            // The entries in `sessions` end with a removal, which a post-dated successor does not cover.
+            let mut dependents = (!sessions.is_empty())
+                .then(|| sessions.remove(&key))
+                .flatten()
+                .filter(|_| mempool.get_post_dated_weight(&transaction, now).is_none())
+                .unwrap_or_default();
+            if let Some(skip) = skip.take().filter(|skip| skip.is_skip_for(&transaction))
+                && let Err(error) =
+                    mempool.push_dependent(&mut dependents, (index - 1, skip), None, origin, now)
+            {
+                results[index - 1] = Err(error);
+            }
+            clear_unless_successor(&mut dependents, &transaction);
+            let predecessor = predecessors.get(index).copied().flatten();
             let requirements = Requirements {
                 funding: funding.and_then(|list| list.items.get(index)),
-                predecessor: predecessors.get(index).copied().flatten(),
-                refuses_gap: !matches!(skip_entry, Some(Ok(_))),
+                predecessor,
+                refuses_gap: dependents.is_empty(),
                 is_space_checked: false,
             };
-            results.push(mempool.insert_submission(transaction, requirements, funding_height, origin, now));
-            if let Some(entry) = skip_entry.filter(|entry| entry.is_err() || results[index].is_ok()) {
-                results[index - 1] = entry.map(|entry| mempool.admit_entry(entry, now));
+            results.push(mempool.insert_submission(&transaction, requirements, funding_height, origin, now));
+            if mempool.awaits_successor(&transaction, results[index]) {
+                if mempool
+                    .push_dependent(&mut dependents, (index, transaction), predecessor, origin, now)
+                    .is_ok()
+                {
+                    sessions.insert(key, dependents);
+                }
+            } else if results[index].is_ok() {
+                for Dependent { index, entry, .. } in dependents {
+                    results[index] = Ok(mempool.admit_entry(entry, now));
+                }
             }
         });
         results
     }
 
+    /// Whether `transaction`, whose submission had `result`, needs the fee of a successor.
+    pub fn awaits_successor(
+        &self,
+        transaction: &Transaction,
+        result: Result<Inserted, AdmissionError>,
+    ) -> bool {
+        match result {
+            Ok(Inserted::AlreadyPending) => self.is_dependent(&transaction.get_id()),
+            Err(AdmissionError::InsufficientFee | AdmissionError::SkipWithoutSuccessor) => {
+                self.can_be_dependent(transaction)
+            }
+            _ => false,
+        }
+    }
+
+    /// Checks `transaction`, which has the result at `index`, and appends it to `dependents`. An error empties those.
+    fn push_dependent(
+        &mut self,
+        dependents: &mut Vec<Dependent>,
+        (index, transaction): (usize, VerifiedTransaction),
+        predecessor: Option<PredecessorId>,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Result<(), AdmissionError> {
+        let mut earlier = std::mem::take(dependents);
+        clear_unless_successor(&mut earlier, &transaction);
+        self.check_replay(&transaction)?;
+        let pending =
+            self.iter_earlier_dependents(earlier.first().map_or(&transaction, |it| &it.transaction));
+        let members = pending.map(|it| &it.transaction).chain(earlier.iter().map(|it| &it.transaction));
+        if !is_within_dependent_limits(members.chain([&transaction]).map(|it| &**it)) {
+            return Err(AdmissionError::PredecessorMissing);
+        }
+        let requirements =
+            Requirements { predecessor, refuses_gap: earlier.is_empty(), ..Default::default() };
+        let entry = self.build_entry(transaction.clone(), requirements, origin, now)?.map(|entry| Entry {
+            location: Location::Dependent { is_post_dated: entry.location.is_post_dated() },
+            ..entry
+        });
+        earlier.push(Dependent { index, transaction, entry });
+        *dependents = earlier;
+        Ok(())
+    }
+
     fn insert_submission(
         &mut self,
-        transaction: VerifiedTransaction,
+        transaction: &VerifiedTransaction,
         requirements: Requirements<'_>,
         funding_height: Height,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
         let insert = |mempool: &mut Self| {
-            mempool.check_replay(&transaction)?;
+            mempool.check_replay(transaction)?;
             mempool.insert_entry(transaction.clone(), requirements, origin, now)
         };
         let mut result = insert(self);
@@ -79,7 +157,7 @@ impl Mempool {
             result = insert(self);
         }
         if result != Ok(Inserted::New) {
-            self.accept_resend(&transaction, requirements.predecessor);
+            self.accept_resend(transaction, requirements.predecessor);
         }
         result
     }

@@ -13,8 +13,10 @@ use crate::fixture::*;
 
 pub const FEE: u128 = 10;
 const REMOVAL_PREFIX: &[u8] = b"remove";
-const ACCEPTED: Result<Inserted, AdmissionError> = Ok(Inserted::New);
-const REFUSED: Result<Inserted, AdmissionError> = Err(AdmissionError::InsufficientFee);
+/// A payload that starts with it is a removal that finds no entry.
+pub const UNPAID_REMOVAL: &[u8] = b"missing";
+pub const ACCEPTED: Result<Inserted, AdmissionError> = Ok(Inserted::New);
+pub const REFUSED: Result<Inserted, AdmissionError> = Err(AdmissionError::InsufficientFee);
 
 /// A pool with the state that its fee worker reads. A payload of 8 bytes is a transfer amount.
 pub struct FeeFixture {
@@ -35,6 +37,9 @@ pub fn derive_address(account: u64) -> Address {
 impl FeeFixture {
     pub fn new(balances: &[(u64, u128)]) -> Self {
         let mut pool = Fixture::new(MempoolConfig::default());
+        pool.mempool = pool.mempool.with_removal_function(|payload| {
+            payload.starts_with(REMOVAL_PREFIX) || payload.starts_with(UNPAID_REMOVAL)
+        });
         pool.mempool.set_fee(FEE as u64);
         let balances =
             balances.iter().map(|(account, balance)| (derive_address(*account), *balance)).collect();
@@ -86,7 +91,7 @@ impl FeeFixture {
         self.submit_call(vec![transaction]).remove(0)
     }
 
-    fn run_audits_until(&mut self, end_ms: u64) {
+    pub fn run_audits_until(&mut self, end_ms: u64) {
         for time_ms in self.pool.time_ms..=end_ms {
             let now = build_now(time_ms).monotonic;
             while let Some(FeeJob::Audit(transactions)) = self.pool.mempool.poll_audit(now) {

@@ -2,6 +2,7 @@
 
 mod cost;
 mod deferred;
+mod dependents;
 mod fees;
 mod fixture;
 mod random_operations;

@@ -1,4 +1,4 @@
-//! Random operations on a pool with a fee: skips, forked sessions, post-dating, audits and lost branches. The pool's
+//! Random operations on a pool with a fee: skips, unpaid removals, forked sessions, post-dating, audits and lost branches. The pool's
 //! invariants must hold after each one.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::fees::{FEE, FeeFixture, derive_address};
+use crate::fees::{FEE, FeeFixture, UNPAID_REMOVAL, derive_address};
 use crate::fixture::*;
 
 /// `POOL_SEED_COUNT` in the environment replaces it.
@@ -20,7 +20,8 @@ const ACCOUNT_COUNT: u64 = 2;
 const TICK_MS: u64 = 100;
 const MAX_UNDECIDED_COUNT: usize = 3;
 const RECENT_COUNT: usize = 24;
-const PAYLOADS: [&[u8]; 6] = [NORMAL, NORMAL, HIGH, b"remove1", b"remove2", &25_u64.to_le_bytes()];
+const PAYLOADS: [&[u8]; 8] =
+    [NORMAL, NORMAL, HIGH, UNPAID_REMOVAL, UNPAID_REMOVAL, b"remove1", b"remove2", &25_u64.to_le_bytes()];
 
 struct Simulation {
     random: ChaCha8Rng,
@@ -140,6 +141,15 @@ impl Simulation {
             assert!(skip.is_skip_for(&selected[index + 1]), "a skip is selected without its successor");
             self.count_events("selected skip", 1);
         }
+        let mempool = &self.fixture.pool.mempool;
+        let mut removal_count = 0;
+        for (index, item) in selected.iter().enumerate().filter(|(_, it)| mempool.is_dependent(&it.get_id()))
+        {
+            let has_successor = selected[index..].iter().any(|later| item.is_predecessor_of(later));
+            assert!(has_successor, "a dependent is selected without its successor");
+            removal_count += usize::from(!item.is_skip());
+        }
+        self.count_events("selected unpaid removal", removal_count);
         assert!(self.propose_block(selected), "the selected block is invalid");
     }
 
@@ -224,5 +234,5 @@ fn invariants_hold_after_each_random_operation() {
         event_counts = simulation.event_counts;
     }
     println!("{event_counts:?}");
-    assert!(event_counts.len() == 6 && event_counts.values().all(|count| *count >= 10));
+    assert!(event_counts.len() == 7 && event_counts.values().all(|count| *count >= 10));
 }

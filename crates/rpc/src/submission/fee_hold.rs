@@ -57,8 +57,8 @@ pub fn build_hold_error(cause: AdmissionError, error: &RpcError) -> RpcError {
     error.kind.with_message(format!("{cause}, and {}", error.message))
 }
 
-/// Extends the hold to each transaction of the call whose missing predecessor may be held, and to the skip of each held
-/// transaction. `decisions` has one item for each of `candidates`.
+/// Extends the hold to each transaction of the call whose missing predecessor may be held, and to the skips and unpaid
+/// removals before each held transaction. `decisions` has one item for each of `candidates`.
 pub(super) fn hold_dependents(candidates: &mut [Candidate<'_>], decisions: &[Result<Inserted, Refusal>]) {
     let (missing, mut held_signers) = (AdmissionError::PredecessorMissing, HashSet::default());
     for (index, decision) in decisions.iter().enumerate().take(candidates.len()) {
@@ -74,9 +74,15 @@ pub(super) fn hold_dependents(candidates: &mut [Candidate<'_>], decisions: &[Res
             continue;
         }
         held_signers.insert(candidate.transaction.get_signer());
-        if let Some(skip) = earlier.last_mut().filter(|it| it.transaction.is_skip_for(&candidate.transaction))
-        {
-            skip.hold_cause = candidate.hold_cause;
+        let mut successor = &candidate.transaction;
+        for (Candidate { transaction, hold_cause, .. }, decision) in earlier.iter_mut().zip(decisions).rev() {
+            let is_dependent = transaction.is_skip()
+                || *decision == Err(AdmissionError::InsufficientFee.into())
+                    && Exchange::is_removal(transaction.get_payload());
+            if hold_cause.is_some() || !is_dependent || !transaction.is_predecessor_of(successor) {
+                break;
+            }
+            (*hold_cause, successor) = (candidate.hold_cause, transaction);
         }
     }
 }

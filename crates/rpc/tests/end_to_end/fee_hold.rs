@@ -226,3 +226,25 @@ async fn a_refusal_of_a_removal_is_final_only_if_the_committed_state_cannot_pay(
         assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, expected);
     }
 }
+
+#[tokio::test]
+async fn a_refusal_of_an_unpaid_removal_is_not_final_while_its_successor_is_held() {
+    let chain = Chain::with_fee(4, 10);
+    let (node, now) = (start_refusing_node(&chain).await, Timestamp::read_system_clock());
+    let payload = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    let transactions = [(None, now.0 - 1), (Some(Timestamp(now.0 - 1)), now.0)].map(|(after, time)| {
+        let window =
+            ValidityWindow { valid_from: Timestamp(time), expires_at: now + Duration::from_secs(100) };
+        let (key, position) =
+            (derive_account_key(0, ACCOUNT_COUNT), SessionPosition { session_id: 1, after });
+        Transaction::sign_in_session(&key, chain.genesis.compute_chain_id(), position, window, &payload)
+            .unwrap()
+    });
+    node.backend.behavior.lock().open_barriers = None;
+    node.backend.behavior.lock().unpaid_id = Some(transactions[0].get_id());
+    node.backend.behavior.lock().refusal = Some(AdmissionError::NonceUnverified.into());
+    let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transactions": transactions.each_ref().map(encode_transaction)});
+    let response = client.call_method("sendTransactions", parameters).await;
+    assert_eq!(response["result"][0]["error"]["data"]["name"], "NodeBehind", "{response}");
+}

@@ -27,6 +27,8 @@ const VALIDATOR_COUNT: u16 = 10;
 const WORK: u64 = 5;
 const OTHER_CLIENT: ClientId = ClientId::from_address_hash(1);
 const CANCEL_PAYLOAD: &[u8] = b"cancel";
+/// It needs no balance.
+const PREPAID_PAYLOAD: &[u8] = b"prepaid";
 
 fn sign_payloads(account: u64, nonces: Range<u64>, payload: &[u8]) -> Vec<Transaction> {
     nonces.map(|nonce| sign_transaction(ChainId::default(), account, nonce, Timestamp(0), payload)).collect()
@@ -152,7 +154,7 @@ impl Fixture {
             balance: *balance,
             transfer_amount: 0,
             allowance: None,
-            removal: None,
+            removal: (transaction.get_payload() == PREPAID_PAYLOAD).then(Hash::default),
         };
         let read_funding = |transactions: &[VerifiedTransaction]| FundingList {
             height: conditions.height,

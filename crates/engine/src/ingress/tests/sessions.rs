@@ -238,3 +238,42 @@ fn only_a_post_dated_transaction_returns_its_credit_before_it_leaves_the_pool() 
         assert_eq!(fixture.answers[&token], [expected; 2], "valid_from {valid_from}");
     }
 }
+
+/// Returns two unpaid cancels around a skip, their paying successor, and a validator whose clients have no balance.
+fn build_unpaid_run(window_count: u64) -> (Fixture, Vec<Transaction>) {
+    let mut fixture = Fixture { balance: 0, ..Fixture::new(window_count) };
+    fixture.ingress.mempool.set_fee(1);
+    let payloads = (1..).zip([CANCEL_PAYLOAD, SKIP_PAYLOAD, CANCEL_PAYLOAD, PREPAID_PAYLOAD]);
+    let call = payloads.map(|(time, payload)| sign_at_position((time > 1).then(|| time - 1), time, payload));
+    (fixture, call.collect())
+}
+
+#[test]
+fn unpaid_cancels_are_admitted_with_their_successor_also_if_credit_separates_them() {
+    for window_count in [100, 1] {
+        let (mut fixture, call) = build_unpaid_run(window_count);
+        assert_eq!(fixture.submit_call(&call), [NEW; 4], "window_count {window_count}");
+        assert_eq!(list_transactions(&fixture.publish_batches()), call);
+        assert_eq!(fixture.select_transactions(), call);
+        fixture.commit_block(&call);
+        assert_eq!(fixture.ingress.credit.get_holdings().get_total_work(), 0);
+    }
+}
+
+#[test]
+fn unpaid_cancels_are_admitted_before_a_pending_successor_and_gossiped_with_it() {
+    let (mut fixture, call) = build_unpaid_run(100);
+    fixture.deliver_transactions(1, &call[3..]);
+    fixture.run_jobs();
+    assert_eq!(fixture.submit_call(&call), [NEW, NEW, NEW, PENDING]);
+    assert_eq!(list_transactions(&fixture.publish_batches()), call);
+}
+
+#[test]
+fn unpaid_cancels_are_refused_if_their_successor_is_forged() {
+    let (mut fixture, mut call) = build_unpaid_run(1);
+    call[3] = corrupt_signature(&call[3]);
+    let unpaid = Err(AdmissionError::InsufficientFee.into());
+    assert_eq!(fixture.submit_call(&call), [unpaid, LONE_SKIP, unpaid, Err(Refusal::InvalidSignature)]);
+    assert_eq!(fixture.list_pending(&call), []);
+}

@@ -163,12 +163,13 @@ impl Mempool {
                 entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
             }
         }
+        // Whether a dependent is covered depends on the locations of its successors.
+        for (id, _) in &audited {
+            self.set_suspended(id.slot, self.queues.entries[id.slot].reservation.is_none());
+        }
         // A removal changes the other entries of its session, so each entry is looked up and judged when it is visited.
         for (id, _) in audited {
-            let Some(&Entry { origin, .. }) = id.find_entry(&self.queues.entries) else { continue };
-            if self.is_funded(id.slot) {
-                self.set_suspended(id.slot, false);
-            } else {
+            if let Some(&Entry { origin, reservation: None, .. }) = id.find_entry(&self.queues.entries) {
                 // Only the state that admitted an own transaction is certainly no newer than the audited one.
                 let is_local = self.own_index == Some(origin);
                 self.handle_unpayable(id.slot, if is_local { Some(now) } else { state_time }, now);
@@ -176,16 +177,13 @@ impl Mempool {
         }
     }
 
-    /// The fee of its successor covers a skip.
-    fn is_funded(&self, slot: Slot) -> bool {
-        let Entry { transaction, reservation, .. } = &self.queues.entries[slot];
-        reservation.is_some() || transaction.is_skip() && self.find_skip_successor(transaction).is_some()
-    }
-
-    /// Suspends or removes an entry that cannot pay in the state of `state_time`. It stays until `AUDIT_AGE`, because its
-    /// origin may have read a newer state.
+    /// Removes a suspended entry that cannot pay in the state of `state_time`, unless a successor's fee covers it. It stays
+    /// until `AUDIT_AGE`, because its origin may have read a newer state.
     fn handle_unpayable(&mut self, slot: Slot, state_time: Option<MonotonicTime>, now: MonotonicTime) {
-        let Entry { arrived_at, origin, .. } = self.queues.entries[slot];
+        let entry @ &Entry { arrived_at, origin, .. } = &self.queues.entries[slot];
+        if self.is_covered(entry) {
+            return;
+        }
         let Some(fees) = &mut self.fees else { return self.remove_slot(slot) };
         fees.schedule.suspect_origin(origin, now);
         if Some(arrived_at + AUDIT_AGE) <= state_time {
@@ -193,7 +191,6 @@ impl Mempool {
             self.remove_slot(slot);
         } else {
             fees.schedule.schedule_retry(slot, &self.queues.entries[slot], now);
-            self.set_suspended(slot, true);
         }
     }
 
@@ -205,10 +202,14 @@ impl Mempool {
         let entry = &self.queues.entries[slot];
         let is_first = self.is_released(&entry.transaction, self.replay_set.get_committed_time())
             || self.find_predecessor(&entry.transaction).is_none();
+        let is_unpaid = is_first
+            && match entry.location {
+                Location::Dependent { .. } => !entry.transaction.is_skip() && !self.is_covered(entry),
+                location => location == Location::Suspended,
+            };
         let Some(fees) = self.fees.as_mut().filter(|_| entry.transaction.is_in_session()) else {
             return false;
         };
-        let is_unpaid = is_first && entry.location == Location::Suspended;
         if is_unpaid {
             fees.removed_count += 1;
             self.remove_slot(slot);
@@ -220,6 +221,9 @@ impl Mempool {
 
     /// Takes the transactions that would have paid no fee in an own block out of their queues.
     pub fn remove_unpaid(&mut self, ids: &[TransactionId], now: MonotonicTime) {
+        for id in ids {
+            self.find_by_id(id).inspect(|slot| self.set_suspended(*slot, true));
+        }
         for id in ids {
             if let Some(slot) = self.find_by_id(id) {
                 self.handle_unpayable(slot, Some(now), now);
