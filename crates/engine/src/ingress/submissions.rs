@@ -96,7 +96,7 @@ impl Ingress {
         let can_wait = context.block_interval <= QUEUE_TIMEOUT
             || self.awaits_verifier
             || self.signature_jobs.has_isolated_job();
-        self.evict_excess(if can_wait { MAX_QUEUED_WORK } else { 0 }, context);
+        self.evict_excess(if can_wait { MAX_QUEUED_WORK } else { 0 }, 0, context);
     }
 
     fn queue_submission(&mut self, submission: Submission, context: &mut Context) {
@@ -125,8 +125,12 @@ impl Ingress {
         }
     }
 
-    fn evict_excess(&mut self, max_work: u64, context: &mut Context) {
-        while let Some(submission) = self.queue.evict_excess(max_work) {
+    /// A removal with priority is evicted only while the queue also exceeds `max_removal_work`.
+    fn evict_excess(&mut self, max_work: u64, max_removal_work: u64, context: &mut Context) {
+        while self.queue.get_weight() > max_work
+            && (self.queue.get_weight() > max_removal_work || !self.queue.is_next_eviction_urgent())
+            && let Some(submission) = self.queue.evict_excess(max_work)
+        {
             self.refuse_submission(submission, Refusal::Overloaded, context);
         }
     }
@@ -231,6 +235,8 @@ impl Ingress {
         if has_committed && self.credit.is_saturated() {
             self.evict_excess(
                 allowance.get_common_work() + allowance.share_work / SATURATED_QUEUE_DIVISOR,
+                // A small share would not hold even the removals of one signer.
+                MAX_REMOVING_SIGNER_WORK,
                 context,
             );
         }

@@ -133,11 +133,23 @@ impl<Key: Copy + Eq + Hash, Item> FairQueue<Key, Item> {
 
     /// If the queue weighs more than `max_weight`, removes the last item of the largest flow of the largest client.
     pub fn evict_excess(&mut self, max_weight: u64) -> Option<Item> {
-        let client_slot = self.clients.find_largest().filter(|_| self.weight > max_weight)?;
-        let position = (client_slot, self.clients.get_value(client_slot).flows.find_largest()?);
+        let position = self.find_largest().filter(|_| self.weight > max_weight)?;
         let (item, weight) = self.get_flow(position).items.pop_back()?;
         self.subtract_weight(position, weight);
         Some(item)
+    }
+
+    /// Whether the item that [`Self::evict_excess`] would remove next is urgent.
+    pub fn is_next_eviction_urgent(&mut self) -> bool {
+        self.find_largest().is_some_and(|position| {
+            let flow = self.get_flow(position);
+            flow.urgent_weight == flow.weight
+        })
+    }
+
+    fn find_largest(&mut self) -> Option<Position> {
+        let client_slot = self.clients.find_largest()?;
+        Some((client_slot, self.clients.get_value(client_slot).flows.find_largest()?))
     }
 
     /// Removes each flow for whose first item `is_removed` holds, and returns their items. It visits every flow.

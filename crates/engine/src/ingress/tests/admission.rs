@@ -171,6 +171,20 @@ fn saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_earl
     );
 }
 
+#[test]
+fn saturated_queue_with_a_small_share_keeps_the_cancels_of_one_signer() {
+    let (mut fixture, payments) = (Fixture::new(2), sign_payloads(0, 0..3, b""));
+    fixture.submit_transactions(&payments);
+    fixture.advance_time(Duration::from_millis(600));
+    let cancels = sign_payloads(1, 0..8, CANCEL_PAYLOAD);
+    let token = fixture.submit_transactions(&cancels);
+    fixture.commit_block(&[]);
+    for _ in 0..cancels.len() {
+        fixture.commit_block(&fixture.list_pending(&[&payments[..], &cancels].concat()));
+    }
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 8]);
+}
+
 /// On each of 40 ticks, submits `own_count` transactions and records `other_counts` as the gossip of the other
 /// origins. A transaction commits after 8 ticks, and the window holds 10 ticks of 100. Returns the number that the
 /// last 16 ticks admit, and the number of all refusals.
