@@ -14,7 +14,7 @@ a predecessor. Only what counts toward the post-dated capacity returns its credi
 Keeping the first entry's timer across an insertion was the first plan. It misses a gap that opens behind a front that is never empty, and one that
 free, expiring predecessors close again and again.
 
-**Test:** `earlier_transactions_of_a_session_do_not_prolong_a_gap` and `predecessors_that_expire_only_pause_the_gap_timeout` in
+**Test:** `earlier_transactions_of_a_session_do_not_prolong_a_gap` and `predecessors_that_never_execute_do_not_prolong_a_gap` in
 `crates/mempool/tests/pool/sessions.rs`, and `only_a_post_dated_transaction_returns_its_credit_before_it_leaves_the_pool` in
 `crates/engine/src/ingress/tests/sessions.rs`.
 

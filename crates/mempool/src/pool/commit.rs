@@ -148,7 +148,7 @@ impl Mempool {
         let entry = &mut self.queues.entries[slot];
         entry.blocked_height = availability.blocked_height;
         if entry.compare_with_floor(Some(floor)) != SessionStatus::Blocked {
-            entry.after_offset = 0;
+            (entry.after_offset, entry.gap_deadline_offset) = (0, 0);
         }
         self.update_gap_timer(slot, None, None, self.replay_set.get_committed_time());
     }

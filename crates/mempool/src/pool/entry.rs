@@ -58,8 +58,10 @@ pub struct Entry {
     pub expires_at: Timestamp,
     /// Microseconds from `after` to `valid_from`. It is 0 once the committed floor is known to have reached `after`.
     pub after_offset: u32,
-    /// What was left of `GAP_TIMEOUT` when the entry last stopped being blocked.
-    pub gap_timeout_ms: u16,
+    /// Microseconds from `valid_from` to the end of its `GAP_TIMEOUT`, or 0 before that has begun.
+    pub gap_deadline_offset: u32,
+    /// The previous entry has left uncommitted after that end, so no pending entry counts as a predecessor any more.
+    pub is_gap_overdue: bool,
     pub priority: Priority,
     pub cost: u32,
     pub origin: ValidatorIndex,

@@ -2,6 +2,9 @@
 //!
 //! Whether an entry is blocked depends only on the committed floor and on the two adjacent entries of its session. No
 //! change of a session therefore visits its backlog, and no earlier entry hides a gap.
+//!
+//! A pending predecessor may never execute, and costs no fee then. So it only suspends a deadline, which applies again as
+//! soon as any entry directly before the waiting one leaves the pool uncommitted.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -9,14 +12,14 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use jonquil_types::{NonceKey, SessionStatus, Timestamp};
+use jonquil_types::{SessionStatus, Timestamp};
 
 use super::Mempool;
 use super::containers::Slot;
 use super::entry::{Entry, Location};
 use super::nonce_index::Neighbors;
 
-/// An entry leaves the pool once it has been valid and blocked for this much block time in all.
+/// The block time from when a valid entry is first blocked, or loses its previous entry, to its deadline.
 pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Has a deadline for each blocked entry.
@@ -56,11 +59,27 @@ impl GapTimers {
     }
 }
 
+impl Entry {
+    fn get_gap_deadline(&self) -> Option<Timestamp> {
+        (self.gap_deadline_offset > 0)
+            .then(|| self.valid_from + Duration::from_micros(self.gap_deadline_offset.into()))
+    }
+
+    /// Returns the deadline, which starts at `time` unless the entry has one. `inherited` is that of another entry.
+    fn start_gap_deadline(&mut self, inherited: Option<Timestamp>, time: Timestamp) -> Timestamp {
+        let own = self.get_gap_deadline().unwrap_or(time + GAP_TIMEOUT);
+        let offset =
+            (inherited.map_or(own, |inherited| inherited.min(own)) - self.valid_from).max(GAP_TIMEOUT);
+        self.gap_deadline_offset = offset.as_micros().try_into().unwrap_or(u32::MAX);
+        self.get_gap_deadline().expect("the offset is at least GAP_TIMEOUT")
+    }
+}
+
 impl Mempool {
     /// Whether no block would get `entry` from this pool, even after the earlier entries of its session. `previous` is
     /// the `valid_from` of the last of those.
     pub(super) fn is_blocked(&self, entry: &Entry, previous: Option<Timestamp>) -> bool {
-        entry.compare_with_floor(previous) == SessionStatus::Blocked
+        (entry.is_gap_overdue || entry.compare_with_floor(previous) == SessionStatus::Blocked)
             && !self.is_released(&entry.transaction, self.replay_set.get_committed_time())
             || entry.transaction.is_skip() && self.find_successor(&entry.transaction).is_none()
     }
@@ -75,12 +94,10 @@ impl Mempool {
         time: Timestamp,
     ) -> Option<Timestamp> {
         let deadline = self.gap_timers.take_deadline(slot);
-        let entry @ &Entry { valid_from, gap_timeout_ms, .. } = &self.queues.entries[slot];
-        let timeout = Duration::from_millis(gap_timeout_ms.into());
+        let entry = &self.queues.entries[slot];
         if self.is_blocked(entry, previous) {
-            let own = deadline.unwrap_or(time.max(valid_from) + timeout);
-            let inherited = inherited.map(|deadline| deadline.max(valid_from + GAP_TIMEOUT));
-            self.gap_timers.insert_deadline(slot, inherited.map_or(own, |inherited| inherited.min(own)));
+            let deadline = self.queues.entries[slot].start_gap_deadline(inherited, time);
+            self.gap_timers.insert_deadline(slot, deadline);
             return None;
         }
         // A skip waits as long as its successor, and must not count toward the admission window for that long.
@@ -89,12 +106,16 @@ impl Mempool {
         {
             self.mark_skip_post_dated(slot);
         }
-        let entry = &mut self.queues.entries[slot];
         if previous.is_none() {
-            entry.after_offset = 0;
+            self.queues.entries[slot].after_offset = 0;
         }
-        // Otherwise a predecessor that never executes would restart the timeout for no fee.
-        deadline.inspect(|deadline| entry.gap_timeout_ms = (*deadline - time).min(timeout).as_millis() as u16)
+        deadline
+    }
+
+    /// Updates the deadline of the entry at `slot`, whose previous entry `lost` has left the pool uncommitted.
+    fn record_lost_predecessor(&mut self, slot: Slot, lost: &Entry) {
+        let (entry, time) = (&mut self.queues.entries[slot], self.replay_set.get_committed_time());
+        entry.is_gap_overdue |= entry.start_gap_deadline(lost.get_gap_deadline(), time) <= time;
     }
 
     /// [`Self::update_gap_timer`] for an entry whose neighbors are not known.
@@ -104,17 +125,30 @@ impl Mempool {
         self.update_gap_timer(slot, previous.map(|it| it.0), None, time);
     }
 
-    /// Updates the new entry at `slot` and its `neighbors`. `replaced` has the deadline, if any, of a replaced entry.
+    /// Updates the new entry at `slot` and its `neighbors`. `replaced` had its position.
     pub(super) fn update_gaps_after_insertion(
         &mut self,
         slot: Slot,
         Neighbors { previous, next }: Neighbors,
-        replaced: Option<Option<Timestamp>>,
+        replaced: Option<Entry>,
         time: Timestamp,
     ) {
-        let valid_from = self.queues.entries[slot].valid_from;
+        let Entry { ref transaction, valid_from, arrived_at, .. } = self.queues.entries[slot];
+        // A position gets its first skip only once, and its successor must then stay.
+        if let Some((next, lost)) = next.zip(replaced.as_ref())
+            && transaction.is_skip() == lost.transaction.is_skip()
+        {
+            self.record_lost_predecessor(next, lost);
+        }
         let stopped = next.and_then(|next| self.update_gap_timer(next, Some(valid_from), None, time));
-        self.update_gap_timer(slot, previous.map(|it| it.0), replaced.flatten().or(stopped), time);
+        // A submission stores a successor before its dependents, which is no gap.
+        if let Some(next) = next.filter(|_| stopped.is_some() && replaced.is_none())
+            && self.queues.entries[next].arrived_at == arrived_at
+        {
+            self.queues.entries[next].gap_deadline_offset = 0;
+        }
+        let inherited = replaced.as_ref().and_then(Entry::get_gap_deadline).or(stopped);
+        self.update_gap_timer(slot, previous.map(|it| it.0), inherited, time);
         // Only a skip depends on its next entry, and a skip at the end of its session has a timer.
         if let Some((_, previous)) = previous
             && (next.is_some() || replaced.is_some() || self.gap_timers.find_deadline(previous).is_some())
@@ -123,17 +157,14 @@ impl Mempool {
         }
     }
 
-    /// Updates the neighbors of the removed entry of `key` at `valid_from`, whose timer had `deadline`.
-    pub(super) fn update_gaps_after_removal(
-        &mut self,
-        key: NonceKey,
-        valid_from: Timestamp,
-        deadline: Option<Timestamp>,
-    ) {
+    /// Updates the neighbors of the uncommitted entry `removed`.
+    pub(super) fn update_gaps_after_removal(&mut self, removed: &Entry) {
         let time = self.replay_set.get_committed_time();
-        let Neighbors { previous, next } = self.nonce_index.find_neighbors(key, valid_from);
+        let Neighbors { previous, next } =
+            self.nonce_index.find_neighbors(removed.nonce_key, removed.valid_from);
         if let Some(next) = next {
-            self.update_gap_timer(next, previous.map(|it| it.0), deadline, time);
+            self.record_lost_predecessor(next, removed);
+            self.update_gap_timer(next, previous.map(|it| it.0), None, time);
         }
         if let Some((_, previous)) = previous {
             self.review_gap_timer(previous, time);

@@ -8,7 +8,6 @@ use jonquil_types::{
 
 use super::containers::Slot;
 use super::entry::{Acceptance, Entry, Location, get_id_head};
-use super::gaps::GAP_TIMEOUT;
 use super::nonce_index::Neighbors;
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
@@ -85,7 +84,8 @@ impl Mempool {
             valid_from,
             expires_at,
             after_offset: transaction.get_after_offset(),
-            gap_timeout_ms: GAP_TIMEOUT.as_millis() as u16,
+            gap_deadline_offset: 0,
+            is_gap_overdue: false,
             origin,
             acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
             priority: self.classify_transaction(&transaction),
@@ -106,9 +106,8 @@ impl Mempool {
         let Some(entry) = entry else { return Inserted::AlreadyPending };
         let (is_in_session, mut replaced) = (entry.is_in_session, None);
         if is_in_session && let Some(slot) = self.find_by_position(entry.nonce_key, entry.valid_from) {
-            replaced = Some(self.gap_timers.find_deadline(slot));
-            let Entry { transaction, origin, .. } = self.take_entry(slot);
-            self.store_conflicting(transaction, origin);
+            let rival = replaced.insert(self.take_entry(slot));
+            self.store_conflicting(rival.transaction.clone(), rival.origin);
         }
         let (slot, neighbors) = self.store_entry(entry);
         if is_in_session {
@@ -235,10 +234,9 @@ impl Mempool {
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {
-        let deadline = self.gap_timers.find_deadline(slot);
-        let Entry { is_in_session, nonce_key, valid_from, .. } = self.take_entry(slot);
-        if is_in_session {
-            self.update_gaps_after_removal(nonce_key, valid_from, deadline);
+        let entry = self.take_entry(slot);
+        if entry.is_in_session {
+            self.update_gaps_after_removal(&entry);
         }
     }
 

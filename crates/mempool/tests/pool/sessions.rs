@@ -278,16 +278,45 @@ fn earlier_transactions_of_a_session_do_not_prolong_a_gap() {
 }
 
 #[test]
-fn predecessors_that_expire_only_pause_the_gap_timeout() {
-    let (mut fixture, successor) = (build_fixture(), sign_at_position(Some(0), 1, NORMAL));
-    fixture.insert_new(&successor);
-    // The successor is blocked for 500 ms of each second.
-    for start_ms in (0..4000).step_by(1000) {
-        assert!(fixture.is_pending(&successor), "at {start_ms} ms");
-        fixture.time_ms = start_ms + 500;
-        fixture.insert_new(&sign_in_session(1, 0, None, NORMAL, 0..start_ms + 1000));
-        fixture.mempool.commit_block(&build_block(start_ms + 1000, Vec::new()));
+fn predecessors_that_never_execute_do_not_prolong_a_gap() {
+    for kind in ["expiring", "blocked", "overlapping", "replaced"] {
+        let (mut fixture, mut backlog) =
+            (Fixture { time_ms: 1000, ..build_fixture() }, sign_sequence(900..910));
+        backlog[0] = sign_at_position(Some(500), 900, NORMAL);
+        // It needs no entry of the backlog.
+        backlog.push(sign_at_position(Some(500), 910, NORMAL));
+        backlog.iter().for_each(|item| fixture.insert_new(item));
+        if kind == "replaced" {
+            // The floor passes the `after` of each replacement.
+            fixture
+                .mempool
+                .commit_block(&build_block(1000, strip_verification([&sign_at_position(None, 400, NORMAL)])));
+        }
+        for step in 1..=10 {
+            assert!(step > 4 || fixture.is_pending(&backlog[0]), "{kind} at {} ms", fixture.time_ms);
+            let (time_ms, position) = (1000 + 500 * step, 900 - 2 * step);
+            fixture.insert_new(&match kind {
+                "expiring" => sign_in_session(1, 0, None, NORMAL, 500..time_ms),
+                "blocked" => sign_at_position(Some(position - 1), position, NORMAL),
+                "overlapping" => sign_in_session(1, 0, None, NORMAL, position..time_ms + 1),
+                _ => sign_in_session(1, 0, Some(400 - step), NORMAL, 500..time_ms + 1),
+            });
+            fixture.mempool.commit_block(&build_block(time_ms, Vec::new()));
+            fixture.time_ms = time_ms;
+            fixture.mempool.assert_invariants();
+        }
+        assert!(backlog.iter().all(|item| !fixture.is_pending(item)), "{kind}");
     }
-    fixture.mempool.commit_block(&build_block(4100, Vec::new()));
-    assert_eq!(fixture.mempool.get_transaction_count(), 0);
+}
+
+#[test]
+fn pending_predecessor_suspends_the_gap_deadline_until_it_commits() {
+    let (mut fixture, transactions) = (build_fixture(), sign_sequence(0..3));
+    transactions[1..].iter().for_each(|item| fixture.insert_new(item));
+    fixture.time_ms = 1000;
+    fixture.insert_new(&transactions[0]);
+    fixture.time_ms = 10_000;
+    for transaction in &transactions {
+        assert_eq!(fixture.commit_next_block(1), strip_verification([transaction]));
+    }
 }
