@@ -31,7 +31,7 @@ def start_lagging_endpoint(endpoint: str, address: str) -> str:
             return
         result = results.get(request["method"])
         parameters = request["params"] if result else {}
-        if result and "height" not in parameters and parameters.get("minHeight", 0) <= result["height"]:
+        if result and not parameters.get("height") and parameters.get("minHeight", 0) <= result["height"]:
             message["result"] = result
         await client.send(json.dumps(message))
 
