@@ -198,7 +198,7 @@ impl Plan {
         Self {
             roles,
             fault_targets,
-            block_interval: Duration::from_millis(choose_item(rng, &[50, 50, 100, 200, 400])),
+            block_interval: Duration::from_millis(choose_item(rng, &[40, 50, 100, 200, 400])),
             engine: draw_engine_config(&faults, options, rng),
             storage: draw_storage_config(has_retention, rng),
             injection_count: rng.random_range(4..=24) * if rng.random_ratio(1, 16) { 5 } else { 1 },
