@@ -149,6 +149,22 @@ fn private_gossip_hidden_gossip_and_selective_repair_get_no_honest_proposer_skip
     }
 }
 
+#[test]
+fn replayed_batches_get_no_honest_proposer_skipped() {
+    let arguments = MeasureArguments {
+        validators: 16,
+        placement: Placement::Random,
+        seconds: 8,
+        warm_up_seconds: 2,
+        rate: 100,
+        block_interval: Duration::from_millis(40),
+        ..build_arguments(Some(Behavior::ReplayedBatches))
+    };
+    let report = measure_latency(&arguments).unwrap();
+    assert!(report.counters["gossip_relay_suspensions"] > 0, "{report:?}");
+    assert_eq!(report.skipped_honest_count, 0);
+}
+
 /// Each target collects 160 private transactions between its turns.
 /// Known issue: a large repair waits for fragment holders, which can be Byzantine.
 #[test]

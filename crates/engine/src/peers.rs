@@ -47,7 +47,6 @@ pub(crate) struct Peer {
     /// Since when the peer is known to send the frequent heartbeats of a proposer.
     monitored_since: Option<MonotonicTime>,
     pub(crate) progress: Progress,
-    pub(crate) relay_suspension_ends_at: MonotonicTime,
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
     /// It has the newest vote of each height in the window that ends with the highest one.
     pub(crate) newest_votes: Vec<SignedVote>,
@@ -169,11 +168,6 @@ impl Peers {
             || self.reachable[index.to_usize()]
                 && !peer.progress.is_halted
                 && peer.voted_at.is_some_and(is_recent)
-    }
-
-    /// Whether gossip avoids the peer because it has withheld batches.
-    pub(crate) fn is_suspended_relay(&self, index: ValidatorIndex, now: MonotonicTime) -> bool {
-        now < self.peers[index.to_usize()].relay_suspension_ends_at
     }
 
     /// Returns the time of the last message or change of the connection.

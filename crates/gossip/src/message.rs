@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{
-    Channel, Committee, Epoch, Hash, MonotonicTime, Signature, SignatureCheck, SignatureDomain, SigningKey,
-    Transaction, ValidatorIndex, build_signed_bytes, hash_fragment, hash_parts,
+    Channel, Committee, Epoch, Hash, Signature, SignatureCheck, SignatureDomain, SigningKey, Transaction,
+    ValidatorIndex, build_signed_bytes, hash_fragment, hash_parts,
 };
 
 /// Limit on [`Batch::get_size`]. A larger batch is ignored.
@@ -78,11 +78,6 @@ pub enum GossipAction {
     },
     /// The peer sent a batch that its origin did not sign.
     ReportForgery(ValidatorIndex),
-    /// The relay has withheld an own batch from most of its group.
-    ReportSuspension {
-        relay: ValidatorIndex,
-        ends_at: MonotonicTime,
-    },
 }
 
 /// A new batch. Neither its signature nor those of its transactions need have been verified.

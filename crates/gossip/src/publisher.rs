@@ -12,7 +12,7 @@ use jonquil_types::{
 };
 
 use crate::batch_schedule::{BatchSchedule, ScheduledBatch};
-use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
+use crate::message::{Batch, Digest, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
 use crate::relay::{Relay, RelayRole, iter_backup_candidates};
 use crate::stream::PULL_DELAY;
 use crate::{Context, Membership};
@@ -389,7 +389,6 @@ impl Publisher {
             }
             *ends_at = now + backoff.record_failure();
             context.statistics.gossip_relay_suspensions += 1;
-            context.actions.push(GossipAction::ReportSuspension { relay: *relay, ends_at: *ends_at });
         }
     }
 }

@@ -217,11 +217,8 @@ impl Consensus {
     /// Returns whether this validator complains about each validator, by index.
     fn mark_accused(&self, height: Height, context: &Context) -> Vec<bool> {
         let validators = &context.get_committee().validators;
-        let is_faulty = |validator| {
-            self.complaints.has_complaint(validator, height)
-                || context.is_quarantined(validator)
-                || context.peers.is_suspended_relay(validator, context.now.monotonic)
-        };
+        let is_faulty =
+            |validator| self.complaints.has_complaint(validator, height) || context.is_quarantined(validator);
         let faulty: Vec<_> = validators.iter_indexes().map(is_faulty).collect();
         let faulty_or_slow: Vec<_> = faulty
             .iter()

@@ -311,9 +311,6 @@ impl Ingress {
                 GossipAction::Discard { origin, digest } => {
                     self.unverified.discard_batch(get_origin(origin, context), digest, &mut self.mempool)
                 }
-                GossipAction::ReportSuspension { relay, ends_at } => {
-                    context.peers.get_peer_mut(relay).relay_suspension_ends_at = ends_at
-                }
                 GossipAction::ReportForgery(peer) => {
                     _ = context.quarantine_peer(peer, Misbehavior::ForgedGossip)
                 }

@@ -265,7 +265,6 @@ impl Network {
                     self.held_batches.remove(&(index, origin, digest)).unwrap();
                 }
                 GossipAction::ReportForgery(peer) => _ = self.forgers.insert(peer.to_usize()),
-                GossipAction::ReportSuspension { .. } => {}
             }
         }
         let deadline = self.nodes[index].get_next_deadline();
