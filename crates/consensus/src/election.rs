@@ -70,6 +70,7 @@ pub struct Rotation {
     seed: Hash,
     height_window: usize,
     fault_tolerance: usize,
+    rules_version: RulesVersion,
     thresholds: Thresholds,
 }
 
@@ -82,6 +83,8 @@ pub struct Schedule {
     early_proposers: Vec<ValidatorIndex>,
     /// The flags are indexed by validator.
     is_skipped: Vec<bool>,
+    /// False in the turn of a skipped validator. Its substitute would otherwise have two votes per rotation on that skip.
+    counts_complaints: bool,
     thresholds: Thresholds,
 }
 
@@ -143,6 +146,7 @@ impl Rotation {
             seed: hash_value("rotation", &keys),
             height_window: height_window as usize,
             fault_tolerance,
+            rules_version,
             thresholds,
         }
     }
@@ -229,7 +233,15 @@ impl Rotation {
         });
         let early_proposers =
             turns.into_iter().take(FIRST_PLAIN_ROUND.0 as usize).map(|turn| order[turn]).collect();
-        Schedule { height, order, early_proposers, is_skipped, thresholds: self.thresholds }
+        let counts_complaints = own_index.is_some() || self.rules_version < RulesVersion::V6;
+        Schedule {
+            height,
+            order,
+            early_proposers,
+            is_skipped,
+            counts_complaints,
+            thresholds: self.thresholds,
+        }
     }
 
     /// Returns an index into `eligible_turns` for a skipped turn of `region`. The substitute is from that region, or
@@ -263,6 +275,11 @@ impl Schedule {
         self.is_skipped[validator.to_usize()]
     }
 
+    /// Whether a block of this height moves the complaint counts.
+    pub fn counts_complaints(&self) -> bool {
+        self.counts_complaints
+    }
+
     pub fn get_proposer(&self, round: Round) -> ValidatorIndex {
         if round < FIRST_PLAIN_ROUND {
             return self.early_proposers[round.0 as usize % self.early_proposers.len()];
@@ -287,7 +304,7 @@ pub fn has_complaint(
 }
 
 /// Returns the records of a block that is built in `round` of `schedule` and includes `certificate`.
-/// `has_complaint` is the opinion of its proposer, which moves each `complaint_count` by one.
+/// `has_complaint` is the opinion of its proposer, which moves each `complaint_count` by one if `schedule` counts complaints.
 pub fn update_reputation(
     parent_reputation: &[ReputationEntry],
     schedule: &Schedule,
@@ -315,7 +332,7 @@ pub fn update_reputation(
             };
         }
     }
-    for entry in &mut entries {
+    for entry in entries.iter_mut().filter(|_| schedule.counts_complaints) {
         let step = if has_complaint(entry.validator) { 1 } else { -1 };
         entry.complaint_count = entry
             .complaint_count

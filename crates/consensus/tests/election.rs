@@ -54,7 +54,7 @@ fn run_chain_with_complaints(
         let parent_reputation = reputations.back().unwrap();
         let reputation =
             update_reputation(parent_reputation, &schedule, round, Some(&certificate), is_accused);
-        for validator in validators.iter_indexes() {
+        for validator in validators.iter_indexes().filter(|_| schedule.counts_complaints()) {
             assert_eq!(
                 has_complaint(&schedule, parent_reputation, &reputation, validator),
                 is_accused(validator)
@@ -234,6 +234,25 @@ fn honest_complaints_skip_byzantine_proposers_and_false_complaints_skip_nobody()
         assert_eq!(collect_proposers(&heights[100..400]), honest);
         let mut rotations = heights[5 * count.max(100) / count * count - 1..].chunks_exact(count);
         assert!(rotations.all(|rotation| collect_proposers(rotation).len() == count), "{count} validators");
+    }
+}
+
+#[test]
+fn byzantine_substitute_does_not_keep_an_honest_validator_skipped() {
+    let validators = build_validators(4);
+    for (honest, byzantine) in
+        [(0, 1), (1, 0), (2, 3), (3, 2)].map(|it| (ValidatorIndex(it.0), ValidatorIndex(it.1)))
+    {
+        let is_accusing = |proposer, height, accused| match proposer == byzantine {
+            true => accused != byzantine,
+            false if height < Height(100) => accused == honest,
+            false => accused == byzantine,
+        };
+        let heights =
+            run_chain_with_complaints(&validators, HEIGHT_WINDOW, 400, |_, _| true, |_, _| true, is_accusing);
+        assert!(!collect_proposers(&heights[50..100]).contains(&honest));
+        let expected = BTreeSet::from_iter(validators.iter_indexes().filter(|it| *it != byzantine));
+        assert_eq!(collect_proposers(&heights[300..]), expected);
     }
 }
 
