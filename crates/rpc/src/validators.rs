@@ -7,20 +7,29 @@ use jonquil_api::{
     ValidatorChangesResult,
 };
 use jonquil_exchange::{ChainParametersQuery, Query, has_open_orders};
-use jonquil_types::{Epoch, Height, ParameterChange, SignedChange, ValidatorHistory};
+use jonquil_types::{Epoch, Height, NodePhase, ParameterChange, SignedChange, ValidatorHistory};
 
 use crate::Backend;
 use crate::service::Service;
 use crate::tip::ChainTip;
 
-/// The history gets a proof before the state applies its block, so later reads must wait for that.
-fn build_result(history: &ValidatorHistory, first_epoch: Epoch, tip: &ChainTip) -> ValidatorChangesResult {
-    let proofs = history.list_proofs(first_epoch);
-    proofs.last().inspect(|proof| tip.set_change_height(proof.header.height));
-    ValidatorChangesResult {
-        epoch: history.get_epoch(),
-        proofs: proofs.iter().map(Encoded::from_value).collect(),
+/// The history gets a proof before the state applies its block, so later reads must wait for that. A halted node applies
+/// no further block, and so omits the proofs of those.
+fn build_result(
+    history: &ValidatorHistory,
+    first_epoch: Epoch,
+    backend: &dyn Backend,
+    tip: &ChainTip,
+) -> ValidatorChangesResult {
+    let (mut proofs, mut epoch) = (history.list_proofs(first_epoch), history.get_epoch());
+    if backend.get_phase() == NodePhase::Halted {
+        let height = tip.read_state_tip().height;
+        let count = proofs.partition_point(|proof| proof.header.height <= height);
+        epoch = proofs.get(count).map_or(epoch, |proof| proof.change.epoch);
+        proofs.truncate(count);
     }
+    proofs.last().inspect(|proof| tip.set_change_height(proof.header.height));
+    ValidatorChangesResult { epoch, proofs: proofs.iter().map(Encoded::from_value).collect() }
 }
 
 /// Answers in every phase, because a proof needs no freshness.
@@ -28,7 +37,12 @@ pub fn get_validator_changes(
     service: &Service,
     parameters: GetValidatorChangesParameters,
 ) -> ValidatorChangesResult {
-    build_result(&service.backend.get_validator_history(), parameters.from_epoch, &service.tip)
+    build_result(
+        &service.backend.get_validator_history(),
+        parameters.from_epoch,
+        &*service.backend,
+        &service.tip,
+    )
 }
 
 pub async fn send_validator_change(
@@ -81,5 +95,5 @@ fn submit_change(
         }
         backend.submit_validator_change(Arc::new(signed));
     }
-    Ok(build_result(&history, epoch, tip))
+    Ok(build_result(&history, epoch, backend, tip))
 }

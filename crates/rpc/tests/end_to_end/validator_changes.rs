@@ -186,3 +186,20 @@ async fn checkpoint_has_the_newest_set_of_all_endpoints() {
     let client = chain.build_client(&[lagging_node.get_endpoint(), node.get_endpoint()]);
     assert_eq!(client.with_endpoint_order(&[0, 1]).fetch_checkpoint().await.unwrap().epoch, Epoch(1));
 }
+
+#[tokio::test]
+async fn halted_node_returns_no_proof_above_its_state_and_keeps_serving_reads() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    {
+        let behavior = &mut *node.backend.behavior.lock();
+        (behavior.is_partitioned, behavior.phase) = (true, NodePhase::Halted);
+    }
+    commit_rotation(&chain, &node, 4);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let response = connection.call_method("getValidatorChanges", json!({"fromEpoch": 0})).await;
+    assert_eq!(response["result"], json!({"epoch": 0, "proofs": []}));
+    let response = connection.call_until_admitted("getParameters", json!({})).await;
+    assert_eq!(response["result"]["height"], 1, "{response}");
+}
