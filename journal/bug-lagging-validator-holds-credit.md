@@ -6,12 +6,10 @@
 
 **Cause:** Credit returned only at the local commit, although the chain had decided those blocks.
 
-**Fix:** A decided block that waits for an earlier one returns its credit at once. Over seeds 0 to 19 of `predict`, the late refusals fell from 728 in four seeds to 62 in three.
+**Tried and reverted:** A decided block that waited for an earlier one returned its credit at once. Over seeds 0 to 19 of `predict`, the late refusals fell from 728 in four seeds to 62 in three.
+But the lagging validator then admitted more in the overload, the mean goodput fell from 9,000 to 8,700 tx/s, and `fivefold_overload_keeps_the_goodput` failed with 0.845 of the capacity.
 
-**Test:** `decided_block_returns_its_credit_before_its_commit`.
+**Also failed:** Subtracting those blocks from the window's count changed no run. Sampling the speed from blocks of 128 transactions, to shrink the first window, lowered the goodput of eight seeds by 7%.
 
-**Cost:** A lagging validator admits at the chain's pace, so it verifies more submissions while it catches up. The mean goodput of those seeds fell from 9,000 to 8,700 tx/s, which is within their spread.
-
-**What failed:** Also subtracting those blocks from the window's count changed no run.
-
-**Open:** The rest probably comes from a slow validator's own window, which follows its own speed, and keeps it saturated while the chain's backlog drains: `refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload`.
+**Status:** Open: `refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload`. A slow validator's own window follows its own speed, which probably keeps it saturated while the chain's backlog drains.
+The mean goodput is only 0.86 to 0.90 of the capacity, so any change of timing can take that test below its 0.85.

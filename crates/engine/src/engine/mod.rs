@@ -143,7 +143,6 @@ impl Engine {
         if !is_ingress_event {
             while !self.context.is_halted() && self.advance_parts() {}
             self.read_probes.set_committed_height(self.pipeline.get_executed_height(), &mut self.context);
-            self.ingress.refund_waiting_blocks(&self.pipeline);
             self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
             if self.is_upcoming_proposer {
                 self.call_consensus(Consensus::prepare_fee_check);

@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
-use foldhash::HashSet;
 use jonquil_mempool::Mempool;
-use jonquil_types::{Block, MonotonicTime, Transaction, TransactionId, ValidatorIndex};
+use jonquil_types::{MonotonicTime, Transaction, TransactionId, ValidatorIndex};
 
 use super::Conditions;
 use super::holdings::{Allowance, CreditKind, Holding, Holdings};
@@ -219,14 +218,6 @@ impl Credit {
         self.record_demand(self.own_index, ticket.charge.work, 1, now);
         let holding = self.holdings.assign_signer(build_holding(ticket), transaction.get_signer());
         self.publications.push(Publication { id: transaction.get_id(), arrival_count, holding, release_at });
-    }
-
-    /// Refunds the transactions of a block that the chain has decided and this node has not yet committed.
-    pub(super) fn refund_decided(&mut self, block: &Block) {
-        let ids = HashSet::from_iter(block.get_transactions().iter().map(Transaction::get_id));
-        self.publications
-            .extract_if(.., |publication| ids.contains(&publication.id))
-            .for_each(|it| self.holdings.remove_holding(it.holding));
     }
 
     /// Refunds each transaction that has left the pool, through a commit or because none can include it. Those

@@ -32,7 +32,6 @@ use self::unverified::UnverifiedGossip;
 use crate::block_budget::TYPICAL_WORK;
 use crate::chain::Chain;
 use crate::context::Context;
-use crate::pipeline::BlockPipeline;
 use crate::{Action, Message, Misbehavior, Refusal};
 
 /// Committed or expired transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
@@ -98,8 +97,6 @@ pub(crate) struct Ingress {
     post_dated_shares: PostDatedShares,
     /// The last height whose commit has returned its credit.
     refunded_height: Height,
-    /// The last height that has returned its credit before its commit.
-    refunded_waiting_height: Height,
     signature_jobs: SignatureJobs,
     /// The submissions in fee jobs.
     verified: VecDeque<Ticket>,
@@ -146,7 +143,6 @@ impl Ingress {
             gossip_filter: None,
             direct_batch_at: MonotonicTime(0),
             refunded_height: mempool.get_committed_height(),
-            refunded_waiting_height: Height(0),
             mempool,
             key,
             unverified: UnverifiedGossip::default(),
@@ -199,14 +195,6 @@ impl Ingress {
             Some(ProposalSlot { index, proposer, send_deadline: time - lead_time })
         });
         self.gossip.set_proposal_slots(slots.collect(), context.block_interval, context.now);
-    }
-
-    /// A validator that executes more slowly than the quorum would otherwise refuse what the chain has room for.
-    pub(crate) fn refund_waiting_blocks(&mut self, pipeline: &BlockPipeline) {
-        for block in pipeline.iter_waiting_blocks(self.refunded_waiting_height) {
-            self.credit.refund_decided(block);
-            self.refunded_waiting_height = block.get_height();
-        }
     }
 
     pub(crate) fn get_gossip_progress(&self) -> GossipProgress {

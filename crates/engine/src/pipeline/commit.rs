@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
-    Block, BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now,
-    ValidatorIndex,
+    BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now, ValidatorIndex,
 };
 
 use super::{BlockPipeline, DecidedBlock, estimate_tip_age};
@@ -51,12 +50,6 @@ impl BlockPipeline {
 
     pub(crate) fn has_decided_block(&self, height: Height) -> bool {
         self.decisions.get(&height).is_some_and(|decided| self.get_block(decided.key).is_some())
-    }
-
-    /// Returns the decided blocks above `height` that wait for the commit of an earlier block, in ascending order.
-    pub(crate) fn iter_waiting_blocks(&self, height: Height) -> impl Iterator<Item = &Block> {
-        let decisions = self.decisions.range(height.max(self.get_next_height()) + 1..);
-        decisions.filter_map(|(_, decided)| self.get_block(decided.key)).map(|block| &**block)
     }
 
     /// Applies the overlay of the next block, once that is decided and executed.

@@ -452,17 +452,3 @@ fn post_dated_flood_that_pays_no_fee_leaves_credit_to_a_payment() {
     }
     assert_eq!(fixture.answers[&token], [Ok(Inserted::New)], "a flood that pays no fee has taken the credit");
 }
-
-#[test]
-fn decided_block_returns_its_credit_before_its_commit() {
-    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..20, b""));
-    fixture.submit_transactions(&transactions[..10]);
-    fixture.submit_transactions(&transactions[10..]);
-    fixture.advance_time(TICK_INTERVAL);
-    assert_eq!(fixture.list_pending(&transactions).len(), 10);
-    let position = BlockPosition { height: Height(2), ..Default::default() };
-    let block = Block::new(position, BlockMetadata::default(), transactions[..4].to_vec());
-    fixture.ingress.credit.refund_decided(&block);
-    fixture.advance_time(TICK_INTERVAL);
-    assert_eq!(fixture.list_pending(&transactions).len(), 14);
-}
