@@ -13,7 +13,7 @@ use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Heig
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest};
+use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry};
 use crate::damage::{Damage, DamageQueue, IndexDamage};
 use crate::location::{build_damage_error, build_unreachable_error, is_refused};
 use crate::read_ahead::ReadAheadCache;
@@ -73,6 +73,11 @@ impl Archive {
 
     pub fn record_failure(&self) {
         self.failure_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns the highest archived height up to `height`, or 0 if there is none.
+    pub fn find_archived_height(&self, height: Height) -> Height {
+        self.catalog.find_included_height(height)
     }
 
     pub fn get_archived_heights(&self) -> RangeSet<Height> {
@@ -234,6 +239,37 @@ impl Archive {
         }
         let path = id.format_path(object_digest, DATA_EXTENSION);
         self.read_bundle_object(id, &path, Some(entry.range.clone()), decode).map(Some)
+    }
+
+    /// Returns the commits of consecutive heights from `height` down, as far as one request yields them. Only the first may
+    /// exceed `max_count` or `max_bytes`.
+    pub fn read_descending_commits(
+        &self,
+        height: Height,
+        max_count: u64,
+        max_bytes: usize,
+    ) -> io::Result<Vec<(CertifiedBlock, ExecutionOutput)>> {
+        let id = BundleId::for_height(height);
+        let Some((_, manifest)) = self.read_manifest(id)? else { return Ok(Vec::new()) };
+        let Some(first) = manifest.find_entry(height) else { return Ok(Vec::new()) };
+        let (mut entries, mut range) = (vec![first], first.range.clone());
+        while (entries.len() as u64) < max_count
+            && let Some(entry) = manifest.find_entry(height - entries.len() as u64)
+            && (entry.object_index, entry.range.end) == (first.object_index, range.start)
+            && range.end.saturating_sub(entry.range.start) <= max_bytes as u64
+        {
+            range.start = entry.range.start;
+            entries.push(entry);
+        }
+        let decode = |bytes: Bytes| {
+            let decode_entry = |entry: &&ManifestEntry| {
+                let [start, end] = [entry.range.start, entry.range.end].map(|it| it.checked_sub(range.start));
+                entry.decode_commit(bytes.get(start? as usize..end? as usize)?)
+            };
+            entries.iter().map(decode_entry).collect()
+        };
+        let path = id.format_path(manifest.object_digests[first.object_index as usize], DATA_EXTENSION);
+        self.read_bundle_object(id, &path, Some(range.clone()), decode)
     }
 
     /// Fails unless every location returns the blocks and the receipts of `heights` intact, and has made them durable.

@@ -17,7 +17,7 @@ pub struct HistoryReader {
 
 impl HistoryReader {
     fn find_archived_height(&self, height: Height) -> Height {
-        self.archive.as_ref().map_or(Height(0), |archive| archive.catalog.find_included_height(height))
+        self.archive.as_ref().map_or(Height(0), |archive| archive.find_archived_height(height))
     }
 
     fn find_unarchived_height(&self, height: Height) -> Height {

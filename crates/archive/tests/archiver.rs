@@ -747,3 +747,21 @@ fn block_that_is_backfilled_during_a_deletion_stays_until_it_is_archived() {
     assert!(node.get_local_height() > BUNDLE_BLOCK_COUNT);
     chain.assert_commits(&node, 100..=LAST_HEIGHT);
 }
+
+#[test]
+fn descending_commits_keep_their_limits_and_are_verified() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    node.delete_segments().unwrap();
+    locations[0].damage_object(".data", 0);
+    let archive = node.history.archive.as_ref().unwrap();
+    for (height, max_count, max_bytes, expected_count) in
+        [(256, 999, 1 << 20, 256), (260, 999, 1 << 20, 4), (200, 10, 1 << 20, 10), (200, 10, 1, 1)]
+    {
+        let commits = archive.read_descending_commits(Height(height as u64), max_count, max_bytes).unwrap();
+        assert!(
+            commits.iter().eq(chain.commits[..height].iter().rev().take(expected_count)),
+            "height {height}"
+        );
+    }
+}

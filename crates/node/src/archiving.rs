@@ -12,8 +12,8 @@ use jonquil_archive::{Archive, Archiver, HistoryReader, LocationRuntime, ObjectL
 use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
-use jonquil_types::{Hash, Height};
-use jonquil_workers::{ImportProgress, Workers};
+use jonquil_types::{CertifiedBlock, ExecutionOutput, Hash, Height};
+use jonquil_workers::{BlockArchive, ImportProgress, Workers};
 use parking_lot::Mutex;
 
 use crate::Home;
@@ -36,6 +36,9 @@ pub struct ArchiveService {
 
 /// Where the transaction index moves the runs of the blocks that only the archive has.
 pub(crate) struct IndexArchive(pub(crate) Arc<Archive>, pub(crate) BlockReader);
+
+/// From where peers get the blocks that the block log no longer has.
+pub(crate) struct PeerArchive(pub(crate) Arc<Archive>);
 
 impl ArchiveService {
     /// Returns `None` without archives. Performs no request, so that an unreachable archive cannot delay a start.
@@ -134,6 +137,21 @@ fn run_archiver(
             tracing::warn!("cannot {description}: {error}");
         });
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
+    }
+}
+
+impl BlockArchive for PeerArchive {
+    fn find_archived_height(&self, height: Height) -> Height {
+        self.0.find_archived_height(height)
+    }
+
+    fn read_commits(
+        &self,
+        height: Height,
+        max_count: u64,
+        max_bytes: usize,
+    ) -> io::Result<Vec<(CertifiedBlock, ExecutionOutput)>> {
+        self.0.read_descending_commits(height, max_count, max_bytes)
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
 use crate::Home;
-use crate::archiving::ArchiveService;
+use crate::archiving::{ArchiveService, PeerArchive};
 use crate::backend::{CounterSource, NodeBackend, SubmissionSink};
 use crate::feed::FeedService;
 use crate::inbox::Inbox;
@@ -130,6 +130,9 @@ impl NodeBase {
         let validator_port =
             validator.as_ref().map(|role| (role.public_key, role.inbox.clone(), role.network.get_counters()));
         let archive_service = ArchiveService::open_archive(home, self.disk.clone())?;
+        if let Some(service) = &archive_service {
+            workers.serving.get_archived_pages().attach_archive(PeerArchive(service.archive.clone()));
+        }
         let backend = NodeBackend::new(
             workers,
             ArchiveService::create_reader(archive_service.as_ref(), workers),

@@ -3,6 +3,7 @@
 //! Workers are synchronous and use no thread, clock or randomness: the node runs each on its own thread,
 //! and a simulator runs the same code on a simulated disk. Any error from a worker stops the node.
 
+mod archived_pages;
 mod backfill;
 mod boot;
 mod checkpoint;
@@ -26,6 +27,7 @@ mod serving;
 mod state_file;
 mod tile_scan;
 
+pub use archived_pages::{ArchivedPageServer, BlockArchive};
 pub use backfill::BackfillWorker;
 pub use boot::{BootParameters, Workers, boot_workers};
 pub use checkpoint::{CheckpointJob, CheckpointWorker};

@@ -33,6 +33,12 @@ pub(crate) fn is_full_page(block_count: u64, byte_count: usize) -> bool {
     block_count >= FULL_PAGE_BLOCKS || byte_count >= FULL_PAGE_BYTES
 }
 
+/// The response offers `height` itself, which the requester counts as a failure and no denial.
+pub(crate) fn build_failure_response(height: Height, error: impl std::fmt::Display) -> SyncResponse {
+    tracing::warn!("cannot serve a peer: {error}");
+    SyncResponse::PageUnavailable { height, next_height: height }
+}
+
 impl PageServer {
     pub(crate) fn new(blocks: BlockReader) -> Self {
         Self { blocks, open_pages: VecDeque::new(), verified_bytes: 0 }
@@ -42,12 +48,8 @@ impl PageServer {
         std::mem::take(&mut self.verified_bytes)
     }
 
-    /// After an error, the response offers `height` itself, which the requester counts as a failure and no denial.
     pub(crate) fn serve_part(&mut self, kind: PageKind, height: Height, offset: u32) -> SyncResponse {
-        self.read_part(kind, height, offset).unwrap_or_else(|error| {
-            tracing::warn!("cannot serve a peer: {error}");
-            SyncResponse::PageUnavailable { height, next_height: height }
-        })
+        self.read_part(kind, height, offset).unwrap_or_else(|error| build_failure_response(height, error))
     }
 
     pub(crate) fn read_part(

@@ -9,11 +9,11 @@ use jonquil_storage::{BlockReader, ChangeProofStore, CheckpointStore, StorageErr
 use jonquil_types::Height;
 use parking_lot::Mutex;
 
-use crate::BlockProver;
 use crate::headers::HeaderReader;
 use crate::open_checkpoints::{OpenCheckpointRegistry, OpenCheckpoints};
 use crate::page::{PageKind, PageServer};
 use crate::retention::NeededHeight;
+use crate::{ArchivedPageServer, BlockProver};
 
 /// The size of the tiles that one block proof typically verifies.
 const PROOF_COST_BYTES: usize = 128 << 10;
@@ -27,6 +27,9 @@ pub struct ServingWorker {
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
+    archived_pages: ArchivedPageServer,
+    /// The size of the pages from the archive since the last `take_cost_bytes`.
+    archived_bytes: usize,
     open_checkpoints: Arc<Mutex<OpenCheckpoints>>,
     registry: OpenCheckpointRegistry,
     needed_height: NeededHeight,
@@ -50,6 +53,8 @@ impl ServingWorker {
     ) -> Self {
         Self {
             pages: PageServer::new(blocks.clone()),
+            archived_pages: ArchivedPageServer::new(blocks.clone()),
+            archived_bytes: 0,
             blocks,
             headers,
             prover,
@@ -65,7 +70,7 @@ impl ServingWorker {
 
     /// Returns an independent worker on the same files.
     pub fn create_copy(&self) -> Self {
-        Self::new(
+        let copy = Self::new(
             self.blocks.clone(),
             self.headers.clone(),
             self.prover.clone(),
@@ -73,14 +78,21 @@ impl ServingWorker {
             self.change_proofs.clone(),
             self.needed_height.clone(),
             self.registry.clone(),
-        )
+        );
+        Self { archived_pages: self.archived_pages.clone(), ..copy }
+    }
+
+    /// All copies of this worker share it.
+    pub fn get_archived_pages(&self) -> &ArchivedPageServer {
+        &self.archived_pages
     }
 
     /// Returns the cost of the last response for a rate limit, given its encoded size. The first part of a page
     /// costs the verification of the whole page.
     pub fn take_cost_bytes(&mut self, response_bytes: usize) -> usize {
         let proof_bytes = std::mem::take(&mut self.proof_count) * PROOF_COST_BYTES;
-        response_bytes.max(self.pages.take_verified_bytes() + self.headers.take_read_bytes() + proof_bytes)
+        let page_bytes = self.pages.take_verified_bytes() + std::mem::take(&mut self.archived_bytes);
+        response_bytes.max(page_bytes + self.headers.take_read_bytes() + proof_bytes)
     }
 
     /// Like `handle_peer_request`, for a caller that does not distinguish its peers.
@@ -90,6 +102,10 @@ impl ServingWorker {
 
     /// Returns the content of the `Message::SyncResponse` for the requester, which `peer_id` identifies.
     pub fn handle_peer_request(&mut self, peer_id: u64, request: SyncRequest) -> SyncResponse {
+        if let Some((response, page_bytes)) = self.archived_pages.handle_request(request) {
+            self.archived_bytes += page_bytes;
+            return response;
+        }
         match request {
             SyncRequest::Block(height) => match log_error(self.blocks.read_block(height)).flatten() {
                 Some(certified) => {
@@ -115,9 +131,9 @@ impl ServingWorker {
             SyncRequest::ChangeProofs(first_epoch) => {
                 SyncResponse::ChangeProofs(self.change_proofs.get_history().list_proofs(first_epoch))
             }
-            SyncRequest::Page { height, offset } => self.pages.serve_part(PageKind::Commits, height, offset),
+            SyncRequest::Page { height, offset } => self.serve_local_page(PageKind::Commits, height, offset),
             SyncRequest::BlockPage { height, offset } => {
-                self.pages.serve_part(PageKind::Blocks, height, offset)
+                self.serve_local_page(PageKind::Blocks, height, offset)
             }
             SyncRequest::Headers(height) => {
                 SyncResponse::Headers { height, chain: self.headers.read_chain(height) }
@@ -142,6 +158,15 @@ impl ServingWorker {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }
             }
         }
+    }
+
+    /// A denial also offers the next archived height.
+    fn serve_local_page(&mut self, kind: PageKind, height: Height, offset: u32) -> SyncResponse {
+        let mut response = self.pages.serve_part(kind, height, offset);
+        if let SyncResponse::PageUnavailable { next_height, .. } = &mut response {
+            *next_height = self.archived_pages.find_archived_height(height).max(*next_height);
+        }
+        response
     }
 
     fn build_manifest(&mut self, height: Height) -> Option<SnapshotManifest> {

@@ -14,7 +14,7 @@ use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
-use jonquil_workers::ServingWorker;
+use jonquil_workers::{ArchivedPageServer, ServingWorker};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, interval, sleep};
@@ -60,6 +60,7 @@ pub struct FeedServer {
     /// The lock is fair, and a connection has one turn at it, so followers take turns.
     sync_budget: Arc<Mutex<TokenBucket<Instant>>>,
     worker: parking_lot::Mutex<ServingWorker>,
+    archived_pages: ArchivedPageServer,
     connection_permits: Arc<Semaphore>,
     refused_connection_count: AtomicU64,
     sent_bytes: AtomicU64,
@@ -92,6 +93,7 @@ impl FeedServer {
             publisher,
             upstreams: OnceLock::new(),
             sync_budget: Mutex::new(TokenBucket::new(Instant::now())).into(),
+            archived_pages: worker.get_archived_pages().clone(),
             worker: worker.into(),
             refused_connection_count: 0.into(),
             sent_bytes: 0.into(),
@@ -202,6 +204,14 @@ impl FeedServer {
         while !queue.is_empty() || requests.recv_many(&mut queue, MAX_PENDING_SYNC_REQUESTS).await > 0 {
             // Awaited first, so that a follower that does not read is not charged for further responses.
             drop(frames.reserve().await?);
+            let local_count = queue.iter().take_while(|it| !self.archived_pages.needs_archive(**it)).count();
+            if local_count == 0 {
+                if let Some(frame) = self.read_archived_page(queue[0]).await? {
+                    queue.remove(0);
+                    frames.send(frame).await?;
+                }
+                continue;
+            }
             let server = self.clone();
             let encode_response = move |request| {
                 let frame = server.encode_response(peer_id, request);
@@ -209,13 +219,28 @@ impl FeedServer {
                 (frame, cost_bytes + compute_overhead_bytes(rate))
             };
             let responses =
-                run_charged_reads(&self.sync_budget, rate, queue.clone(), encode_response).await?;
+                run_charged_reads(&self.sync_budget, rate, queue[..local_count].to_vec(), encode_response)
+                    .await?;
             queue.drain(..responses.len());
             for frame in responses {
                 frames.send(frame).await?;
             }
         }
         Ok(())
+    }
+
+    /// Takes its turn at the budget only after the read, so that a slow archive delays no other request.
+    async fn read_archived_page(&self, request: SyncRequest) -> Result<Option<Bytes>> {
+        let (pages, rate) = (self.archived_pages.clone(), self.config.sync_bytes_per_second.get());
+        let read_frame = move || {
+            let (response, page_bytes) = pages.handle_request(request)?;
+            Some((
+                Bytes::from(encode_value(&Reply::Sync(response))),
+                page_bytes + compute_overhead_bytes(rate),
+            ))
+        };
+        let Some(response) = tokio::task::spawn_blocking(read_frame).await? else { return Ok(None) };
+        Ok(run_charged_reads(&self.sync_budget, rate, vec![request], move |_| response.clone()).await?.pop())
     }
 
     fn encode_response(&self, peer_id: u64, request: SyncRequest) -> Bytes {

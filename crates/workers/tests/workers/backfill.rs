@@ -7,7 +7,7 @@ use jonquil_engine::{
 use jonquil_storage::{BundleCatalog, ReadFault, SimulatedDisk};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
-use jonquil_workers::{ImportReport, WorkerError, import_blocks};
+use jonquil_workers::{BlockArchive, ImportReport, WorkerError, import_blocks};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -591,4 +591,57 @@ fn damage_in_the_history_of_a_checkpoint_is_repaired_below_the_retention() {
     backfill_from(&mut node, &mut peer).unwrap();
     assert!([30, 38].iter().all(|height| read_entry(&node, *height) == read_entry(&peer, *height)));
     assert_eq!(chain.boot_node(&disk).get_checked_height(), LAST_HEIGHT);
+}
+
+/// Has the `heights` of `blocks`, returns at most three at once, and fails without `blocks`.
+struct TestArchive {
+    heights: std::ops::RangeInclusive<u64>,
+    blocks: Option<jonquil_storage::BlockReader>,
+}
+
+impl BlockArchive for TestArchive {
+    fn find_archived_height(&self, height: Height) -> Height {
+        Height(self.heights.clone().rfind(|it| *it <= height.0).unwrap_or(0))
+    }
+
+    fn read_commits(
+        &self,
+        height: Height,
+        _: u64,
+        _: usize,
+    ) -> std::io::Result<Vec<(CertifiedBlock, ExecutionOutput)>> {
+        let blocks = self.blocks.as_ref().ok_or(std::io::ErrorKind::NotConnected)?;
+        let read_commit =
+            |it| (blocks.read_block(it).unwrap().unwrap(), blocks.read_output(it).unwrap().unwrap());
+        Ok((*self.heights.start()..=height.0).rev().take(3).map(Height).map(read_commit).collect())
+    }
+}
+
+#[test]
+fn archived_height_is_served_and_never_denied() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut source = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let disk = build_restored_disk(&chain, &mut source, 0);
+    for blocks in [Some(source.workers.block_reader.clone()), None] {
+        let (peer, is_reachable) = (chain.boot_node(&disk.take_snapshot()), blocks.is_some());
+        let mut serving = peer.workers.serving.create_copy();
+        peer.workers.serving.get_archived_pages().attach_archive(TestArchive { heights: 1..=20, blocks });
+        for (height, offset) in [(Height(20), 0), (Height(7), 0), (Height(7), 100)] {
+            for request in [SyncRequest::Page { height, offset }, SyncRequest::BlockPage { height, offset }] {
+                let expected = match is_reachable {
+                    true => source.workers.serving.handle_request(request),
+                    false => SyncResponse::PageUnavailable { height, next_height: height },
+                };
+                assert!(
+                    encode_value(&serving.handle_request(request)) == encode_value(&expected),
+                    "{request:?}"
+                );
+            }
+        }
+        let response = serving.handle_request(SyncRequest::Page { height: Height(25), offset: 0 });
+        assert!(
+            matches!(response, SyncResponse::PageUnavailable { next_height: Height(20), .. }),
+            "{response:?}"
+        );
+    }
 }

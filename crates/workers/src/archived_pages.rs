@@ -1,0 +1,127 @@
+//! Serves the pages of heights that only the archive has. A denial would tell a peer that its backfill may end without them.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use jonquil_engine::{
+    FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof,
+    SyncRequest, SyncResponse,
+};
+use jonquil_storage::BlockReader;
+use jonquil_types::{CertifiedBlock, ExecutionOutput, Height, encode_value};
+
+use crate::page::{PageKind, build_failure_response, is_full_page};
+
+pub trait BlockArchive: Send + Sync {
+    /// Returns the highest archived height up to `height`, or 0 if there is none.
+    fn find_archived_height(&self, height: Height) -> Height;
+    /// Returns the verified commits of consecutive heights from `height` down. Only the first may exceed the limits.
+    fn read_commits(
+        &self,
+        height: Height,
+        max_count: u64,
+        max_bytes: usize,
+    ) -> io::Result<Vec<(CertifiedBlock, ExecutionOutput)>>;
+}
+
+/// Clones share the archive. A request may wait for it, so it holds no lock.
+#[derive(Clone)]
+pub struct ArchivedPageServer {
+    blocks: BlockReader,
+    archive: Arc<OnceLock<Box<dyn BlockArchive>>>,
+}
+
+/// Each part reads the whole page again. Only a page with a block of several MiB has a second one.
+fn read_part(
+    archive: &dyn BlockArchive,
+    kind: PageKind,
+    height: Height,
+    offset: u32,
+) -> io::Result<PagePart> {
+    let (mut page, mut block_count, mut size_proof) = (Vec::new(), 0, None);
+    'page: while !is_full_page(block_count, page.len()) && block_count < height.0 {
+        let next_height = height - block_count;
+        if archive.find_archived_height(next_height) != next_height {
+            break;
+        }
+        let commits = match archive.read_commits(
+            next_height,
+            FULL_PAGE_BLOCKS - block_count,
+            FULL_PAGE_BYTES - page.len(),
+        ) {
+            Ok(commits) if !commits.is_empty() => commits,
+            Err(error) if block_count == 0 => return Err(error),
+            _ => break,
+        };
+        for (certified, output) in commits {
+            let entry = match kind {
+                PageKind::Commits => encode_value(&(&certified, &output)),
+                PageKind::Blocks => encode_value(&certified),
+            };
+            let needs_proof = page.len() + entry.len() > MAX_UNPROVEN_PAGE_BYTES;
+            if is_full_page(block_count, page.len()) || needs_proof && block_count > 0 {
+                break 'page;
+            }
+            if needs_proof && offset == 0 {
+                let CertifiedBlock { block, certificate } = certified;
+                let (header, metadata) = (block.get_header().clone(), block.get_metadata().clone());
+                size_proof = Some(Box::new(PageSizeProof { header, metadata, certificate }));
+            }
+            page.extend(entry);
+            block_count += 1;
+        }
+    }
+    if block_count == 0 {
+        return Err(io::Error::other(format!("the archive no longer has height {height}")));
+    }
+    let [start, end] =
+        [offset as usize, offset as usize + PAGE_PART_BYTES].map(|bound| bound.min(page.len()));
+    let (page_bytes, block_count) = (page.len() as u32, block_count as u32);
+    Ok(PagePart { height, offset, page_bytes, block_count, bytes: page[start..end].to_vec(), size_proof })
+}
+
+impl ArchivedPageServer {
+    pub(crate) fn new(blocks: BlockReader) -> Self {
+        Self { blocks, archive: Arc::default() }
+    }
+
+    /// Only the first call counts.
+    pub fn attach_archive(&self, archive: impl BlockArchive + 'static) {
+        self.archive.get_or_init(|| Box::new(archive));
+    }
+
+    pub(crate) fn find_archived_height(&self, height: Height) -> Height {
+        self.archive.get().map_or(Height(0), |archive| archive.find_archived_height(height))
+    }
+
+    fn parse_request(&self, request: SyncRequest) -> Option<(PageKind, Height, u32)> {
+        let (kind, height, offset, is_local) = match request {
+            SyncRequest::Page { height, offset } => {
+                (PageKind::Commits, height, offset, self.blocks.is_available(height))
+            }
+            SyncRequest::BlockPage { height, offset } => {
+                (PageKind::Blocks, height, offset, self.blocks.has_block(height))
+            }
+            _ => return None,
+        };
+        (!is_local && height > Height(0) && self.find_archived_height(height) == height)
+            .then_some((kind, height, offset))
+    }
+
+    pub fn needs_archive(&self, request: SyncRequest) -> bool {
+        self.parse_request(request).is_some()
+    }
+
+    /// Returns `None` unless `request` needs the archive. Also returns the size of the page that was read.
+    pub fn handle_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
+        let (kind, height, offset) = self.parse_request(request)?;
+        Some(match read_part(&**self.archive.get()?, kind, height, offset) {
+            Ok(part) => {
+                let page_bytes = part.page_bytes as usize;
+                (SyncResponse::Page(part), page_bytes)
+            }
+            // The read may have failed at its last byte.
+            Err(error) => (build_failure_response(height, error), FULL_PAGE_BYTES),
+        })
+    }
+}
