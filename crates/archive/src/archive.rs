@@ -85,7 +85,7 @@ impl Archive {
     }
 
     /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only
-    /// if `location` returns this node's marker, and `read` fails again. A refused read stays an error.
+    /// if `location` returns this node's current marker, and `read` fails again. A refused read stays an error.
     pub(crate) fn check_copy<T>(
         &self,
         location: &dyn Location,
@@ -96,8 +96,11 @@ impl Archive {
         if let Err(error) = &result
             && !is_unreachable(error)
         {
-            location.read_object(&self.format_marker_path(), None).map_err(|marker_error| {
+            let marker = self.read_marker(location).map_err(|marker_error| {
                 build_unreachable_error(format!("{error}; the marker is unreadable too: {marker_error}"))
+            })?;
+            marker.ok_or_else(|| {
+                build_unreachable_error(format!("{error}; the archive is an outdated copy"))
             })?;
             result = read();
         }

@@ -121,7 +121,11 @@ impl Archiver {
                 .filter(|_| was_archived)
                 .map_or(Ok(()), |digest| self.record_bundle(id, digest, &manifest));
         }
-        self.record_bundle(id, store_object(manifest.to_bytes(), MANIFEST_EXTENSION)?, &manifest)
+        let digest = store_object(manifest.to_bytes(), MANIFEST_EXTENSION)?;
+        if self.archive.catalog.read_digest(id.0).map_err(io::Error::other)? != Some(digest) {
+            self.archive.advance_markers()?;
+        }
+        self.record_bundle(id, digest, &manifest)
     }
 
     fn read_archived_commit(&self, height: Height) -> io::Result<Option<(CertifiedHeader, Vec<u8>)>> {

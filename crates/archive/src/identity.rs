@@ -1,7 +1,8 @@
 //! Checks that each location is an archive that this node has used, and that no two locations are one copy.
 //!
 //! The node keeps a marker object with a random name in each archive. An empty mount point or another bucket lacks it. Its
-//! content is a nonce that differs by archive, so two addresses of one archive return the same.
+//! content is a nonce that differs by archive, so two addresses of one archive return the same. It also has a sequence
+//! number that rises with each uploaded bundle, which reveals an old copy.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,17 +14,36 @@ use crate::location::build_unreachable_error;
 use crate::{Archive, BundleId, Location, is_unreachable};
 
 const MARKER_DIRECTORY: &str = "markers";
+const SEQUENCE_SEPARATOR: &str = " sequence=";
+
+fn parse_sequence(content: &[u8]) -> Option<u64> {
+    str::from_utf8(content).ok()?.split_once(SEQUENCE_SEPARATOR)?.1.trim_end().parse().ok()
+}
 
 impl Archive {
     pub(crate) fn format_marker_path(&self) -> String {
         format!("{MARKER_DIRECTORY}/{}", self.catalog.get_marker_name())
     }
 
-    fn write_marker(&self, location: &dyn Location) -> io::Result<Bytes> {
-        let (path, nonce) =
-            (self.format_marker_path(), Bytes::from(format!("{:032x}\n", rand::random::<u128>())));
-        location.write_object(&path, nonce.clone())?;
-        location.sync_object(&path).map(|()| nonce)
+    fn write_marker(&self, location: &dyn Location, sequence: u64) -> io::Result<Bytes> {
+        let content = Bytes::from(format!("{:032x}{SEQUENCE_SEPARATOR}{sequence}\n", rand::random::<u128>()));
+        let path = self.format_marker_path();
+        location.write_object(&path, content.clone())?;
+        location.sync_object(&path).map(|()| content)
+    }
+
+    /// Returns the content of the marker, or `None` if it is outdated. One that an operator has written has no sequence number.
+    pub(crate) fn read_marker(&self, location: &dyn Location) -> io::Result<Option<Bytes>> {
+        // In this order, because the archives get a sequence number before the catalog.
+        let min_sequence = self.catalog.get_marker_sequence();
+        let content = location.read_object(&self.format_marker_path(), None)?;
+        Ok(parse_sequence(&content).is_none_or(|sequence| sequence >= min_sequence).then_some(content))
+    }
+
+    fn has_highest_bundle(&self, location: &dyn Location) -> io::Result<bool> {
+        let id = BundleId::for_height(self.catalog.find_included_height(Height(u64::MAX)));
+        let digest = self.catalog.read_digest(id.0).map_err(io::Error::other)?;
+        digest.map_or(Ok(false), |digest| Ok(id.list_manifests(location)?.contains(&digest)))
     }
 
     /// Returns whether `location`, whose marker cannot be read, is still an archive of this node, or its first one.
@@ -31,38 +51,39 @@ impl Archive {
         if location.list_names(MARKER_DIRECTORY)?.contains(&self.catalog.get_marker_name()) {
             return Ok(true);
         }
-        let Some(lowest_height) = self.catalog.get_lowest_height() else {
+        if self.catalog.get_lowest_height().is_none() {
             return Ok(!self.catalog.has_written_markers() || !location.list_names("blocks")?.is_empty());
-        };
-        // This adopts an archive from before the markers, and one whose marker or marker name is lost.
-        for id in
-            [lowest_height, self.catalog.find_included_height(Height(u64::MAX))].map(BundleId::for_height)
-        {
-            if let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)?
-                && id.list_manifests(location)?.contains(&digest)
-            {
-                return Ok(true);
-            }
         }
-        Ok(false)
+        // This adopts an archive from before the markers, and one whose marker or marker name is lost.
+        self.has_highest_bundle(location)
     }
 
-    /// Returns the nonce of `location`.
+    /// Returns the content of the marker of `location`.
     fn verify_identity(&self, location: &dyn Location) -> io::Result<Bytes> {
-        let path = self.format_marker_path();
-        match location.read_object(&path, None) {
-            Err(error) if !is_unreachable(&error) => {
-                if self.accepts_location(location)? {
-                    return self.write_marker(location);
-                }
-                self.lost_copy_count.fetch_add(1, Relaxed);
-                Err(build_unreachable_error(format!(
-                    "the archive {location} lacks this node's marker and bundles; mount its volume or restore its \
-                     objects, or confirm a new, empty archive by creating the object CHAIN_ID/{path} in it"
-                )))
+        let (is_accepted, finding) = match self.read_marker(location) {
+            Ok(Some(content)) => return Ok(content),
+            Ok(None) => {
+                (self.has_highest_bundle(location)?, "is an outdated copy, without the newest bundle")
             }
-            result => result,
+            Err(error) if is_unreachable(&error) => return Err(error),
+            Err(_) => (self.accepts_location(location)?, "lacks this node's marker and its newest bundle"),
+        };
+        if is_accepted {
+            return self.write_marker(location, self.catalog.get_marker_sequence());
         }
+        self.lost_copy_count.fetch_add(1, Relaxed);
+        Err(build_unreachable_error(format!(
+            "the archive {location} {finding}; mount its volume or restore its objects, or confirm an incomplete \
+             archive by writing the empty object CHAIN_ID/{} to it",
+            self.format_marker_path()
+        )))
+    }
+
+    /// Makes every earlier copy of an archive outdated. The locations must have been verified.
+    pub(crate) fn advance_markers(&self) -> io::Result<()> {
+        let (_guard, sequence) = (self.marker_lock.lock(), self.catalog.get_marker_sequence() + 1);
+        self.locations.iter().try_for_each(|location| self.write_marker(&**location, sequence).map(drop))?;
+        self.catalog.set_marker_sequence(sequence).map_err(io::Error::other)
     }
 
     /// Fails unless the locations are distinct archives of this node. Writes the markers at the first use.
@@ -74,7 +95,7 @@ impl Archive {
             for (other_index, other) in locations().enumerate().take(index) {
                 // A copy of an archive has the same nonce too, but does not change with the original.
                 if nonces[index] == nonces[other_index] {
-                    nonces[index] = self.write_marker(location)?;
+                    nonces[index] = self.write_marker(location, self.catalog.get_marker_sequence())?;
                     if self.verify_identity(other)? == nonces[index] {
                         return Err(build_unreachable_error(format!(
                             "storage.archives[{other_index}] ({other}) and storage.archives[{index}] ({location}) are the \

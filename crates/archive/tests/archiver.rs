@@ -485,6 +485,31 @@ fn empty_location_is_not_used_until_the_operator_confirms_it() {
 }
 
 #[test]
+fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
+    for (has_marker, is_confirmed) in [(true, true), (true, false), (false, false)] {
+        let (chain, [volume, copy]) = (Chain::new(1), create_locations());
+        let disk = chain.build_disk(1);
+        let node = chain.start_node(&disk, std::slice::from_ref(&volume));
+        node.archiver.upload_next_bundle().unwrap();
+        *copy.objects.lock() = volume.objects.lock().clone();
+        copy.objects.lock().retain(|path, _| has_marker || path.starts_with("blocks/"));
+        node.upload_bundles().unwrap();
+
+        let mut node = chain.start_node(&disk, std::slice::from_ref(&copy));
+        let old_objects = copy.objects.lock().clone();
+        assert!(node.delete_segments().is_err() && node.archiver.audit_next_bundle().is_err());
+        assert!(node.get_local_height() == 1 && *copy.objects.lock() == old_objects);
+        assert_eq!(node.history.count_unarchived_heights(), LAST_HEIGHT - ARCHIVED_HEIGHT);
+        match is_confirmed {
+            true => copy.write_object(&copy.list_paths(".marker")[0], Bytes::new()).unwrap(),
+            false => copy.objects.lock().extend(volume.take_bundles()),
+        }
+        node.delete_segments().unwrap();
+        assert_eq!(chain.verify_location(&copy), (ARCHIVED_HEIGHT, vec![]));
+    }
+}
+
+#[test]
 fn archive_without_markers_is_adopted_by_its_bundles() {
     let (chain, locations) = (Chain::new(1), create_locations());
     let disk = chain.build_disk(1);

@@ -22,6 +22,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"JQAB", version: 1 };
 /// Has the name of this node's marker object. It exists once every archive has had that object.
 const MARKER_PATH: &str = "archived/marker.id";
 const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"JQAI", version: 1 };
+/// Has a sequence number that the marker object of every archive has reached.
+const SEQUENCE_PATH: &str = "archived/marker.sequence";
+const SEQUENCE_FORMAT: FileFormat = FileFormat { magic: *b"JQAS", version: 1 };
 const FILE_BUNDLE_COUNT: u64 = 1024;
 
 type HeightList = Vec<Range<Height>>;
@@ -34,6 +37,7 @@ pub struct BundleCatalog {
     file_heights: parking_lot::Mutex<BTreeMap<u64, HeightList>>,
     marker_id: u64,
     has_written_markers: parking_lot::Mutex<bool>,
+    marker_sequence: RwLock<u64>,
 }
 
 fn format_path(file_index: u64) -> String {
@@ -55,7 +59,9 @@ impl BundleCatalog {
         }
         let heights = RwLock::new(file_heights.values().flatten().cloned().collect());
         let stored_id = discard_damage(FrameReader::read_file(&*disk, MARKER_PATH, MARKER_FORMAT))?;
+        let sequence = discard_damage(FrameReader::read_file(&*disk, SEQUENCE_PATH, SEQUENCE_FORMAT))?;
         Ok(Self {
+            marker_sequence: sequence.unwrap_or(0).into(),
             marker_id: stored_id.unwrap_or_else(|| disk.generate_secret()),
             has_written_markers: stored_id.is_some().into(),
             disk,
@@ -81,6 +87,17 @@ impl BundleCatalog {
             FrameWriter::replace_file(&*self.disk, MARKER_PATH, MARKER_FORMAT, &self.marker_id)?;
             *has_written_markers = true;
         }
+        Ok(())
+    }
+
+    pub fn get_marker_sequence(&self) -> u64 {
+        *self.marker_sequence.read()
+    }
+
+    /// Durably records that the marker object of every archive has `sequence`.
+    pub fn set_marker_sequence(&self, sequence: u64) -> StorageResult<()> {
+        FrameWriter::replace_file(&*self.disk, SEQUENCE_PATH, SEQUENCE_FORMAT, &sequence)?;
+        *self.marker_sequence.write() = sequence;
         Ok(())
     }
 
