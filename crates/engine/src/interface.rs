@@ -122,7 +122,7 @@ pub struct BackfillReport {
     /// The highest missing height, or 0.
     pub missing_height: Height,
     pub missing_count: u64,
-    /// Whether a missing height waits for an import from the archive, or for uploads that make room on the disk.
+    /// Whether an import from the archive may still supply or reveal a missing height, or one waits for room on the disk.
     pub awaits_archive: bool,
     /// Set for `BackfillJob::StorePage` and `BackfillJob::ResumePage`.
     pub verdict: Option<PageVerdict>,

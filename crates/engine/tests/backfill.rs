@@ -460,3 +460,13 @@ fn backfill_ends_on_a_link_that_needs_longer_than_the_timeout_for_each_page() {
     }
     assert_eq!(harness.get_progress(), (0, false));
 }
+
+#[test]
+fn search_of_the_archive_is_pending_without_a_missing_height() {
+    let mut harness = Harness::new([Peer::Honest; 3], 1000, 0);
+    for awaits_archive in [true, false] {
+        harness.awaits_archive = awaits_archive;
+        harness.run_for(1);
+        assert_eq!(harness.get_progress(), (0, awaits_archive));
+    }
+}

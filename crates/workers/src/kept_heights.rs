@@ -52,6 +52,8 @@ pub(crate) struct HeightPolicy {
     pub(crate) import_progress: Arc<ImportProgress>,
     /// The lowest height that this process has found stored or archived. A later loss must not raise it.
     lowest_height: Height,
+    /// Whether the running import began with no archived height below the stored ones, as after a lost disk.
+    is_first_import: bool,
     /// The heights of the checkpoints, and the first height that each needs. Both are newest first.
     required_heights: (Vec<Height>, Vec<Height>),
 }
@@ -64,7 +66,7 @@ pub(crate) struct KeptHeights {
     /// `local`, and those gaps of the archive that may be fetched now.
     pub(crate) fetchable: RangeSet<Height>,
     pub(crate) missing: RangeSet<Height>,
-    /// Whether an import may still supply a missing height, or the archiver must make room for one.
+    /// Whether an import may still supply or reveal a missing height, or the archiver must make room for one.
     pub(crate) awaits_archive: bool,
 }
 
@@ -95,6 +97,7 @@ impl HeightPolicy {
             archived_heights: OnceLock::new(),
             import_progress: Arc::default(),
             lowest_height: Height(u64::MAX),
+            is_first_import: false,
             required_heights: Default::default(),
         }
     }
@@ -134,8 +137,11 @@ impl HeightPolicy {
             &gaps & &build_range(if is_paused { earliest_height } else { Height(1) }, last_height);
         let (missing, fetchable) =
             (subtract_heights(&(&local | &gaps), &available), &local | &fetchable_gaps);
-        let awaits_archive =
-            !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
+        let has_older_bundle = archived.first().is_some_and(|range| Some(range.start) < stored_height);
+        self.is_first_import = !is_imported && (self.is_first_import || !has_older_bundle);
+        // Only that import tells where the archive starts, and so which heights are gaps.
+        let awaits_archive = self.is_first_import && archive_start > Height(1)
+            || !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
         KeptHeights { local, fetchable, missing, awaits_archive }
     }
 

@@ -199,7 +199,7 @@ impl Backfill {
 
     fn is_pending(&self) -> bool {
         let may_get_height = |report: BackfillReport| {
-            report.missing_count > 0 && (report.awaits_archive || !self.search.is_exhausted())
+            report.awaits_archive || report.missing_count > 0 && !self.search.is_exhausted()
         };
         self.tiles.is_pending() || self.get_scanned_report().is_none_or(may_get_height)
     }

@@ -525,6 +525,28 @@ fn missing_height_awaits_a_search_of_the_archive() {
 }
 
 #[test]
+fn follower_with_a_new_disk_awaits_its_whole_first_import() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let (mut node, archived) = (chain.boot_node(&disk), Arc::new(Mutex::new(RangeSet::new())));
+    node.workers.backfill.limit_to_stored_range();
+    let progress = node.workers.backfill.attach_archive({
+        let archived = archived.clone();
+        move || archived.lock().clone()
+    });
+    backfill_from(&mut node, &mut chain.boot_node(&peer_disk)).unwrap();
+    let mut assert_report = |awaits_archive| {
+        let report = node.workers.backfill.handle_job(BackfillJob::Seek(Height(0))).unwrap();
+        assert_eq!((report.missing_count, report.awaits_archive), (0, awaits_archive));
+    };
+    assert_report(true);
+    *archived.lock() = build_heights(&[(20, LAST_HEIGHT)]);
+    assert_report(true);
+    progress.finish_search(progress.start_search());
+    assert_report(false);
+}
+
+#[test]
 fn gap_of_the_archive_waits_while_the_upload_backlog_is_full() {
     const LAST_HEIGHT: u64 = 17_000;
     let mut chain = Chain::new(LAST_HEIGHT, 10);
