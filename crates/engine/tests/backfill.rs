@@ -50,6 +50,8 @@ struct Harness {
     is_caught_up: bool,
     /// The worker then offers no target.
     awaits_archive: bool,
+    /// Whether the archive has the missing heights.
+    is_archived: bool,
     now: MonotonicTime,
     /// The peer and the offset of each request.
     requests: Vec<(Peer, u32)>,
@@ -80,6 +82,7 @@ impl Harness {
             target_height: Height(0),
             is_caught_up: true,
             awaits_archive: false,
+            is_archived: false,
             now: MonotonicTime(0),
             requests: Vec::new(),
         }
@@ -153,7 +156,8 @@ impl Harness {
         BackfillReport {
             target_height: self.target_height,
             missing_height: self.find_missing_height(Height(u64::MAX)),
-            missing_count: self.missing_heights.len() as u64,
+            missing_count: if self.is_archived { 0 } else { self.missing_heights.len() as u64 },
+            optional_count: if self.is_archived { self.missing_heights.len() as u64 } else { 0 },
             awaits_archive: self.awaits_archive,
             verdict,
             ..BackfillReport::default()
@@ -469,4 +473,12 @@ fn search_of_the_archive_is_pending_without_a_missing_height() {
         harness.run_for(1);
         assert_eq!(harness.get_progress(), (0, awaits_archive));
     }
+}
+
+#[test]
+fn optional_height_is_fetched_and_not_pending() {
+    let peers = [Peer::Partial(3), Peer::Disconnected, EMPTY_PEER];
+    let mut harness = Harness { is_archived: true, ..Harness::new(peers, 1000, 5) };
+    harness.run_for(5);
+    assert_eq!((harness.missing_heights.len(), harness.get_progress()), (2, (0, false)));
 }

@@ -20,7 +20,7 @@ use jonquil_types::{
 use rangemap::RangeSet;
 
 use crate::included_results::IncludedResults;
-use crate::kept_heights::{HeightPolicy, ImportProgress, KeptHeights, count_heights};
+use crate::kept_heights::{HeightPolicy, ImportProgress, KeptHeights, count_heights, subtract_heights};
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::tile_scan::TileScan;
@@ -231,7 +231,8 @@ impl BackfillWorker {
                 })
             }
         }
-        let KeptHeights { missing, awaits_archive, .. } = self.policy.compute_heights();
+        let KeptHeights { missing, optional, awaits_archive, .. } = self.policy.compute_heights();
+        let missing = subtract_heights(&missing, &optional);
         let (missing_count, missing_height) =
             (count_heights(&missing), missing.last().map_or(Height(0), |range| range.end - 1));
         if self.target.is_none() {
@@ -244,6 +245,7 @@ impl BackfillWorker {
             target_height,
             missing_height,
             missing_count,
+            optional_count: count_heights(&optional),
             // The job may have passed over heights that can be fetched by now.
             awaits_archive: awaits_archive || self.kept_heights.awaits_archive,
             verdict,

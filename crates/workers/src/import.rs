@@ -69,11 +69,11 @@ pub fn import_blocks(
     copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Blocks, report)?;
     // Those blocks may name results that the first pass could not prove.
     let report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
-    let missing_count =
-        copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, report)?.missing_count;
+    let report = copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, report)?;
+    let [old_count, new_count] = [first_report, report].map(|it| it.missing_count + it.optional_count);
     Ok(ImportReport {
-        imported_count: first_report.missing_count.saturating_sub(missing_count),
-        missing_count,
+        imported_count: old_count.saturating_sub(new_count),
+        missing_count: report.missing_count,
     })
 }
 

@@ -66,6 +66,8 @@ pub(crate) struct KeptHeights {
     /// `local`, and those gaps of the archive that may be fetched now.
     pub(crate) fetchable: RangeSet<Height>,
     pub(crate) missing: RangeSet<Height>,
+    /// The missing heights that the archive has and that no start reads. Nothing waits for them.
+    pub(crate) optional: RangeSet<Height>,
     /// Whether an import may still supply or reveal a missing height, or the archiver must make room for one.
     pub(crate) awaits_archive: bool,
 }
@@ -78,7 +80,7 @@ fn build_range(first_height: Height, last_height: Height) -> RangeSet<Height> {
     Some(first_height.max(Height(1))..last_height + 1).filter(|range| !range.is_empty()).into_iter().collect()
 }
 
-fn subtract_heights(left: &RangeSet<Height>, right: &RangeSet<Height>) -> RangeSet<Height> {
+pub(crate) fn subtract_heights(left: &RangeSet<Height>, right: &RangeSet<Height>) -> RangeSet<Height> {
     left.iter().flat_map(|range| right.gaps(range)).collect()
 }
 
@@ -122,7 +124,7 @@ impl HeightPolicy {
         let local = build_range(first_height, last_height);
         let Some(archived) = archived else {
             let missing = subtract_heights(&local, &available);
-            return KeptHeights { fetchable: local.clone(), local, missing, awaits_archive: false };
+            return KeptHeights { fetchable: local.clone(), local, missing, ..KeptHeights::default() };
         };
         let lowest_heights = stored_height.into_iter().chain(archived.first().map(|range| range.start));
         self.lowest_height = lowest_heights.fold(self.lowest_height, Height::min);
@@ -142,7 +144,9 @@ impl HeightPolicy {
         // Only that import tells where the archive starts, and so which heights are gaps.
         let awaits_archive = self.is_first_import && archive_start > Height(1)
             || !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
-        KeptHeights { local, fetchable, missing, awaits_archive }
+        let optional =
+            &(&missing & &archived) & &build_range(Height(1), self.find_required_height(earliest_height) - 1);
+        KeptHeights { local, fetchable, missing, optional, awaits_archive }
     }
 
     /// Returns the lowest height that a start may read. `earliest_height` begins the newest run of stored blocks, and

@@ -296,16 +296,17 @@ impl Backfill {
         if report.missing_count == 0 {
             self.awaited_holders = Some(BTreeSet::new());
         }
-        let job = if report.missing_count > 0 && self.search.try_start_pass(context.now) {
-            self.stage = PassStage::Commits;
-            self.sources.clear_claims();
-            BackfillJob::Seek(Height(u64::MAX))
-        } else if self.next_scrub_at <= context.now {
-            self.next_scrub_at = context.now + SCRUB_INTERVAL;
-            BackfillJob::Scrub
-        } else {
-            return None;
-        };
+        let job =
+            if report.missing_count + report.optional_count > 0 && self.search.try_start_pass(context.now) {
+                self.stage = PassStage::Commits;
+                self.sources.clear_claims();
+                BackfillJob::Seek(Height(u64::MAX))
+            } else if self.next_scrub_at <= context.now {
+                self.next_scrub_at = context.now + SCRUB_INTERVAL;
+                BackfillJob::Scrub
+            } else {
+                return None;
+            };
         Some(BackfillAction::RunJob(job))
     }
 
@@ -417,6 +418,7 @@ impl Backfill {
             has_stored_commit
                 || previous.awaits_archive && !report.awaits_archive
                 || report.missing_count > previous.missing_count
+                || report.optional_count > previous.optional_count
                 || report.missing_height > previous.missing_height
         });
         if has_changed {

@@ -510,6 +510,20 @@ fn gaps_of_the_archive_are_backfilled_below_the_retention() {
 }
 
 #[test]
+fn archived_height_is_fetched_but_missing_only_if_a_start_reads_it() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 0));
+    node.workers.backfill.attach_archive(|| build_heights(&[(1, LAST_HEIGHT)]));
+    let history_start = node.workers.block_reader.get_lowest_height().unwrap().0;
+    let report = node.workers.backfill.handle_job(BackfillJob::Scan).unwrap();
+    assert_eq!(report.missing_count, LAST_HEIGHT + 1 - history_start);
+    assert_eq!(report.optional_count, history_start - 1);
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert_eq!(node.workers.block_reader.get_available_heights(), build_heights(&[(1, LAST_HEIGHT)]));
+}
+
+#[test]
 fn missing_height_awaits_a_search_of_the_archive() {
     let mut chain = Chain::new(LAST_HEIGHT, 10);
     let disk = build_disks_with_retention(&mut chain).1;
