@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// For the transfers whose progress is not observable: uploads, and reads of a file. TCP ends an upload to a bucket
+/// For uploads, whose progress is not observable. TCP ends one to a bucket
 /// earlier, once no byte has been acknowledged for 30 s.
 const MIN_BYTES_PER_SECOND: u64 = 16_000;
 

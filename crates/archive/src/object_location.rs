@@ -1,6 +1,8 @@
 //! A [`Location`] in a directory or an S3-compatible bucket.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,6 +31,8 @@ use crate::secrets::{Secrets, may_contain_secret};
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
 /// The time without progress after which a read fails, if a client waits for it.
 const CLIENT_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read of a file shows progress after each chunk of this size.
+const FILE_CHUNK_BYTES: u64 = 64 << 10;
 /// A third of a client's default timeout.
 const SHORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -93,11 +97,29 @@ fn mark_unreachable(error: io::Error) -> io::Error {
     build_unreachable_error(error.to_string())
 }
 
+async fn read_file(file: File, range: Range<u64>, deadline: &Deadline) -> io::Result<Bytes> {
+    let (file, mut body) = (Arc::new(file), Vec::with_capacity((range.end - range.start) as usize));
+    for offset in range.clone().step_by(FILE_CHUNK_BYTES as usize) {
+        deadline.record_progress(0);
+        let (file, mut chunk) = (file.clone(), vec![0; FILE_CHUNK_BYTES.min(range.end - offset) as usize]);
+        let read_chunk = move || file.read_exact_at(&mut chunk, offset).map(|()| chunk);
+        body.extend(tokio::task::spawn_blocking(read_chunk).await??);
+    }
+    Ok(body.into())
+}
+
 async fn read_body(response: GetResult, deadline: &Deadline) -> object_store::Result<Bytes> {
     let byte_count = response.range.end - response.range.start;
-    let GetResultPayload::Stream(mut chunks) = response.payload else {
-        deadline.record_progress(byte_count);
-        return response.bytes().await;
+    let mut chunks = match response.payload {
+        GetResultPayload::Stream(chunks) => chunks,
+        GetResultPayload::File(file, path) => {
+            return read_file(file, response.range, deadline).await.map_err(|error| {
+                object_store::Error::Generic {
+                    store: "directory",
+                    source: format!("cannot read {}: {error}", path.display()).into(),
+                }
+            });
+        }
     };
     let mut body = Vec::with_capacity(byte_count.min(MAX_OBJECT_BYTES) as usize);
     deadline.record_progress(0);
@@ -274,5 +296,33 @@ impl Location for ObjectLocation {
         let paths =
             listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn size_of_a_file_does_not_extend_the_timeout_of_a_hung_read() {
+        let (directory, content) =
+            (tempfile::tempdir().unwrap(), Vec::from_iter((0..4_000_000).map(|it| (it % 251) as u8)));
+        std::fs::write(directory.path().join("object"), &content).unwrap();
+        let store = LocalFileSystem::new_with_prefix(directory.path()).unwrap();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(1).enable_time().build().unwrap().block_on(async {
+            let options = GetOptions::new().with_range(Some(5..3_999_999));
+            let response = store.get_opts(&"object".into(), options).await.unwrap();
+            // The read hangs while this occupies the only blocking thread.
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            let deadline = Deadline::new(Duration::ZERO);
+            let mut read = Box::pin(read_body(response, &deadline));
+            assert!((&mut read).now_or_never().is_none() && deadline.has_expired());
+            drop(sender);
+            assert!(read.await.unwrap() == content[5..3_999_999]);
+        });
     }
 }
