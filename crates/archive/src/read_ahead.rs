@@ -13,6 +13,9 @@ use crate::bundle::DATA_EXTENSION;
 use crate::{Archive, BundleId};
 
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
+const INITIAL_WINDOW_BYTES: u64 = 128 << 10;
+/// The size of a window follows the rate of the link, because a lookup can wait for one too. A client's default timeout is 1.5 s.
+const TARGET_FETCH_DURATION: Duration = Duration::from_millis(600);
 /// For all windows. Beyond it, each block takes its own request.
 const MAX_CACHED_BYTES: usize = 32 << 20;
 /// A window is evicted once it has not been read for this long.
@@ -33,6 +36,8 @@ struct Window {
 pub(crate) struct ReadAheadCache {
     recent_heights: VecDeque<Height>,
     windows: Vec<Window>,
+    /// `None` before the first fetch.
+    window_bytes: Option<u64>,
 }
 
 impl ReadAheadCache {
@@ -69,6 +74,17 @@ impl ReadAheadCache {
         is_sequential
     }
 
+    fn get_window_bytes(&self) -> u64 {
+        self.window_bytes.unwrap_or(INITIAL_WINDOW_BYTES)
+    }
+
+    fn record_fetch(&mut self, byte_count: u64, duration: Duration) {
+        let size = (byte_count as f64 * TARGET_FETCH_DURATION.div_duration_f64(duration).min(4.0)) as u64;
+        // The last window of an object is small, and says little about the rate.
+        let min_size = if duration <= TARGET_FETCH_DURATION { self.get_window_bytes() } else { 0 };
+        self.window_bytes = Some(size.clamp(min_size, MAX_WINDOW_BYTES));
+    }
+
     /// Evicts the idle windows, and returns whether another one fits.
     fn reserve_window(&mut self) -> bool {
         self.windows.retain(|window| window.used_at.elapsed() < WINDOW_IDLE_TIMEOUT);
@@ -90,9 +106,12 @@ impl Archive {
             (manifest.object_digests[entry.object_index as usize], entry.range.start);
         let end_offsets =
             manifest.entries.iter().filter(|it| it.object_index == entry.object_index).map(|it| it.range.end);
-        let end_offset =
-            end_offsets.filter(|end| end.saturating_sub(offset) <= MAX_WINDOW_BYTES).max().unwrap_or(0);
         let mut cache = self.read_ahead_cache.lock();
+        // A window has at least two blocks, or its size could never grow.
+        let min_bytes =
+            manifest.find_entry(height + 1).map_or(0, |next| next.range.end.saturating_sub(offset));
+        let max_bytes = cache.get_window_bytes().max(min_bytes).min(MAX_WINDOW_BYTES);
+        let end_offset = end_offsets.filter(|end| end.saturating_sub(offset) <= max_bytes).max().unwrap_or(0);
         if end_offset <= entry.range.end
             || cache.find_window(object_digest, &entry.range).is_some()
             || !cache.reserve_window()
@@ -100,14 +119,35 @@ impl Archive {
             return Ok(());
         }
         drop(cache);
-        let path = id.format_path(object_digest, DATA_EXTENSION);
+        let (path, started_at) = (id.format_path(object_digest, DATA_EXTENSION), Instant::now());
         let bytes = self.read_bundle_object(id, &path, Some(offset..end_offset), Some)?;
-        self.read_ahead_cache.lock().windows.push(Window {
-            object_digest,
-            offset,
-            bytes,
-            used_at: Instant::now(),
-        });
+        let mut cache = self.read_ahead_cache.lock();
+        cache.record_fetch(end_offset - offset, started_at.elapsed());
+        cache.windows.push(Window { object_digest, offset, bytes, used_at: Instant::now() });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_follows_the_rate_of_the_link() {
+        let mut cache = ReadAheadCache::default();
+        let mut measure_fetches = |bytes_per_second: u32| {
+            let measure_fetch = |_| {
+                let byte_count = cache.get_window_bytes();
+                let duration =
+                    Duration::from_millis(100) + Duration::from_secs(byte_count) / bytes_per_second;
+                cache.record_fetch(byte_count, duration);
+                (byte_count, duration)
+            };
+            Vec::from_iter((0..5).map(measure_fetch))
+        };
+        let is_prompt = |(_, duration): &(u64, Duration)| *duration < Duration::from_secs(1);
+        assert!(measure_fetches(500_000).iter().all(is_prompt));
+        assert_eq!(measure_fetches(100_000_000)[4].0, MAX_WINDOW_BYTES);
+        assert!(measure_fetches(500_000)[1..].iter().all(is_prompt));
     }
 }
