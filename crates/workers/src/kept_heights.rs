@@ -2,6 +2,7 @@
 //!
 //! They are those of `retained_blocks`, those that a start from a checkpoint reads, and every one that the archive lacks.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
@@ -76,6 +77,20 @@ pub(crate) fn count_heights(heights: &RangeSet<Height>) -> u64 {
     heights.iter().map(|range| range.end.0 - range.start.0).sum()
 }
 
+fn compute_max_backlog(retained_blocks: Option<u64>) -> u64 {
+    retained_blocks.unwrap_or(u64::MAX).max(MIN_UPLOAD_BACKLOG)
+}
+
+/// Returns how many blocks the fetch of the archive's gaps in `heights` may keep on the disk at once.
+pub fn count_backlog_blocks(
+    archived: &RangeSet<Height>,
+    heights: Range<Height>,
+    retained_blocks: Option<u64>,
+) -> u64 {
+    count_heights(&subtract_heights(&build_range(heights.start, heights.end - 1), archived))
+        .min(compute_max_backlog(retained_blocks))
+}
+
 fn build_range(first_height: Height, last_height: Height) -> RangeSet<Height> {
     Some(first_height.max(Height(1))..last_height + 1).filter(|range| !range.is_empty()).into_iter().collect()
 }
@@ -130,7 +145,7 @@ impl HeightPolicy {
         self.lowest_height = lowest_heights.fold(self.lowest_height, Height::min);
         let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
         let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);
-        let max_backlog = self.retained_blocks.unwrap_or(u64::MAX).max(MIN_UPLOAD_BACKLOG);
+        let max_backlog = compute_max_backlog(self.retained_blocks);
         let fetched = &self.blocks.get_backfilled_heights() & &build_range(Height(1), first_height - 1);
         let backlog = &(&gaps & &available) | &fetched;
         let is_paused = self.limits_upload_backlog && count_heights(&backlog) >= max_backlog;

@@ -37,7 +37,7 @@ pub use execution::{CommittedBlock, CommittedState, ExecutionOutcome, ExecutionW
 pub use fees::FeeWorker;
 pub use growth::{GrowthEstimate, estimate_growth};
 pub use import::{ImportReport, import_blocks};
-pub use kept_heights::ImportProgress;
+pub use kept_heights::{ImportProgress, count_backlog_blocks};
 pub use logs::{BlockLogWorker, VoteLogWorker};
 pub use prover::BlockProver;
 pub use serving::ServingWorker;

@@ -9,7 +9,7 @@ use jonquil_storage::{
     CheckpointStore, FileSystemDisk, discard_damage, measure_unsealed_bytes, remove_segments_below,
 };
 use jonquil_types::Height;
-use jonquil_workers::estimate_growth;
+use jonquil_workers::{count_backlog_blocks, estimate_growth};
 use serde_json::json;
 
 use crate::output::print_output;
@@ -71,8 +71,16 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
     let (config, follower) = (&home.config.storage, home.config.follower.as_ref());
     let growth = estimate_growth(disk.clone(), &home.genesis, config, checkpoint_bytes, follower.is_some())?;
+    let backlog_count = service.as_ref().filter(|_| growth.has_peers).map_or(0, |service| {
+        let archived = service.archive.get_archived_heights();
+        let first_height = match follower {
+            Some(follower) if !follower.archive => archived.first().map_or(first_kept_height, |it| it.start),
+            _ => Height(1),
+        };
+        count_backlog_blocks(&archived, first_height..first_kept_height, config.retained_blocks)
+    });
     let required_bytes = (measure_unsealed_bytes(&*disk)? + checkpoint_bytes + RESERVED_BYTES)
-        .saturating_add(growth.block_bytes.saturating_mul(growth.block_count));
+        .saturating_add(growth.block_bytes.saturating_mul(growth.block_count.saturating_add(backlog_count)));
     check_free_space(free_bytes, required_bytes, remedy).context(text.clone())?;
     if growth.has_peers && (service.is_some() || follower.is_none_or(|follower| follower.archive)) {
         let first_retained_height =

@@ -681,3 +681,13 @@ fn archived_height_is_served_and_never_denied() {
         );
     }
 }
+
+#[test]
+fn backlog_has_the_gaps_of_the_archive_up_to_its_limit() {
+    let archived = build_heights(&[(11, 90)]);
+    let count_blocks = |end_height, retained_blocks| {
+        jonquil_workers::count_backlog_blocks(&archived, Height(1)..Height(end_height), Some(retained_blocks))
+    };
+    assert_eq!([count_blocks(1, 5), count_blocks(101, 5)], [0, 20]);
+    assert_eq!([count_blocks(1 << 30, 5), count_blocks(1 << 30, 50_000)], [16_384, 50_000]);
+}
