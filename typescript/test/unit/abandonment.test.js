@@ -92,7 +92,7 @@ test("cancels that no node takes are all refused", async () => {
   );
 });
 
-// See docs/known-issues.md. The verdict of one of two endpoints could be false.
+// Known issue: the verdict of one of two endpoints could be false.
 test.fails("a cancel passes an unpaid one that no node includes, although one of two endpoints is down", async () => {
   const node = await startNode(chain);
   node.interceptTransaction = ({ payload }) => payload?.operation.orderId === 1n && INVALID;
