@@ -2,12 +2,15 @@
 
 import json
 import os
+import warnings
 from pathlib import Path
 from unittest import mock
 
-from jonquil import Client
+import pytest
+
+from jonquil import Client, OutdatedStateWarning
 from lib.faults import compile_clock_offset
-from localnet import Localnet
+from localnet import TIMEOUT_SECONDS, Localnet, wait_until
 from test_concurrency import run_script
 
 # The arguments of each method.
@@ -69,3 +72,15 @@ print(json.dumps(outcomes))
         outcomes = json.loads(run_script(localnet, script)[0])
     expected = {name: ["OutdatedStateWarning"] for name in LATEST_READS}
     assert outcomes == expected | {"fetch_checkpoint": "OutdatedCheckpoint"}
+
+
+def test_update_that_becomes_outdated_in_the_queue_warns(localnet: Localnet) -> None:
+    client = Client(localnet.genesis, localnet.endpoints[:1], max_block_age=1)
+    with client, warnings.catch_warnings():
+        warnings.simplefilter("ignore", OutdatedStateWarning)
+        with client.subscribe_blocks() as stream:
+            queued_height = stream.receive_update(TIMEOUT_SECONDS).height + 1
+            wait_until(lambda: client.get_block().height >= queued_height)
+            wait_until(lambda: client.is_outdated(client.get_block(queued_height)))
+            with pytest.warns(OutdatedStateWarning):
+                assert stream.receive_update(TIMEOUT_SECONDS).height == queued_height

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use jonquil_exchange::{LevelChange, MAX_QUERY_LIMIT, MarketId, OrderBook, PriceLevel, Side};
-use jonquil_types::Height;
+use jonquil_types::{Height, Timestamp};
 use serde::Serialize;
 
 use crate::{Client, ClientError, Stream, Verified, VerifiedHeader};
@@ -121,6 +121,11 @@ impl BookStream {
     /// Returns the block that [`Self::get_book`] shows if it [is outdated](Client::is_outdated).
     pub fn get_outdated_header(&self) -> Option<&VerifiedHeader> {
         Some(&*self.header).filter(|header| self.client.is_outdated(header))
+    }
+
+    /// Returns the time of the local clock after which the result of [`Self::get_book`] is outdated.
+    pub fn get_outdated_time(&self) -> Timestamp {
+        self.client.context.get_outdated_time(self.header.header.time)
     }
 
     /// Returns the height that [`Self::get_book`] shows.

@@ -36,7 +36,11 @@ pub(crate) struct TipPolls(Mutex<VecDeque<(Instant, TipPoll)>>);
 
 impl Context {
     pub fn is_outdated_time(&self, block_time: Timestamp) -> bool {
-        Timestamp::read_system_clock() - block_time > self.get_max_block_age()
+        Timestamp::read_system_clock() > self.get_outdated_time(block_time)
+    }
+
+    pub fn get_outdated_time(&self, block_time: Timestamp) -> Timestamp {
+        block_time + self.get_max_block_age()
     }
 
     /// Whether `tip` is newer than `header` by more than `max_block_age`.

@@ -164,9 +164,16 @@ impl<T> Stream<T> {
     /// Returns the block that the stream has reached if it [is outdated](Client::is_outdated), unless it is part of
     /// the history that `from_height` has requested.
     pub fn get_outdated_header(&self) -> Option<&VerifiedHeader> {
-        self.last_header
-            .as_deref()
-            .filter(|it| it.header.time >= self.live_from && self.client.is_outdated(it))
+        self.get_live_header().filter(|header| self.client.is_outdated(header))
+    }
+
+    /// Returns the time of the local clock after which the last update is outdated, for a caller that queues it.
+    pub fn get_outdated_time(&self) -> Option<Timestamp> {
+        self.get_live_header().map(|header| self.client.context.get_outdated_time(header.header.time))
+    }
+
+    fn get_live_header(&self) -> Option<&VerifiedHeader> {
+        self.last_header.as_deref().filter(|it| it.header.time >= self.live_from)
     }
 
     /// Returns the `from_height` with which a later stream continues this one.

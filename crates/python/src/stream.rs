@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use jonquil_api::locks::Mutex;
 use jonquil_client::{BookStream, BookUpdate, ClientError, Stream, Verified};
 use jonquil_exchange::OrderBook;
+use jonquil_types::Timestamp;
 use pyo3::prelude::*;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -55,18 +56,23 @@ pub struct OpenedStream(Mutex<Option<NativeStream>>);
 /// A stream of the client library whose updates convert to Python objects.
 pub trait UpdateSource: Send + 'static {
     fn receive_boxed_update(&mut self) -> impl Future<Output = Update> + Send;
-    fn is_outdated(&self) -> bool;
+    /// Returns the time after which the last update is outdated, or `None` if it is requested history.
+    fn get_outdated_time(&self) -> Option<Timestamp>;
 }
 
-/// Warns only at its first conversion, so that a stream continues after a warning that was raised as an exception.
-struct OutdatedUpdate {
+/// An update of the latest state, which can become outdated in the queue. It warns at most once,
+/// so that a stream continues after a warning that was raised as an exception.
+struct LiveUpdate {
     value: UpdateValue,
+    outdated_time: Timestamp,
     has_warned: AtomicBool,
 }
 
-impl ToPython for OutdatedUpdate {
+impl ToPython for LiveUpdate {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        if !self.has_warned.swap(true, Ordering::Relaxed) {
+        if Timestamp::read_system_clock() > self.outdated_time
+            && !self.has_warned.swap(true, Ordering::Relaxed)
+        {
             warn_outdated_state(py)?;
         }
         self.value.to_python(py)
@@ -87,8 +93,8 @@ where
         Ok(Box::new(self.receive_update().await?))
     }
 
-    fn is_outdated(&self) -> bool {
-        self.get_outdated_header().is_some()
+    fn get_outdated_time(&self) -> Option<Timestamp> {
+        Stream::get_outdated_time(self)
     }
 }
 
@@ -98,8 +104,8 @@ impl UpdateSource for BookSource {
         Ok(Box::new(BookState(update, self.stream.get_book(self.depth))))
     }
 
-    fn is_outdated(&self) -> bool {
-        self.stream.get_outdated_header().is_some()
+    fn get_outdated_time(&self) -> Option<Timestamp> {
+        Some(self.stream.get_outdated_time())
     }
 }
 
@@ -111,12 +117,12 @@ impl QueueWriter {
             .await
             .is_ok()
         {
-            let update: Update = match source.receive_boxed_update().await {
-                Ok(value) if source.is_outdated() => {
-                    Ok(Box::new(OutdatedUpdate { value, has_warned: false.into() }))
+            let update = source.receive_boxed_update().await.map(|value| match source.get_outdated_time() {
+                Some(outdated_time) => {
+                    Box::new(LiveUpdate { value, outdated_time, has_warned: false.into() })
                 }
-                update => update,
-            };
+                None => value,
+            });
             self.0.send_modify(|queue| {
                 queue.is_requested = update.is_ok();
                 queue.updates.push_back(update);
@@ -136,7 +142,7 @@ pub async fn open_stream<S: UpdateSource>(
     subscription: impl Future<Output = Result<S, ClientError>>,
 ) -> Result<ReadResult<OpenedStream>, ClientError> {
     let (source, queue) = (subscription.await?, watch::Sender::default());
-    let is_outdated = source.is_outdated();
+    let is_outdated = source.get_outdated_time().is_some_and(|time| Timestamp::read_system_clock() > time);
     let task = tokio::spawn(QueueWriter(queue.clone()).receive_updates(source)).abort_handle();
     let (queue, task) = (ProcessLocal::new(queue), ProcessLocal::new(task));
     Ok(ReadResult {
