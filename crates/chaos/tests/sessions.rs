@@ -50,6 +50,7 @@ fn sessions_survive_the_faults_of_clients_and_the_follower() {
         "sessions: forwarded skips",
         "sessions: early resolutions",
         "sessions: post-dated payments",
+        "sessions: leading cancels",
         "sessions: trailing cancels",
         "sessions: final cancels",
     ];

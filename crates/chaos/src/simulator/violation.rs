@@ -23,6 +23,8 @@ pub enum ViolationKind {
     WrongOutcome,
     DoublePayment,
     OrderOpenAfterCancel,
+    /// The library has signed an operation that the application has not asked for.
+    UnrequestedOperation,
     /// After the healing, a submission gets no outcome or a cancel is not confirmed.
     SessionBlocked,
     LostTransaction,

@@ -30,6 +30,8 @@ pub(crate) enum Reason {
         block_time: Timestamp,
         deadline: Timestamp,
     },
+    /// A leading cancel, once every cancel of the caller that needs it is abandoned.
+    OwnerAbandoned,
     /// A removal that a node has refused, or that the session reissues.
     RejectedRemoval,
 }
@@ -58,7 +60,7 @@ impl Reason {
             Self::Refused => !(is_accepted || is_removal && has_submitted_successor),
             Self::Unaccepted => !is_removal && !is_accepted,
             Self::Omitted { block_time, deadline } => !is_removal && deadline <= block_time,
-            Self::RejectedRemoval => is_removal,
+            Self::OwnerAbandoned | Self::RejectedRemoval => is_removal,
         }
     }
 }

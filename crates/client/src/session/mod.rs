@@ -35,8 +35,8 @@ use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-use self::reissues::{OrderKey, list_order_keys};
-use self::renamings::Renamings;
+use self::reissues::list_order_keys;
+use self::renamings::{LeadingCancel, OrderKey, Renamings};
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 
@@ -101,7 +101,7 @@ struct State {
     unretained_orders: BTreeSet<(Timestamp, OrderKey)>,
     renamings: Renamings,
     /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
-    leading_cancels: BTreeMap<Timestamp, Payload>,
+    leading_cancels: BTreeMap<Timestamp, LeadingCancel>,
 }
 
 struct Slot {
@@ -180,8 +180,9 @@ impl State {
     }
 
     fn append_slot(&mut self, window: ValidityWindow, payload: Option<&Payload>) {
-        if let Some(cancel) = payload.and_then(|payload| self.renamings.record_signing(payload, window)) {
-            self.insert_leading_cancel(window.valid_from, cancel);
+        if let Some(payload) = payload {
+            self.renamings.record_orders(payload, window);
+            self.record_cancels(payload, window, true);
         }
         self.insert_slot(window.valid_from, Slot::new(window.expires_at, payload));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
@@ -206,25 +207,37 @@ impl State {
         self.abandonment_count += 1;
         self.last_abandoned = self.last_abandoned.max(valid_from);
         self.leading_cancels.remove(&valid_from);
-        if slot.transaction.is_none() && self.leading_cancels.contains_key(&(valid_from - POSITION_STEP)) {
-            self.abandon_slot(valid_from - POSITION_STEP, Reason::RejectedRemoval);
+        let orphans = self.leading_cancels.iter_mut().filter_map(|(time, cancel)| {
+            (cancel.owners.remove(&valid_from) && cancel.owners.is_empty()).then_some(*time)
+        });
+        for time in Vec::from_iter(orphans) {
+            self.abandon_slot(time, Reason::OwnerAbandoned);
         }
         self.unretained_orders.extend(slot.order_keys.iter().map(|key| (valid_from, *key)));
         if slot.router_count > 0 && slot.has_order() {
             self.abandoned_orders.insert(valid_from, slot.order_keys);
         }
         if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
-            self.insert_leading_cancel(valid_from, cancel);
+            self.insert_leading_cancel(valid_from - POSITION_STEP, cancel);
         }
         true
     }
 
-    /// Does nothing if explicit windows have left no position directly before `successor`.
-    fn insert_leading_cancel(&mut self, successor: Timestamp, cancel: Payload) {
-        let valid_from = successor - POSITION_STEP;
-        if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
-            let slot = Slot { is_removal: true, ..Slot::new(valid_from + MAX_VALIDITY_WINDOW, None) };
-            self.insert_slot(valid_from, slot);
+    fn record_cancels(&mut self, payload: &Payload, window: ValidityWindow, can_name_cancel: bool) {
+        for (time, cancel) in
+            self.renamings.record_cancels(payload, window, can_name_cancel, self.get_floor())
+        {
+            self.insert_leading_cancel(time, cancel);
+        }
+    }
+
+    /// Does nothing if the floor has passed `valid_from`, or if explicit windows have left that position not free.
+    fn insert_leading_cancel(&mut self, valid_from: Timestamp, cancel: LeadingCancel) {
+        if let Some(earlier) = self.leading_cancels.get_mut(&valid_from) {
+            earlier.owners.extend(cancel.owners);
+        } else if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
+            let expires_at = cancel.expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
+            self.insert_slot(valid_from, Slot { is_removal: true, ..Slot::new(expires_at, None) });
             self.leading_cancels.insert(valid_from, cancel);
         }
     }

@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{Address, Timestamp};
 
-use super::reissues::{OrderKey, list_order_keys};
+use super::reissues::list_order_keys;
+use super::renamings::OrderKey;
 use super::{Session, SharedSession};
 
 /// The number of uses at which the obsolete ones are first removed.

@@ -5,13 +5,12 @@
 //! other processes have placed since the first.
 
 use foldhash::HashMap;
-use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
+use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, Operation, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, ValidityWindow};
 
+use super::renamings::{OrderKey, cancels_order};
 use super::{POSITION_STEP, Reservation, Session, Slot, State};
-
-pub(super) type OrderKey = (MarketId, OrderId);
 
 /// The highest `valid_from` of each order above the floor, and of each unconditional item of a retained removal.
 #[derive(Default)]
@@ -37,18 +36,8 @@ pub(super) fn list_order_keys(payload: Option<&Payload>) -> Box<[OrderKey]> {
     payload.iter().flat_map(|payload| payload.operation.get_items()).filter_map(find_key).collect()
 }
 
-pub(super) fn cancels_order(item: &Operation, key: OrderKey) -> bool {
-    match *item {
-        Operation::Cancel { market, order_id } => key == (market, order_id),
-        Operation::CancelAll { market, from_order_id } => {
-            market.is_none_or(|market| market == key.0) && key.1 >= from_order_id
-        }
-        _ => false,
-    }
-}
-
 /// Returns a batch of `items` with the sponsor and the delegation of `template`.
-pub(super) fn build_batch(template: &Payload, items: Vec<Operation>) -> Payload {
+fn build_batch(template: &Payload, items: Vec<Operation>) -> Payload {
     let operation = Operation::Batch { mode: BatchMode::PerItem, items };
     Payload { sponsor: template.sponsor, delegation: template.delegation, ..operation.into() }
 }

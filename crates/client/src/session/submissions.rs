@@ -8,7 +8,7 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::gate::Reason;
-use super::{Session, Slot, State, Verdict};
+use super::{POSITION_STEP, Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
@@ -16,7 +16,7 @@ const MAX_ACCEPTED_COPY_COUNT: usize = 8;
 impl State {
     /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
     fn retain_transaction(&mut self, transaction: &Transaction) -> Option<&mut Slot> {
-        let ValidityWindow { valid_from, expires_at } = transaction.get_window();
+        let window @ ValidityWindow { valid_from, expires_at } = transaction.get_window();
         if valid_from <= self.get_floor() || self.last_valid_from < valid_from {
             return None;
         }
@@ -24,6 +24,14 @@ impl State {
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
             let is_removal = payload.as_ref().is_some_and(|it| it.operation.is_removal());
             self.insert_slot(valid_from, Slot { is_removal, ..Slot::new(expires_at, payload.as_ref()) });
+            self.renamings.record_retention(valid_from);
+            if let Some(payload) = payload {
+                self.record_cancels(
+                    &payload,
+                    window,
+                    transaction.get_after() == Some(valid_from - POSITION_STEP),
+                );
+            }
         }
         let slot = self.retained.get_mut(&valid_from)?;
         slot.transaction.get_or_insert_with(|| transaction.clone());
@@ -68,11 +76,18 @@ impl Session {
         }
     }
 
-    /// Returns whether `transaction` was retained without an acceptance.
-    pub(crate) fn record_acceptance(&self, transaction: &Transaction) -> bool {
+    pub(crate) fn record_acceptance(&self, transaction: &Transaction) {
+        if let Some(slot) = self.0.state.lock().retain_transaction(transaction) {
+            slot.verdict = Verdict::Accepted;
+        }
+    }
+
+    /// Returns whether the transaction at `valid_from` was retained without an acceptance. An abandoned one stays so, because
+    /// it may be a leading cancel that has lost its owner.
+    pub(crate) fn record_copy_acceptance(&self, valid_from: Timestamp) -> bool {
         let accept_slot =
             |slot: &mut Slot| std::mem::replace(&mut slot.verdict, Verdict::Accepted) != Verdict::Accepted;
-        self.0.state.lock().retain_transaction(transaction).is_some_and(accept_slot)
+        self.0.state.lock().retained.get_mut(&valid_from).is_some_and(accept_slot)
     }
 
     /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with
@@ -105,11 +120,11 @@ impl Session {
     /// Makes the retained leading cancels available to [`Self::copy_transactions`], and returns whether there are any.
     pub(crate) fn sign_leading_cancels(&self) -> bool {
         let state = &mut *self.0.state.lock();
-        for (&valid_from, payload) in &state.leading_cancels {
+        for (&valid_from, cancel) in &state.leading_cancels {
             let after = state.find_predecessor(valid_from);
             if let Some(slot) = state.retained.get_mut(&valid_from).filter(|it| it.transaction.is_none()) {
                 let window = ValidityWindow { valid_from, expires_at: slot.expires_at };
-                slot.transaction = self.sign_at_position(after, window, &payload.to_bytes()).ok();
+                slot.transaction = self.sign_at_position(after, window, &cancel.payload.to_bytes()).ok();
             }
         }
         !state.leading_cancels.is_empty()

@@ -2,6 +2,7 @@
 
 mod block_time;
 mod cancels;
+mod renamings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

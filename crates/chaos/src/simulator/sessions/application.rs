@@ -257,7 +257,12 @@ impl Application {
         self.open_order_ids.shuffle(context.rng);
         let payload = match (context.rng.random_range(0..8), self.open_order_ids.last_mut()) {
             (0..2, Some(order_id)) => {
-                let new_order_id = *order_id + u64::from(context.defect == Some(Defect::RenamedOrders));
+                let is_renaming = context.rng.random_ratio(1, 3);
+                if is_renaming {
+                    context.history.record_renaming(self.address, *order_id);
+                }
+                let new_order_id =
+                    *order_id + u64::from(is_renaming || context.defect == Some(Defect::RenamedOrders));
                 let order_id = std::mem::replace(order_id, new_order_id);
                 Operation::Replace {
                     market: 0,

@@ -13,7 +13,7 @@ use jonquil_types::{
     ValidityWindow,
 };
 
-use super::process::SigningLog;
+use super::signing_log::SigningLog;
 use crate::simulator::Defect;
 use crate::simulator::simulation::Simulation;
 

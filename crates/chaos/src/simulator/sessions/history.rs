@@ -34,6 +34,8 @@ pub(super) struct History {
     placements: BTreeMap<(Address, OrderId), Timestamp>,
     /// The highest `valid_from` of an executed cancel of each order.
     cancels: BTreeMap<(Address, OrderId), Timestamp>,
+    /// A restart loses the old IDs of these orders, so they may stay open.
+    renamed_orders: BTreeSet<(Address, OrderId)>,
 }
 
 pub(super) fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
@@ -47,6 +49,10 @@ impl History {
 
     pub fn has_byzantine_receiver(&self, id: TransactionId) -> bool {
         self.byzantine_receipts.contains(&id)
+    }
+
+    pub fn record_renaming(&mut self, address: Address, order_id: OrderId) {
+        self.renamed_orders.insert((address, order_id / ORDER_ID_STRIDE));
     }
 
     /// A refusal covers only the submissions before it.
@@ -162,7 +168,8 @@ impl Context<'_> {
     fn check_open_orders(&self, address: Address) -> Checked {
         for order_id in self.list_open_order_ids(address) {
             let key = (address, order_id / ORDER_ID_STRIDE);
-            let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key);
+            let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key)
+                && !self.history.renamed_orders.contains(&key);
             require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
         }
         Ok(())

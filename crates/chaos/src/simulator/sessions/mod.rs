@@ -13,6 +13,7 @@ mod history;
 mod library;
 mod link;
 mod process;
+mod signing_log;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,7 +1,7 @@
 //! The client library of one application: it signs in sessions, submits, and turns resolutions into outcomes. The
 //! scan of ID lists behind `Expired` is modelled on the reference chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use super::defects::{SecondSignatures, weaken_position};
 use super::endpoint::Endpoint;
 use super::history::{Outcome, get_position};
 use super::library::Library;
+use super::signing_log::{SigningLog, decode_operation};
 use super::{Context, is_removal};
 use crate::simulator::Defect;
 use crate::simulator::violation::{Checked, require};
@@ -41,14 +42,6 @@ pub(super) struct ProcessConfig {
     pub endpoint_count: usize,
     pub route_orders: Vec<Vec<usize>>,
     pub defect: Option<Defect>,
-}
-
-/// The use of the key, by the application and by the library.
-#[derive(Default)]
-pub(super) struct SigningLog {
-    pub transactions: Vec<Transaction>,
-    /// The `valid_from` of each submitted transaction.
-    pub submitted_times: BTreeSet<Timestamp>,
 }
 
 pub(super) struct Process {
@@ -78,11 +71,6 @@ struct Submission {
     omission_deadline: Option<Timestamp>,
     /// A refusal says nothing about an earlier submission.
     is_repeated: bool,
-}
-
-fn decode_operation(transaction: &Transaction) -> Option<Operation> {
-    let bytes = Some(transaction.get_payload()).filter(|_| !transaction.is_skip())?;
-    Payload::from_bytes(bytes).ok().map(|payload| payload.operation)
 }
 
 impl ProcessConfig {
@@ -155,7 +143,8 @@ impl Process {
         context: &mut Context<'_>,
     ) -> Transaction {
         let valid_from = build_next_window(self.last_valid_from, self.library.wall).valid_from;
-        self.last_valid_from = valid_from;
+        // The position between two windows is for a leading cancel.
+        self.last_valid_from = valid_from + Duration::from_micros(1);
         let session = match self.default_session.take() {
             Some(session) if session.can_continue(valid_from) => session,
             _ => self.open_session(context),
@@ -285,6 +274,7 @@ impl Process {
         context: &mut Context<'_>,
     ) -> Checked<Vec<(Transaction, Outcome)>> {
         let resolutions = self.library.run_step(endpoints, context)?;
+        self.signing_log.lock().check_new_signatures(context)?;
         for submission in self.unresolved.values().chain(&self.scans) {
             // A second signature supersedes the first by design.
             if context.defect == Some(Defect::SignsAgain) || self.has_abandonment_reason(submission, context)

@@ -60,7 +60,7 @@ fn record_predecessor_reply<C>(
     let valid_from = transaction.get_window().valid_from;
     match reply {
         Reply::Confirmed(..) => session.record_confirmation(transaction),
-        Reply::Pending { .. } => return session.record_acceptance(transaction),
+        Reply::Pending { .. } => return session.record_copy_acceptance(valid_from),
         Reply::Failed(error) => match get_cause(&error) {
             Cause::Invalid
                 if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>

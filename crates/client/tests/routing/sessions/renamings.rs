@@ -1,0 +1,118 @@
+//! A leading cancel removes the order of an abandoned renaming, and only on behalf of a caller's cancel.
+
+use jonquil_exchange::BatchMode;
+
+use super::*;
+
+impl Fixture {
+    /// Transaction 0 is a refused renaming of order 1 to 2.
+    fn with_refused_renaming() -> Self {
+        let mut fixture = Self::new(&[0]);
+        fixture.submit_operation(build_renaming(1, 2));
+        fixture.refuse_call(&[InvalidTransaction]);
+        fixture
+    }
+
+    fn confirm_operation(&mut self, operation: Operation) {
+        let index = self.transactions.len();
+        self.submit_operation(operation);
+        self.accept_call();
+        self.confirm_transaction(index);
+    }
+
+    fn refuse_all_calls(&mut self) {
+        while let Some((_, items)) = self.calls.first() {
+            self.refuse_call(&vec![RateLimited; items.len()]);
+        }
+    }
+}
+
+#[test]
+fn renaming_below_the_floor_still_gets_a_leading_cancel() {
+    let mut fixture = Fixture::with_refused_renaming();
+    fixture.confirm_operation(PAYMENT);
+    fixture.advance_time(300_000);
+    fixture.confirm_operation(build_cancel(7));
+    assert_eq!(fixture.submit_operation(build_cancel(2)), "4 3");
+    assert_eq!(
+        (list_items(&fixture.transactions[4]), fixture.get_predecessor(3)),
+        (vec![build_cancel(1)], Some(4))
+    );
+}
+
+#[test]
+fn confirmed_cancel_of_the_old_id_ends_a_renaming_unless_its_batch_can_abort() {
+    let items = vec![build_cancel(1), build_cancel(7)];
+    for (operation, expected_sends) in [
+        (build_cancel(1), "2"),
+        (CANCEL, "2"),
+        (Operation::Batch { mode: BatchMode::AllOrNothing, items }, "3 2"),
+    ] {
+        let mut fixture = Fixture::with_refused_renaming();
+        fixture.confirm_operation(operation);
+        assert_eq!(fixture.submit_operation(build_cancel(2)), expected_sends);
+    }
+}
+
+#[test]
+fn refused_cancel_of_the_old_id_ends_no_renaming() {
+    let mut fixture = Fixture::with_refused_renaming();
+    fixture.submit_operation(build_cancel(1));
+    fixture.refuse_all_calls();
+    fixture.confirm_operation(PAYMENT);
+    assert_eq!(fixture.submit_operation(build_cancel(2)), "4 3");
+}
+
+#[test]
+fn leading_cancel_ends_with_the_cancel_of_the_caller_and_returns_with_it() {
+    for is_renaming_refused_first in [true, false] {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.submit_operation(build_renaming(1, 2));
+        if is_renaming_refused_first {
+            fixture.refuse_all_calls();
+        }
+        let window = ValidityWindow { expires_at: build_now(3000).wall, ..fixture.build_window(0) };
+        fixture.submit_in_window(build_cancel(2), window);
+        if !is_renaming_refused_first {
+            fixture.refuse_call(&[InvalidTransaction]);
+            assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "2 skip(0>2) 1");
+        }
+        assert_eq!(fixture.transactions[2].get_window().expires_at, window.expires_at);
+        while fixture.list_refused() != [0, 1] {
+            assert!(fixture.time < 2000, "the cancel is not refused");
+            fixture.refuse_all_calls();
+            fixture.advance_time(1);
+        }
+        assert_eq!((fixture.submit_operation(PAYMENT).as_str(), fixture.get_predecessor(3)), ("3", None));
+        fixture.refuse_all_calls();
+        let expected_sends = if is_renaming_refused_first { "2 1" } else { "2 skip(0>2) 1" };
+        assert_eq!(fixture.submit_transaction(1), expected_sends);
+    }
+}
+
+#[test]
+fn leading_cancel_precedes_an_order_that_reuses_the_old_id() {
+    let mut fixture = Fixture::new(&[0]);
+    for operation in [build_renaming(1, 2), build_order(0, 1), build_cancel(2)] {
+        fixture.submit_operation(operation);
+    }
+    fixture.refuse_call(&[InvalidTransaction]);
+    fixture.refuse_call(&[PredecessorMissing]);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "3 skip(0>3) 1 2");
+    assert_eq!(list_items(&fixture.transactions[3]), [build_cancel(1)]);
+}
+
+/// The calls of this session are the same if its order 1 is still open, and if another process has cancelled that and
+/// placed its own orders 1 and 2.
+#[test]
+#[ignore = "known issue"]
+fn leading_cancel_names_an_id_that_another_process_has_reused() {
+    let mut fixture = Fixture::with_refused_renaming();
+    let session = std::mem::replace(&mut fixture.session, create_session(SIGNER, 1));
+    for operation in [build_cancel(1), build_order(0, 1), build_order(0, 2)] {
+        fixture.confirm_operation(operation);
+    }
+    fixture.session = session;
+    assert_eq!(fixture.submit_operation(build_cancel(2)), "5 4");
+    assert_eq!(list_items(&fixture.transactions[5]), [build_cancel(1)]);
+}
