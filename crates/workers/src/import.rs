@@ -25,13 +25,15 @@ pub struct ImportReport {
 }
 
 /// Durably copies to `disk` the blocks and receipts that it lacks below its highest block, and that `source` has.
-/// `trusted_height` is that of `BackfillWorker::set_trusted_height`.
+/// `trusted_height` is that of `BackfillWorker::set_trusted_height`. Without `extends_history`, older blocks are copied
+/// too, but no height below the lowest stored or archived one counts as missing.
 pub fn import_blocks(
     disk: Arc<dyn Disk>,
     source: Arc<dyn Disk>,
     genesis: &Genesis,
     config: &StorageConfig,
     trusted_height: Height,
+    extends_history: bool,
 ) -> Result<ImportReport, WorkerError> {
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
@@ -69,8 +71,12 @@ pub fn import_blocks(
     copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Blocks, report)?;
     // Those blocks may name results that the first pass could not prove.
     let report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
-    let report = copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, report)?;
+    let mut report = copy_pages(&mut worker, &mut pages, &mut headers, &source, PageKind::Commits, report)?;
     let [old_count, new_count] = [first_report, report].map(|it| it.missing_count + it.optional_count);
+    if !extends_history {
+        worker.limit_to_stored_range();
+        report = worker.handle_job(BackfillJob::Seek(Height(0)))?;
+    }
     Ok(ImportReport {
         imported_count: old_count.saturating_sub(new_count),
         missing_count: report.missing_count,

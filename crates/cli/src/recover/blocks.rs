@@ -27,9 +27,10 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
         Some(config) => load_trusted_checkpoint(&home, config, &history)?.first_height,
         None => Height(0),
     };
+    let extends_history = home.config.follower.as_ref().is_none_or(|config| config.archive);
     let source = Arc::new(OverlayDisk::open_directory(source)?);
     let ImportReport { imported_count, missing_count } =
-        import_blocks(disk, source, &home.genesis, &home.config.storage, trusted_height)?;
+        import_blocks(disk, source, &home.genesis, &home.config.storage, trusted_height, extends_history)?;
     let text = format!(
         "imported {imported_count} heights; {missing_count} still lack their block or their receipts"
     );

@@ -105,7 +105,14 @@ fn import_verifies_a_retired_epoch_with_the_tiles_of_its_source() {
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
     let import_from = |source: &SimulatedDisk| {
         let trusted_height = Height(CHANGE_HEIGHT + 1);
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, trusted_height)
+        import_blocks(
+            disk.to_shared(),
+            source.to_shared(),
+            &chain.genesis,
+            &chain.config,
+            trusted_height,
+            true,
+        )
     };
     // The leaves of this source span no subtree that the node knows.
     assert_eq!(import_from(&chain.build_disk(10)).unwrap().imported_count, 0);
@@ -168,9 +175,15 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
 
     // The first source has no header of the gap, and may have the only copies.
     for (source, expected_count) in [(chain.build_disk(10), 10), (peer_disk, LAST_HEIGHT - 10)] {
-        let report =
-            import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
-                .unwrap();
+        let report = import_blocks(
+            disk.to_shared(),
+            source.to_shared(),
+            &chain.genesis,
+            &chain.config,
+            Height(0),
+            true,
+        )
+        .unwrap();
         assert_eq!(report.imported_count, expected_count);
     }
 }
@@ -183,7 +196,7 @@ fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
     damage_file(&source, "blocks/0000000009.log");
     let report =
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0));
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true);
     assert_eq!(report.unwrap().missing_count, 1);
     assert!(chain.boot_node(&disk).request_block(10).is_err());
 }
@@ -202,7 +215,8 @@ fn import_skips_a_block_that_the_headers_of_its_source_refute() {
     let certified = chain.certify_block(planted, output.result.compute_hash());
     let mut log = BlockLog::open_log(source.to_shared(), 1).unwrap();
     log.append_record(&BlockRecord::Commit { certified, output: Some(output) }).unwrap();
-    import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0)).unwrap();
+    import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true)
+        .unwrap();
     let mut node = chain.boot_node(&disk);
     assert_eq!([9, 13].map(|height| node.request_block(height).is_ok()), [false, true]);
 }
@@ -278,7 +292,8 @@ fn long_retired_epoch_is_imported_completely() {
         }
     }
     [log, source_log].iter_mut().for_each(|log| log.sync_records().unwrap());
-    let report = import_blocks(disk.to_shared(), source.to_shared(), &genesis, &config, Height(0)).unwrap();
+    let report =
+        import_blocks(disk.to_shared(), source.to_shared(), &genesis, &config, Height(0), true).unwrap();
     assert_eq!((report.imported_count, report.missing_count), (last_height - 1, 0));
 }
 
