@@ -229,3 +229,13 @@ async fn a_client_cannot_name_its_own_address() {
     assert!(connect_as_proxy(&node, &["192.0.2.1"]).await.is_err());
     assert!(connect_as_proxy(&node, &[]).await.is_ok());
 }
+
+#[tokio::test]
+async fn empty_lines_before_a_request_of_an_exempt_address_are_no_proxy_header() {
+    let (_chain, node) = start_limited_node(|limits| *limits = RpcLimits::default()).await;
+    for line_count in 1..=3 {
+        let mut stream = TcpStream::connect(node.get_endpoint()).await.unwrap();
+        stream.write_all("\r\n".repeat(line_count).as_bytes()).await.unwrap();
+        client_async("ws://node", stream).await.unwrap();
+    }
+}
