@@ -10,8 +10,10 @@ use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 use jonquil_types::{Transaction, ValidatorIndex, VerifiedTransaction};
 
-/// Summed transaction sizes per origin. Beyond it the origin's oldest is dropped.
-const MAX_ORIGIN_BYTES: usize = 128 << 10;
+/// The store holds the pool's `max_bytes` divided by this, by default two full blocks.
+const CAPACITY_DIVISOR: usize = 12;
+/// A transaction counts as at least this size, which bounds the removals of one commit.
+const MIN_CHARGED_BYTES: usize = 256;
 
 #[derive(Default)]
 struct OriginQueue {
@@ -21,14 +23,25 @@ struct OriginQueue {
 }
 
 pub struct ConflictStore {
+    /// Each of `origins` has an equal share of these bytes. Beyond it, its oldest transaction is dropped.
+    capacity: usize,
     origins: BTreeMap<ValidatorIndex, OriginQueue>,
     by_prefix: HashTable<(u32, VerifiedTransaction)>,
     hasher: FixedState,
 }
 
+fn get_charged_size(transaction: &Transaction) -> usize {
+    transaction.get_size().max(MIN_CHARGED_BYTES)
+}
+
 impl ConflictStore {
-    pub fn new(seed: u64) -> Self {
-        Self { origins: BTreeMap::new(), by_prefix: HashTable::new(), hasher: FixedState::with_seed(seed) }
+    pub fn new(pool_bytes: usize, seed: u64) -> Self {
+        Self {
+            capacity: pool_bytes / CAPACITY_DIVISOR,
+            origins: BTreeMap::new(),
+            by_prefix: HashTable::new(),
+            hasher: FixedState::with_seed(seed),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,36 +60,39 @@ impl ConflictStore {
         prefix: u32,
         origin: ValidatorIndex,
     ) {
+        let max_bytes =
+            self.capacity / (self.origins.len() + usize::from(!self.origins.contains_key(&origin)));
         let (queue, hasher) = (self.origins.entry(origin).or_default(), &self.hasher);
-        queue.byte_count += transaction.get_size();
+        queue.byte_count += get_charged_size(&transaction);
         queue.transactions.push_back((prefix, transaction.clone()));
         self.by_prefix
             .insert_unique(hasher.hash_one(prefix), (prefix, transaction), |entry| hasher.hash_one(entry.0));
-        queue.remove_oldest(&mut self.by_prefix, hasher, |_| false);
+        queue.remove_oldest(&mut self.by_prefix, hasher, max_bytes, |_| false);
     }
 
     /// Removes each origin's oldest transactions while `is_obsolete` holds for them.
     pub fn remove_obsolete(&mut self, is_obsolete: impl Fn(&Transaction) -> bool) {
+        let max_bytes = self.capacity / self.origins.len().max(1);
         self.origins.retain(|_, queue| {
-            queue.remove_oldest(&mut self.by_prefix, &self.hasher, &is_obsolete);
+            queue.remove_oldest(&mut self.by_prefix, &self.hasher, max_bytes, &is_obsolete);
             !queue.transactions.is_empty()
         });
     }
 }
 
 impl OriginQueue {
-    /// Also enforces `MAX_ORIGIN_BYTES`.
+    /// Also enforces `max_bytes`.
     fn remove_oldest(
         &mut self,
         by_prefix: &mut HashTable<(u32, VerifiedTransaction)>,
         hasher: &FixedState,
+        max_bytes: usize,
         is_obsolete: impl Fn(&Transaction) -> bool,
     ) {
-        while let Some(oldest) = self
-            .transactions
-            .pop_front_if(|entry| self.byte_count > MAX_ORIGIN_BYTES || is_obsolete(&entry.1))
+        while let Some(oldest) =
+            self.transactions.pop_front_if(|entry| self.byte_count > max_bytes || is_obsolete(&entry.1))
         {
-            self.byte_count -= oldest.1.get_size();
+            self.byte_count -= get_charged_size(&oldest.1);
             let entry = by_prefix.find_entry(hasher.hash_one(oldest.0), |entry| *entry == oldest);
             entry.expect("each queued transaction is indexed").remove();
         }

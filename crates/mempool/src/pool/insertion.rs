@@ -56,7 +56,7 @@ impl Mempool {
         now: Now,
     ) -> Result<Option<Entry>, AdmissionError> {
         self.remove_expired(EXPIRIES_PER_INSERTION);
-        let verdict = self.check_novelty(&transaction);
+        let verdict = self.check_novelty(&transaction, self.own_index != Some(origin));
         if verdict != Ok(Inserted::New) {
             if verdict == Err(AdmissionError::NonceConflict) && self.own_index != Some(origin) {
                 self.store_conflicting(transaction, origin);
@@ -105,7 +105,7 @@ impl Mempool {
     pub(super) fn admit_entry(&mut self, entry: Option<Entry>, now: Now) -> Inserted {
         let Some(entry) = entry else { return Inserted::AlreadyPending };
         let (is_in_session, mut replaced) = (entry.is_in_session, None);
-        if is_in_session && let Some(slot) = self.find_by_position(entry.nonce_key, entry.valid_from) {
+        if let Some(slot) = self.find_holder(&entry.transaction) {
             let rival = replaced.insert(self.take_entry(slot));
             self.store_conflicting(rival.transaction.clone(), rival.origin);
         }

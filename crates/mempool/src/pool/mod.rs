@@ -50,7 +50,7 @@ use self::conflicts::ConflictStore;
 use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
 pub use self::entry::SortKey;
-use self::entry::{SignerHash, get_id_head};
+use self::entry::{Location, SignerHash, get_id_head};
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
@@ -227,7 +227,7 @@ impl Mempool {
             prefix_index: SlotIndex::new(seed),
             nonce_index: NonceIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
-            conflicts: ConflictStore::new(seed),
+            conflicts: ConflictStore::new(config.max_bytes, seed),
             unverified: Arena::new(),
             undecided: Vec::new(),
             removal: None,
@@ -406,14 +406,25 @@ impl Mempool {
     }
 
     /// Checks `transaction` against the pending ones. Of two at one position of a client session a skip stays, then the
-    /// lower `after`, and then, as in version 1, the first to arrive.
-    fn check_novelty(&self, transaction: &Transaction) -> Result<Inserted, AdmissionError> {
-        let get_rank = |item: &Transaction| (!item.is_skip(), item.get_after());
-        match self.find_holder(transaction).map(|slot| &**self.get_slot_transaction(slot)) {
-            Some(holder) if holder == transaction => Ok(Inserted::AlreadyPending),
-            Some(holder) if get_rank(holder) <= get_rank(transaction) => Err(AdmissionError::NonceConflict),
-            _ => Ok(Inserted::New),
+    /// lower `after`, and then, as in version 1, the first to arrive. Against a post-dated one, gossip wins by the lower
+    /// `valid_from` and then ID, so that all pools agree: no store of losers could last until their maturity.
+    fn check_novelty(&self, transaction: &Transaction, is_gossip: bool) -> Result<Inserted, AdmissionError> {
+        let Some(holder) = self.find_holder(transaction).map(|slot| &self.queues.entries[slot]) else {
+            return Ok(Inserted::New);
+        };
+        if *holder.transaction == *transaction {
+            return Ok(Inserted::AlreadyPending);
         }
+        let ignores_arrival = is_gossip && holder.location == Location::PostDated;
+        let get_rank = |item: &Transaction| {
+            (
+                !item.is_skip(),
+                item.get_after(),
+                ignores_arrival.then(|| (item.get_window().valid_from, item.get_id())),
+            )
+        };
+        let is_outranked = get_rank(&holder.transaction) <= get_rank(transaction);
+        if is_outranked { Err(AdmissionError::NonceConflict) } else { Ok(Inserted::New) }
     }
 
     fn prefetch_nonces(&self, transactions: &[impl Borrow<Transaction>]) {
@@ -512,7 +523,7 @@ impl Mempool {
         }
         // Most transactions are new, and the lookup by ID is prefetched, unlike one in a client session.
         self.get_transaction(&transaction.get_id())?;
-        Some(self.check_novelty(transaction)).filter(|result| *result != Ok(Inserted::New))
+        Some(self.check_novelty(transaction, false)).filter(|result| *result != Ok(Inserted::New))
     }
 
     pub fn needs_verification(&self, transaction: &Transaction) -> bool {

@@ -21,7 +21,8 @@ use rand_chacha::ChaCha8Rng;
 
 #[test]
 fn conflicting_gossip_is_stored_for_reconstruction_and_never_selected() {
-    let mut fixture = Fixture::new(MempoolConfig::default());
+    // The store has 128 KiB for each of two origins.
+    let mut fixture = Fixture::new(MempoolConfig { max_bytes: 3 << 20, ..MempoolConfig::default() });
     let [pending, rival, local_rival] = [NORMAL, HIGH, b"local"].map(|payload| sign_payload(1, 1, payload));
     let count_visits = |fixture: &Fixture, transaction: &VerifiedTransaction| {
         let (prefix, mut count) = (u32::from_le_bytes(transaction.get_id().0.as_chunks().0[0]), 0);
@@ -44,6 +45,39 @@ fn conflicting_gossip_is_stored_for_reconstruction_and_never_selected() {
 
     assert_eq!(fixture.commit_next_block(10), [pending.into_inner()]);
     assert_eq!([&rival, &flood[99]].map(|item| count_visits(&fixture, item)), [0, 0]);
+}
+
+#[test]
+fn conflicting_gossip_of_a_large_block_needs_no_repair() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let rivals = Vec::from_iter((0..1000).map(|nonce| sign_payload(1, nonce, &[0; 4000])));
+    for rival in &rivals {
+        fixture.insert_new(&sign_payload(1, rival.get_nonce(), NORMAL));
+        assert_eq!(fixture.try_insert(rival, 2), Err(AdmissionError::NonceConflict));
+    }
+    assert!(rivals.iter().all(|rival| fixture.mempool.get_transaction(&rival.get_id()).is_some()));
+}
+
+#[test]
+fn all_pools_keep_the_same_version_of_a_post_dated_transaction() {
+    let sign_nonce = |index: u8| sign_with_window(1, 0, &[index], 50_000 + u64::from(index % 2)..60_000);
+    let sign_position = |index: u8| sign_at_position(None, 50_000, &[index]);
+    for versions in [[0, 1, 2, 3].map(sign_nonce), [0, 1, 2, 3].map(sign_position)] {
+        let select_version = |own_index: usize| {
+            let mut fixture = Fixture::new(MempoolConfig::default());
+            assert_eq!(fixture.submit_call(&[&versions[own_index]]), [Ok(Inserted::New)]);
+            // A client replaces no accepted transaction.
+            let local_rival = &versions[(own_index + 1) % 4];
+            assert_eq!(fixture.submit_call(&[local_rival]), [Err(AdmissionError::NonceConflict)]);
+            for offset in 1..4 {
+                _ = fixture.try_insert(&versions[(own_index + offset) % 4], offset as u16);
+                fixture.mempool.assert_invariants();
+            }
+            fixture.select_at(55_000, 9)
+        };
+        let selections = [0, 1, 2, 3].map(select_version);
+        assert!(selections.iter().all(|it| it.len() == 1 && *it == selections[0]), "{selections:?}");
+    }
 }
 
 #[test]
@@ -173,9 +207,18 @@ fn random_histories_agree_with_the_reference_model() {
                     is_valid
                 );
                 foreign.retain(|_| is_valid);
+                let origin = rng.random_range(0..3);
+                let get_rank = |it: &Transaction| (it.get_window().valid_from, it.get_id());
+                let is_replaced = |other: &Transaction| {
+                    origin != OWN_INDEX
+                        && other.get_nonce_key() == item.get_nonce_key()
+                        && post_dated.contains(other)
+                        && get_rank(&item) < get_rank(other)
+                };
+                pending.retain(|other| !is_replaced(other));
                 let is_new = !is_used(&item, build_time(fixture.time_ms))
                     && pending.iter().all(|other| other.get_nonce_key() != item.get_nonce_key());
-                assert_eq!(fixture.try_insert(&item, rng.random_range(0..3)) == Ok(Inserted::New), is_new);
+                assert_eq!(fixture.try_insert(&item, origin) == Ok(Inserted::New), is_new);
                 post_dated.extend((valid_from > fixture.time_ms + 500).then(|| Transaction::clone(&item)));
                 pending.extend(is_new.then(|| item.into_inner()));
             }
