@@ -95,3 +95,17 @@ fn paid_successor_covers_at_most_16_unpaid_removals_and_skips() {
         assert_eq!(chain.check_draft(&draft), expected);
     }
 }
+
+/// A proposer executes all undecided blocks again before it proposes a draft with an uncertain transaction.
+/// Known issue: beside large sweeps, overdrafts therefore slow every proposal.
+#[test]
+#[should_panic(expected = "the fee after an overdraft is uncertain")]
+fn overdraft_leaves_no_later_fee_in_doubt() {
+    let chain = Chain::new(FEE, [(1, 0, 100)]);
+    let draft = build_draft(&chain, 1, vec![(1, build_transfer(2, u64::MAX)); 2]);
+    assert_eq!(
+        Exchange::find_uncertain(&chain.state, &[], &draft),
+        [false; 2],
+        "the fee after an overdraft is uncertain"
+    );
+}
