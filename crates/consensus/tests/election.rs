@@ -5,7 +5,8 @@ use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, has_complaint, up
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{
-    Ballot, Certificate, Hash, Height, ReputationEntry, Round, Signature, ValidatorIndex, ValidatorSet, Vote,
+    Ballot, Certificate, Hash, Height, ReputationEntry, Round, RulesVersion, Signature, ValidatorIndex,
+    ValidatorSet, Vote,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -21,6 +22,10 @@ fn build_validators(count: usize) -> ValidatorSet {
 fn build_certificate(signers: impl Iterator<Item = ValidatorIndex>) -> Certificate {
     let vote = Vote { height: Height(1), round: Round(0), ballot: Ballot::Precommit(None) };
     Certificate { vote, signatures: signers.map(|signer| (signer, Signature([0; 64]))).collect() }
+}
+
+fn get_complaint_count(reputation: &[ReputationEntry], validator: ValidatorIndex) -> u8 {
+    reputation.iter().find(|entry| entry.validator == validator).map_or(0, |entry| entry.complaint_count)
 }
 
 fn run_chain(
@@ -54,11 +59,18 @@ fn run_chain_with_complaints(
         let parent_reputation = reputations.back().unwrap();
         let reputation =
             update_reputation(parent_reputation, &schedule, round, Some(&certificate), is_accused);
-        for validator in validators.iter_indexes().filter(|_| schedule.counts_complaints()) {
-            assert_eq!(
-                has_complaint(&schedule, parent_reputation, &reputation, validator),
-                is_accused(validator)
-            );
+        for validator in validators.iter_indexes() {
+            if schedule.counts_complaints() {
+                assert_eq!(
+                    has_complaint(&schedule, parent_reputation, &reputation, validator),
+                    is_accused(validator)
+                );
+            } else {
+                assert_eq!(
+                    get_complaint_count(&reputation, validator),
+                    get_complaint_count(parent_reputation, validator)
+                );
+            }
         }
         reputations.push_back(reputation);
         (schedule, round)
@@ -253,6 +265,28 @@ fn byzantine_substitute_does_not_keep_an_honest_validator_skipped() {
         assert!(!collect_proposers(&heights[50..100]).contains(&honest));
         let expected = BTreeSet::from_iter(validators.iter_indexes().filter(|it| *it != byzantine));
         assert_eq!(collect_proposers(&heights[300..]), expected);
+    }
+}
+
+/// A block that was locked before an upgrade must keep its reputation record valid.
+#[test]
+fn turn_of_a_skipped_validator_counts_complaints_only_before_version_6() {
+    let (validators, skipped) = (build_validators(4), ValidatorIndex(0));
+    let reputation = [ReputationEntry { validator: skipped, complaint_count: 12, ..Default::default() }];
+    for (rules_version, expected_counts) in
+        [(RulesVersion::V5, [11; 4]), (RulesVersion::V6, [11, 11, 11, 12])]
+    {
+        let rotation = Rotation::with_rules(&validators, HEIGHT_WINDOW, rules_version, &[]);
+        let mut counts = [4, 5, 6, 7].map(|height| {
+            let schedule = rotation.build_schedule(Height(height), &reputation);
+            assert!(schedule.is_skipped(skipped));
+            get_complaint_count(
+                &update_reputation(&reputation, &schedule, Round(0), None, |_| false),
+                skipped,
+            )
+        });
+        counts.sort_unstable();
+        assert_eq!(counts, expected_counts, "{rules_version:?}");
     }
 }
 
