@@ -2,6 +2,7 @@
 //! scan of ID lists behind `Expired` is modelled on the reference chain.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub(super) struct Process {
     scans: Vec<Submission>,
     /// The `expires_at` of each submitted transaction that has no confirmation, by session and `valid_from`.
     unconfirmed_ends: BTreeMap<(NonceKey, Timestamp), Timestamp>,
+    /// The highest confirmed `valid_from` of each session.
+    confirmed_floors: BTreeMap<NonceKey, Timestamp>,
 }
 
 struct Submission {
@@ -71,6 +74,8 @@ struct Submission {
     omission_deadline: Option<Timestamp>,
     /// A refusal says nothing about an earlier submission.
     is_repeated: bool,
+    /// Whether `Process::is_within_margin` has held at any step.
+    was_within_margin: bool,
 }
 
 impl ProcessConfig {
@@ -96,6 +101,7 @@ impl Process {
             unresolved,
             scans,
             unconfirmed_ends: BTreeMap::new(),
+            confirmed_floors: BTreeMap::new(),
         }
     }
 
@@ -190,6 +196,7 @@ impl Process {
                 window.valid_from.max(self.library.wall).max(self.library.block_time) + CONFIRMATION_TIMEOUT
             }),
             is_repeated,
+            was_within_margin: false,
         };
         self.unresolved.insert(transaction.get_id(), submission);
         self.unconfirmed_ends.insert(get_position(&transaction), window.expires_at);
@@ -221,16 +228,17 @@ impl Process {
         }
         let is_lost = context.checker.get_inclusion_height(transaction.get_id()).is_none()
             && context.wall < transaction.get_window().expires_at
-            && !self.is_within_margin(transaction)
             && context.list_open_order_ids(transaction.get_signer()).contains(&order_id);
         require!(!is_lost, OrderOpenAfterCancel, "the library has passed {transaction:?} without a reissue");
         Ok(())
     }
 
     /// Whether the verified block time has ended a predecessor of `transaction`, and has almost ended `transaction`.
+    /// A predecessor that a confirmation has passed blocks nothing, and so does not count.
     fn is_within_margin(&self, transaction: &Transaction) -> bool {
         let (position @ (session, _), block_time) = (get_position(transaction), self.library.block_time);
-        let mut predecessors = self.unconfirmed_ends.range((session, Timestamp(0))..position);
+        let floor = self.confirmed_floors.get(&session).copied().unwrap_or_default();
+        let mut predecessors = self.unconfirmed_ends.range((session, floor).min(position)..position);
         transaction.get_window().expires_at < block_time + MAX_EXPIRY_MARGIN
             && predecessors.any(|(_, expires_at)| *expires_at <= block_time)
     }
@@ -262,7 +270,7 @@ impl Process {
                 && later.omission_deadline.is_some_and(|deadline| is_unaccepted || deadline <= block_time)
         };
         transaction.get_window().expires_at <= block_time
-            || self.is_within_margin(transaction)
+            || submission.was_within_margin
             || (self.unresolved.values().any(is_overdue_removal) || precedes_overdue_reissue())
                 && (!is_removal(transaction) || self.is_reissued(transaction))
     }
@@ -275,6 +283,11 @@ impl Process {
     ) -> Checked<Vec<(Transaction, Outcome)>> {
         let resolutions = self.library.run_step(endpoints, context)?;
         self.signing_log.lock().check_new_signatures(context)?;
+        let (mut unresolved, mut scans) = (take(&mut self.unresolved), take(&mut self.scans));
+        for submission in unresolved.values_mut().chain(&mut scans) {
+            submission.was_within_margin |= self.is_within_margin(&submission.transaction);
+        }
+        (self.unresolved, self.scans) = (unresolved, scans);
         for submission in self.unresolved.values().chain(&self.scans) {
             // A second signature supersedes the first by design.
             if context.defect == Some(Defect::SignsAgain) || self.has_abandonment_reason(submission, context)
@@ -287,10 +300,15 @@ impl Process {
             context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
             // The library has signed any other itself.
             let Some(submission) = self.unresolved.remove(&id) else { continue };
-            let Submission { is_repeated, window_ends_at, .. } = submission;
+            let Submission { is_repeated, window_ends_at, was_within_margin, .. } = submission;
             let transaction = submission.transaction.clone();
             match resolution {
-                Resolution::Confirmed(_) => _ = self.unconfirmed_ends.remove(&get_position(&transaction)),
+                Resolution::Confirmed(_) => {
+                    let position @ (session, valid_from) = get_position(&transaction);
+                    self.unconfirmed_ends.remove(&position);
+                    let floor = self.confirmed_floors.entry(session).or_default();
+                    *floor = valid_from.max(*floor);
+                }
                 Resolution::Refused(_) => context.history.allow_abandonment(&transaction),
                 Resolution::WindowEnded | Resolution::Superseded(_) => {}
             }
@@ -309,7 +327,7 @@ impl Process {
                         WrongOutcome,
                         "{successor_id:?} is in no block, and supersedes {id:?}"
                     );
-                    if !is_repeated && context.now < window_ends_at {
+                    if !is_repeated && !was_within_margin && context.now < window_ends_at {
                         self.check_reissue(&transaction, context)?;
                     }
                     let scanned_height = height.filter(|_| context.defect != Some(Defect::ExpiryWithoutScan));
