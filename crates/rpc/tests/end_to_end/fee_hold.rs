@@ -241,6 +241,11 @@ async fn a_refusal_of_an_unpaid_removal_is_not_final_while_its_successor_is_held
             .unwrap()
     });
     node.backend.behavior.lock().open_barriers = None;
+    // The successor is held only once the index shows that it has not committed.
+    assert_eq!(
+        fetch_verdict(&node, "getTransaction", json!({"id": transactions[1].get_id()})).await,
+        "unknown"
+    );
     node.backend.behavior.lock().unpaid_id = Some(transactions[0].get_id());
     node.backend.behavior.lock().refusal = Some(AdmissionError::NonceUnverified.into());
     let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
