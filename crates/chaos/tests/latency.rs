@@ -173,6 +173,23 @@ fn large_private_gossip_gets_no_honest_proposer_skipped() {
     assert_no_honest_skip(Behavior::PrivateGossip, Duration::from_millis(200));
 }
 
+/// Known issue: a repair that ends just in time draws no complaint, although it delays the block.
+#[test]
+#[should_panic(expected = "Byzantine proposers keep their turns")]
+fn proposers_that_force_a_repair_of_each_block_are_skipped() {
+    let arguments = MeasureArguments {
+        validators: 16,
+        placement: Placement::Random,
+        seconds: 12,
+        warm_up_seconds: 6,
+        rate: 100,
+        block_interval: Duration::from_millis(40),
+        ..build_arguments(Some(Behavior::RepeatedRepair))
+    };
+    let proposer_count = measure_latency(&arguments).unwrap().byzantine_proposer_count;
+    assert_eq!(proposer_count, 0, "{proposer_count} Byzantine proposers keep their turns");
+}
+
 #[test]
 fn marginal_proposers_that_fill_a_region_are_skipped() {
     let arguments = MeasureArguments {

@@ -63,6 +63,18 @@ fn proposer_that_freezes_in_a_short_rotation_fails_no_round() {
     assert_no_failed_round_at_freeze(32, "40ms");
 }
 
+/// Known issue: a proposer that lacks CPU time misses the timeouts of the others.
+#[test]
+#[should_panic(expected = "a round failed")]
+fn slow_validators_fail_no_round() {
+    for seed in 0..4 {
+        let options =
+            format!("--threads 1 --validators 20 --rate 3000 --slow 4 --slow-speed 0.2 --seed {seed}");
+        let prediction = run_prediction(&options).unwrap();
+        assert!(prediction.to_string().contains("; 0 failed rounds"), "a round failed: {prediction}");
+    }
+}
+
 #[test]
 fn reconnected_region_catches_up_without_slowing_the_clients() {
     let condition = "--frozen 2 --faulty-region us-east --freeze-at 1s --reconnect-after 8s";

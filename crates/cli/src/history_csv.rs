@@ -199,6 +199,15 @@ mod tests {
         }
     }
 
+    /// Known issue: only English names are recognized.
+    #[test]
+    #[should_panic(expected = "has no apostrophe")]
+    fn memo_that_is_a_boolean_or_a_date_in_another_language_gets_an_apostrophe() {
+        for memo in ["WAHR", "Mai 5"] {
+            assert_eq!(format_memo_cell(memo.as_bytes()), format!("'{memo}"), "{memo} has no apostrophe");
+        }
+    }
+
     #[test]
     fn header_names_the_fields_of_a_row() {
         let mut writer = csv::Writer::from_writer(Vec::new());

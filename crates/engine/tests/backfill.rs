@@ -356,6 +356,15 @@ fn possible_holder_keeps_the_backfill_pending_until_it_is_excluded() {
     }
 }
 
+/// Known issue: a peer that does not answer may have the only copy of a missing block.
+#[test]
+#[should_panic(expected = "the backfill is pending after an hour")]
+fn backfill_of_a_lost_height_ends_although_a_peer_is_silent() {
+    let mut harness = Harness::new([EMPTY_PEER, Peer::Silent, EMPTY_PEER], 1000, 100_000);
+    harness.run_for(3600);
+    assert_eq!(harness.get_progress(), (100_000, false), "the backfill is pending after an hour");
+}
+
 #[test]
 fn pass_that_awaits_the_archive_counts_as_no_denial() {
     let mut harness = Harness {

@@ -47,4 +47,13 @@ mod tests {
         assert_eq!(find_default_shortage(false), None);
         assert!(find_shortage(u64::MAX, true, build_limit(1 << 60)).is_some());
     }
+
+    /// Known issue: the default limit does not depend on the validators' memory.
+    #[test]
+    #[should_panic(expected = "the default limit exceeds the memory")]
+    fn default_limit_fits_a_validator_with_8_gigabytes() {
+        let memory = MemoryLimit { source: "the machine", limit_bytes: 8_000_000_000, used_bytes: 0 };
+        let shortage = find_shortage(jonquil_exchange::StateLimits::DEFAULT.max_state_entries, true, memory);
+        assert_eq!(shortage, None, "the default limit exceeds the memory");
+    }
 }

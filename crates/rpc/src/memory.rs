@@ -529,6 +529,20 @@ mod tests {
         }
     }
 
+    /// Known issue: one exempt value exists at a time, and its holder needs only the rate that ends it in 60 s.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the slow reader still holds the buffer")]
+    async fn reader_at_the_minimum_rate_blocks_no_other_exempt_value() {
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(LARGE_VALUE_BYTES));
+        let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
+        let json = pool.encode_json(&text).unwrap();
+        charge.add_json(&json);
+        charge.account.record_sent_bytes(LARGE_VALUE_BYTES * 9 / 10);
+        tokio::time::advance(EXEMPT_VALUE_TIMEOUT * 5 / 6).await;
+        let is_available = pool.encode_json(&text).is_ok() || is_closed(&charge);
+        assert!(is_available, "the slow reader still holds the buffer after 50 s");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn one_exempt_value_exists_at_a_time_and_its_holder_times_out() {
         let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(LARGE_VALUE_BYTES));

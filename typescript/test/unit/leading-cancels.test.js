@@ -10,6 +10,7 @@ import {
   INVALID,
   key,
   listStatuses,
+  PENDING,
   place,
   RATE_LIMITED,
   submitOperations,
@@ -154,4 +155,16 @@ test("a session whose transactions another client submits names no leading cance
     advanceClock(60_000);
   }
   expect(listExecuted()).toEqual(["replace 1", "cancel 2"]);
+});
+
+// Known issue: the cancel was signed before the skip, so it does not name its leading cancel.
+test.fails("a node cannot drop the leading cancel of a cancel that was signed before the renaming's skip", async () => {
+  const operations = [renaming, transfer, buildCancel(2n)];
+  const [first, second, cancel] = await Promise.all(operations.map((item) => session.signOperation(item)));
+  await Promise.all([first, second].map((transaction) => client.submitTransaction(transaction)));
+  let dropCount = 0;
+  node.interceptTransaction = (transaction) =>
+    describeTransaction(transaction) === "[cancel 1]" && dropCount++ === 0 && PENDING;
+  await client.submitTransaction(cancel);
+  expect(listExecuted()).toEqual(["skip", "transfer", "[cancel 1]", "cancel 2"]);
 });

@@ -1,6 +1,7 @@
 //! Failover, resends and overload on virtual time. Times are in milliseconds.
 
 mod chain;
+mod large_regions;
 mod network;
 mod random_faults;
 mod random_order;

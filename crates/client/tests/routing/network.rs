@@ -18,6 +18,7 @@ pub const REGION_SIZE: usize = 5;
 const ROUND_TRIPS: [u64; 3] = [4, 92, 148];
 const BLOCK_INTERVAL: u64 = 135;
 const REQUEST_TIMEOUT: u64 = 1500;
+const THROTTLING_PERIOD: u64 = 103;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -43,6 +44,8 @@ pub enum Behavior {
     Lagging(u64),
     /// Delays only its answers to submissions by this time.
     SlowAdmission(u64),
+    /// Sends nothing for this time at the start of each `THROTTLING_PERIOD`.
+    Throttled(u64),
 }
 
 pub struct Record {
@@ -64,7 +67,11 @@ enum Message {
 
 pub struct Network {
     router: Router<()>,
-    route: RouteId,
+    routes: Vec<RouteId>,
+    /// Maps an account to its route, modulo the number of routes.
+    pub select_route: fn(u64) -> u64,
+    region_size: usize,
+    block_interval: u64,
     pub time: u64,
     pub behaviors: Vec<Behavior>,
     /// From the gossip of a transaction to the earliest block that includes it.
@@ -103,22 +110,30 @@ pub struct Network {
 impl Network {
     /// The route lists the regions one after another.
     pub fn new() -> Self {
-        let order = Vec::from_iter(0..REGION_SIZE * ROUND_TRIPS.len());
-        let names = Vec::from_iter(order.iter().map(usize::to_string));
-        let mut router = Router::new(&names, &ClientConfig::default(), Duration::from_millis(BLOCK_INTERVAL));
+        Self::from_orders(&[Vec::from_iter(0..REGION_SIZE * ROUND_TRIPS.len())], BLOCK_INTERVAL)
+    }
+
+    /// Each of `orders` is a route that lists all endpoints. The signers are spread over the routes.
+    pub fn from_orders(orders: &[Vec<usize>], block_interval: u64) -> Self {
+        let endpoint_count = orders[0].len();
+        let names = Vec::from_iter((0..endpoint_count).map(|index| index.to_string()));
+        let mut router = Router::new(&names, &ClientConfig::default(), Duration::from_millis(block_interval));
         Self {
-            route: router.add_route(&order),
+            routes: orders.iter().map(|order| router.add_route(order)).collect(),
+            select_route: |account| account,
+            region_size: endpoint_count / ROUND_TRIPS.len(),
+            block_interval,
             router,
             time: 0,
-            behaviors: vec![Behavior::Healthy; order.len()],
+            behaviors: vec![Behavior::Healthy; endpoint_count],
             commit_delay: 350,
             next_block_at: 0,
             capacity: 1_000_000,
             is_cancel: |_| false,
             admission_credit: 0,
             height: Height(0),
-            node_heights: vec![Height(0); order.len()],
-            watch_ends: vec![0; order.len()],
+            node_heights: vec![Height(0); endpoint_count],
+            watch_ends: vec![0; endpoint_count],
             uses_sessions: true,
             sessions: HashMap::new(),
             chain: Chain::default(),
@@ -169,11 +184,13 @@ impl Network {
 
     fn submit_transaction(&mut self) {
         let (sequence, now, mut signer) = (self.records.len() as u64, self.get_now(), PublicKey([7; 32]));
-        signer.0[..8]
-            .copy_from_slice(&(if sequence % 2 == 0 { sequence % 3 } else { sequence }).to_le_bytes());
+        let account = if sequence % 2 == 0 { sequence % 3 } else { sequence };
+        signer.0[..8].copy_from_slice(&account.to_le_bytes());
         let window = build_default_window(now.wall + Duration::from_micros(sequence));
-        let (route, payload) =
-            (self.route, Payload::from(if (self.is_cancel)(sequence) { CANCEL } else { PAYMENT }));
+        let (route, payload) = (
+            self.routes[(self.select_route)(account) as usize % self.routes.len()],
+            Payload::from(if (self.is_cancel)(sequence) { CANCEL } else { PAYMENT }),
+        );
         let (id, event) = if self.uses_sessions {
             let session = self.sessions.entry(signer).or_insert_with(|| create_session(signer, 0)).clone();
             let transaction = session.sign_payload(&payload, window).unwrap();
@@ -199,7 +216,7 @@ impl Network {
     }
 
     fn commit_block(&mut self) {
-        (self.height, self.next_block_at) = (self.height + 1, self.time + BLOCK_INTERVAL);
+        (self.height, self.next_block_at) = (self.height + 1, self.time + self.block_interval);
         self.chain.time = self.get_now().wall;
         self.router.record_block_time(self.chain.time);
         let mut batches = vec![Vec::new(); self.behaviors.len()];
@@ -251,7 +268,7 @@ impl Network {
             | Action::Probe(endpoint)
             | Action::FetchRegion(endpoint)
             | Action::Watch(endpoint) => {
-                let arrival_time = self.time + ROUND_TRIPS[endpoint / REGION_SIZE] / 2;
+                let arrival_time = self.time + ROUND_TRIPS[endpoint / self.region_size] / 2;
                 self.messages.entry(arrival_time).or_default().push(Message::Request(action));
             }
             Action::Activate { endpoint, .. } => self.activations.push((self.time, endpoint)),
@@ -263,11 +280,13 @@ impl Network {
     }
 
     fn send_response(&mut self, endpoint: usize, event: Event<()>) {
+        let link_delay = ROUND_TRIPS[endpoint / self.region_size] / 2;
         let delay = match self.behaviors[endpoint] {
             Behavior::Frozen => REQUEST_TIMEOUT,
             Behavior::Slow(delay) => delay,
+            Behavior::Throttled(pause) => pause.saturating_sub(self.time % THROTTLING_PERIOD) + link_delay,
             Behavior::SlowAdmission(delay) if matches!(event, Event::Replied { .. }) => delay,
-            _ => ROUND_TRIPS[endpoint / REGION_SIZE] / 2,
+            _ => link_delay,
         };
         self.messages.entry(self.time + delay).or_default().push(Message::Response(event));
     }
@@ -303,7 +322,7 @@ impl Network {
             }
             Action::FetchRegion(endpoint) => {
                 let region =
-                    self.check_responsive(endpoint).ok().map(|()| (endpoint / REGION_SIZE).to_string());
+                    self.check_responsive(endpoint).ok().map(|()| (endpoint / self.region_size).to_string());
                 self.send_response(endpoint, Event::RegionFetched { endpoint, region });
             }
             Action::Watch(endpoint) => {

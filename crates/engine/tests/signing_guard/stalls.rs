@@ -97,6 +97,21 @@ fn restarted_validator_counts_the_stall_timeout_from_the_time_of_its_newest_bloc
     }
 }
 
+/// Known issue: until its first commit, a node measures the commit gap with its own clock.
+#[test]
+#[should_panic(expected = "the validator reports a stall with a clock offset of 15 s")]
+fn restarted_validator_with_a_fast_clock_reports_no_stall_of_a_healthy_chain() {
+    for offset_seconds in [0, 15] {
+        let mut node = start_at_longest_interval(Disk::for_new_key());
+        deliver_heartbeats(&mut node, &[], Duration::from_secs(1));
+        node.now.wall = node.now.wall + Duration::from_secs(offset_seconds);
+        node.restart_process();
+        finish_handshake(&mut node, 1);
+        let is_active = node.engine.get_phase() == NodePhase::Active;
+        assert!(is_active, "the validator reports a stall with a clock offset of {offset_seconds} s");
+    }
+}
+
 #[test]
 fn block_time_ahead_of_the_clock_hides_no_stall_from_a_restarted_validator() {
     let mut node = start_at_longest_interval(Disk::for_new_key());
@@ -241,6 +256,21 @@ fn only_more_than_f_slow_disks_extend_the_stall_timeout_and_hung_ones_end_it() {
         assert_eq!(read_phase_after(13), expected, "{slow_count} slow disks");
         assert_eq!(read_phase_after(2), NodePhase::Stalled);
     }
+}
+
+/// Known issue: the stall timeout grows by several write durations, whatever the cause of the stall.
+#[test]
+#[should_panic(expected = "slow disks hide the stall")]
+fn stall_beside_slow_disks_is_reported_five_seconds_after_a_block_is_due() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    for _ in 0..4 * 15 {
+        node.advance_time(Duration::from_millis(250));
+        for peer in PEERS {
+            let progress = Progress { height: Height(2), write_duration_ms: 1500, ..Progress::default() };
+            node.deliver_message(peer, Message::Status(progress));
+        }
+    }
+    assert_eq!(node.engine.get_phase(), NodePhase::Stalled, "slow disks hide the stall");
 }
 
 /// Until the next block is due, these are also the messages of a healthy chain.

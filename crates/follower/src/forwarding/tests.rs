@@ -409,8 +409,8 @@ async fn an_upstream_is_not_suspended_for_a_superseded_or_blocked_transaction() 
     }
 }
 
-#[test]
-fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
+/// Returns the nonce and the client of each resend of the transactions 1 to 3, each of which had its own client.
+fn list_resends_of_several_clients() -> Vec<(u64, jonquil_mempool::ClientId)> {
     let mut set = UnconfirmedSet::new(2);
     for nonce in 1..=3 {
         let transaction = sign_transaction(ChainId::default(), 0, nonce, SESSION_START, b"");
@@ -419,9 +419,23 @@ fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
         set.begin_delivery(&item, SESSION_START);
         set.end_delivery(item, Some(0), Height(1), SESSION_START);
     }
-    let resent =
-        set.begin_failover(1, SESSION_START).into_iter().map(|it| (it.transaction.get_nonce(), it.client));
-    assert_eq!(Vec::from_iter(resent), [1, 2, 3].map(|nonce| (nonce, Default::default())));
+    set.begin_failover(1, SESSION_START)
+        .into_iter()
+        .map(|it| (it.transaction.get_nonce(), it.client))
+        .collect()
+}
+
+#[test]
+fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
+    assert_eq!(list_resends_of_several_clients(), [1, 2, 3].map(|nonce| (nonce, Default::default())));
+}
+
+/// Known issue: an upstream keeps the order only within one client, so all resends have the same client.
+#[test]
+#[should_panic(expected = "the resends have one share")]
+fn resends_of_several_clients_keep_their_shares() {
+    let resends = list_resends_of_several_clients();
+    assert_ne!(resends[0].1, resends[1].1, "the resends have one share");
 }
 
 /// Answers every open attempt, until none is left. `decide_result` takes the index of the upstream.

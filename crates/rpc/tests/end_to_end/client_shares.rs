@@ -13,12 +13,16 @@ use crate::mock_chain::*;
 use crate::protocol::encode_transaction;
 use crate::proxy::RawConnection;
 
-async fn connect_two_clients(node: &Node) -> (RawConnection, RawConnection) {
+/// Connects from the loopback address that ends with `last_octet`.
+async fn connect_client(node: &Node, last_octet: u8) -> RawConnection {
     let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.bind(([127, 0, 0, last_octet], 0).into()).unwrap();
     let stream = MaybeTlsStream::Plain(socket.connect(node.server.get_local_address()).await.unwrap());
-    let other = client_async(format!("ws://{}", node.get_endpoint()), stream).await.unwrap().0;
-    (RawConnection::connect_to(&node.get_endpoint()).await, RawConnection(other))
+    RawConnection(client_async(format!("ws://{}", node.get_endpoint()), stream).await.unwrap().0)
+}
+
+async fn connect_two_clients(node: &Node) -> (RawConnection, RawConnection) {
+    (connect_client(node, 1).await, connect_client(node, 2).await)
 }
 
 /// No timeout of the server elapses while the result lives, because a blocking task stops a paused clock.
@@ -54,6 +58,29 @@ async fn calls_that_wait_for_a_height_leave_a_share_to_another_client() {
     assert_reads_wait(&mut other).await;
     chain.commit_block(Vec::new());
     assert_eq!(other.receive_json().await["result"]["height"], 2);
+}
+
+/// Known issue: a reserve has 32 shares, and addresses cost nothing.
+#[tokio::test]
+#[should_panic(expected = "the flood has got the read refused")]
+async fn calls_of_many_addresses_that_wait_for_a_height_leave_a_share_to_another_client() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let mut clients =
+        futures_util::future::join_all((1..=34).map(|octet| connect_client(&node, octet))).await;
+    let (mut other, _guard) = (clients.pop().unwrap(), stop_clock());
+    for (index, flooder) in clients.iter_mut().enumerate() {
+        let parameters = json!({"address": get_address(0), "minHeight": 1000});
+        send_calls(flooder, if index == 0 { 1100 } else { 33 }, "getAccount", parameters).await;
+        assert_eq!(flooder.receive_json().await["error"]["data"]["name"], "NodeBehind");
+    }
+    send_calls(&mut other, 1, "getAccount", json!({"address": get_address(0), "minHeight": 2})).await;
+    // The first response proves that the read has started. A refusal and that of the second call come in any order.
+    let first = other.call_method("getBlockTimelines", json!({})).await;
+    chain.commit_block(Vec::new());
+    let response = if first["id"] == 0 { first } else { other.receive_json().await };
+    assert_eq!(response["result"]["height"], 2, "the flood has got the read refused: {response}");
 }
 
 #[tokio::test]

@@ -233,10 +233,31 @@ fn ancestors_from_before_the_accumulator_are_unproven_too() {
     offer_planted_ancestors(RulesVersion::V4);
 }
 
-/// The planted blocks end at height 12, which no other peer has, and replace those whose headers a peer has up to height 10.
+/// Known issue: the true block above a planted one looks like a conflicting chain.
+#[test]
+#[should_panic(expected = "ConflictingChain")]
+fn planted_block_from_before_the_accumulator_stops_no_node() {
+    let chain = build_chain(RulesVersion::V4);
+    let (mut node, peer) = (plant_ancestors(&chain), chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
+    for height in (13..=LAST_HEIGHT).rev() {
+        run_job(&mut node, BackfillJob::Seek(Height(height)));
+        if let (_, Some(PageVerdict::Unproven(_))) =
+            run_job(&mut node, encode_page(&chain, &peer, [height].into_iter()))
+        {
+            run_job(&mut node, BackfillJob::ResumePage { is_confirmed: true });
+        }
+    }
+}
+
 fn offer_planted_ancestors(rules_version: RulesVersion) {
     let chain = build_chain(rules_version);
-    let disk = build_restored_disk(&chain, &mut chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
+    let mut node = plant_ancestors(&chain);
+    assert!(node.request_block(10).is_err(), "the planted block at height 10 is stored");
+}
+
+/// The planted blocks end at height 12, which no other peer has, and replace those whose headers a peer has up to height 10.
+fn plant_ancestors(chain: &Chain) -> Node<'_> {
+    let disk = build_restored_disk(chain, &mut chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
     let mut node = chain.boot_node(&disk);
     let mut planted = vec![chain.get_block(6).block];
     for height in 7..=12 {
@@ -247,7 +268,7 @@ fn offer_planted_ancestors(rules_version: RulesVersion) {
     run_job(&mut node, BackfillJob::Seek(Height(12)));
     for block in planted.drain(1..).rev() {
         let height = block.get_height().0;
-        if let (_, Some(PageVerdict::Unproven(unproven))) = run_job(&mut node, forge_page(&chain, block)) {
+        if let (_, Some(PageVerdict::Unproven(unproven))) = run_job(&mut node, forge_page(chain, block)) {
             // The header of a pruned block contradicts only a block that is in doubt.
             run_job(
                 &mut node,
@@ -256,7 +277,7 @@ fn offer_planted_ancestors(rules_version: RulesVersion) {
         }
     }
     run_job(&mut node, BackfillJob::Seek(Height(0)));
-    assert!(node.request_block(10).is_err(), "the planted block at height 10 is stored");
+    node
 }
 
 /// Block sync holds at most 2^18 consecutive IDs. The backfill's worker, which the import runs, has no such limit.

@@ -3,6 +3,7 @@
 mod admission;
 mod fairness;
 mod gossip;
+mod known_issues;
 mod order;
 mod sessions;
 mod signature_jobs;

@@ -1,0 +1,74 @@
+//! Expected failures for the README's known issues. Each asserts the correct behaviour.
+
+mod support;
+
+use jonquil_exchange::*;
+use jonquil_types::RulesVersion;
+use support::*;
+
+/// Account 1 has the bids 1 and 2.
+fn build_chain_with_bids() -> Chain {
+    let mut chain = Chain::new(0, [(1, 0, 1000)]);
+    chain.commit_operations([1, 2].map(|order_id| (1, build_order(order_id, Side::Buy, 1, 1))));
+    chain
+}
+
+/// Known issue: the abort makes 1 an alias of order 2, and the alias follows the replacement of order 1.
+#[test]
+#[should_panic(expected = "the cancel has removed order 2")]
+fn cancel_after_an_aborted_reuse_of_an_id_removes_no_other_order() {
+    let mut chain = build_chain_with_bids();
+    let batch = build_batch(BatchMode::AllOrNothing, &[build_cancel(1), build_replacement(2, 1, 0)]);
+    assert_eq!(chain.commit_timed(1, 1, batch).get_failure_reason(), Some(FailureReason::ZeroAmount));
+    chain.commit_timed(1, 2, build_replacement(1, 3, 1));
+    assert_eq!(chain.list_order_ids(1), [2, 3]);
+    chain.commit_timed(1, 3, build_cancel(3));
+    assert_eq!(chain.list_order_ids(1), [2], "the cancel has removed order 2");
+}
+
+/// Known issue: a failed replacement voids the earlier ones too, and a voided one cancels its old order.
+#[test]
+#[should_panic(expected = "the earlier replacement has removed order 1")]
+fn order_outlasts_a_replacement_that_executes_after_a_later_failed_one() {
+    let mut chain = build_chain_with_bids();
+    assert_eq!(chain.commit_timed(1, 2, build_replacement(1, 1, 0)), FailureReason::ZeroAmount.into());
+    chain.commit_timed(1, 1, build_replacement(1, 1, 2));
+    assert_eq!(chain.list_order_ids(1), [1, 2], "the earlier replacement has removed order 1");
+}
+
+/// Known issue: only the charges of rules version 5 state a fee.
+#[test]
+#[should_panic(expected = "the block states no fee")]
+fn block_from_before_rules_version_5_states_its_fees() {
+    let mut chain = Chain::new(10, [(1, 0, 1000)]);
+    chain.rules_version = RulesVersion::V4;
+    chain.commit_operations([(1, build_cancel(1))]);
+    assert_eq!(chain.run_query(AccountQuery { address: get_address(1) }).get_balance(QUOTE_ASSET).free, 990);
+    assert_eq!(chain.get_charges(0).map(|charges| charges.fee), Some(10), "the block states no fee");
+}
+
+/// Known issue: all accounts share `max_state_entries`, and only a deposit prices an entry.
+#[test]
+#[should_panic(expected = "one account has filled the state")]
+fn orders_without_a_deposit_leave_state_entries_to_another_account() {
+    let limits = StateLimits { max_state_entries: 100, ..StateLimits::DEFAULT };
+    let mut chain = Chain::with_limits(0, limits, [(1, 0, 1000), (2, 0, 1000)]);
+    chain.commit_operations((0..50).map(|order_id| (1, build_order(order_id, Side::Buy, 1, 1))));
+    let receipt = chain.commit_timed(2, 1, build_order(0, Side::Buy, 1, 1));
+    assert_ne!(receipt, FailureReason::StateFull.into(), "one account has filled the state");
+}
+
+/// Known issue: a balance counts only the bids that have a deposit, so the others do not prevent its deletion.
+#[test]
+#[should_panic(expected = "the balance has no deposit")]
+fn fill_of_a_bid_from_before_the_deposit_creates_no_balance_without_one() {
+    const DEPOSIT: u64 = 100;
+    let mut chain = Chain::new(0, [(1, 0, 1000), (2, 0, 10_000), (2, 1, 1)]);
+    chain.commit_operations([(1, build_order(1, Side::Buy, 1, 1))]);
+    chain.commit_settings(&[Setting::Deposit(DEPOSIT)]);
+    chain.commit_operations([(2, build_order(1, Side::Sell, 1, 1))]);
+    let accounts = [1, 2].map(|account| chain.run_query(AccountQuery { address: get_address(account) }));
+    assert_eq!(accounts[0].get_balance(1).free, 1);
+    let held_amount: u128 = accounts.iter().map(|account| account.get_balance(QUOTE_ASSET).held).sum();
+    assert_eq!(held_amount, DEPOSIT.into(), "the balance has no deposit");
+}
