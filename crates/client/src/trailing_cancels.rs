@@ -14,7 +14,7 @@ use jonquil_types::{Address, Timestamp, Transaction, TransactionId, hash_parts};
 use tokio::time::{Instant, sleep};
 
 use crate::routing::{Event, Router};
-use crate::session::{RecentOrders, SignedOrder, registry};
+use crate::session::{RecentOrders, SignedOrder};
 use crate::signing::get_reserved_time;
 use crate::{Client, SigningError, TransactionSigner, reserve_window};
 
@@ -92,7 +92,6 @@ impl TransactionSigner {
         payload: &Payload,
         transaction: Transaction,
     ) -> Result<Transaction, SigningError> {
-        registry::record_order_ids(&transaction, payload);
         let mut shard = lock_shard(self.get_address());
         let now = Timestamp::read_system_clock();
         shard.orders.record_time(get_reserved_time().max(now));

@@ -72,7 +72,6 @@ impl Session {
             state.abandon_slot(time, Reason::Ended { block_time });
         }
         state.forget_abandoned_orders(last_valid_from);
-        state.retention_start = state.retention_start.max(last_valid_from);
     }
 }
 

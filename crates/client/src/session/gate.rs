@@ -32,8 +32,12 @@ pub(crate) enum Reason {
     },
     /// A leading cancel, once every cancel of the caller that needs it is abandoned.
     OwnerAbandoned,
-    /// A removal that a node has refused, or that the session reissues.
-    RejectedRemoval,
+    /// `verdict_count` distinct endpoints of `endpoint_count` have said that no successor can follow this unpaid removal.
+    Blocking {
+        verdict_count: usize,
+        endpoint_count: usize,
+        max_refusal_count: usize,
+    },
 }
 
 /// What a session knows about a retained transaction.
@@ -60,7 +64,10 @@ impl Reason {
             Self::Refused => !(is_accepted || is_removal && has_submitted_successor),
             Self::Unaccepted => !is_removal && !is_accepted,
             Self::Omitted { block_time, deadline } => !is_removal && deadline <= block_time,
-            Self::OwnerAbandoned | Self::RejectedRemoval => is_removal,
+            Self::OwnerAbandoned => is_removal,
+            Self::Blocking { verdict_count, endpoint_count, max_refusal_count } => {
+                is_removal && verdict_count >= max_refusal_count.min(endpoint_count).max(1)
+            }
         }
     }
 }
@@ -115,8 +122,12 @@ mod tests {
                 "omitted" => {
                     Reason::Omitted { block_time: parse_time("blockTime"), deadline: parse_time("deadline") }
                 }
-                // This library does not count verdicts by endpoint.
-                "blocking" => continue,
+                "blocking" => {
+                    let [verdict_count, endpoint_count, max_refusal_count] =
+                        ["verdictCount", "endpointCount", "maxRefusalCount"]
+                            .map(|key| parse_number(&case["reason"], key) as usize);
+                    Reason::Blocking { verdict_count, endpoint_count, max_refusal_count }
+                }
                 kind => panic!("unknown kind {kind}"),
             };
             let status = serde_json::from_value(case["transaction"].clone()).unwrap();

@@ -5,16 +5,13 @@
 //!
 //! A transaction is *retained* from its signing until the floor passes it or the router *abandons* it. A new transaction
 //! names the latest retained one as `after`. One that already names an abandoned transaction is sent behind a *skip*,
-//! which has the position of the abandoned one and no payload. A caller's transaction is never signed again, but the
-//! items of an abandoned cancel are [reissued](reissues).
+//! which has the position of the abandoned one and no payload. No operation of the caller is ever signed again.
 
 mod expiries;
 pub(crate) mod gate;
 mod order_log;
-mod order_users;
 mod recent_orders;
 pub(crate) mod registry;
-mod reissues;
 mod renamings;
 mod submissions;
 
@@ -25,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
@@ -35,8 +32,8 @@ use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-use self::reissues::list_order_keys;
-use self::renamings::{LeadingCancel, OrderKey, Renamings};
+use self::renamings::{LeadingCancel, Renamings};
+pub(crate) use self::submissions::RefusalDecision;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
 
@@ -76,10 +73,6 @@ struct State {
     /// The key is `valid_from`.
     retained: SmallMap<Timestamp, Slot>,
     last_valid_from: Timestamp,
-    /// `last_valid_from` without the reissued cancels.
-    last_caller_valid_from: Timestamp,
-    /// The `valid_from` of the latest reissued cancel.
-    last_reissued: Timestamp,
     last_expires_at: Timestamp,
     /// The `valid_from` and the ID of the latest transaction with a verified confirmation.
     floor: Option<(Timestamp, TransactionId)>,
@@ -90,15 +83,10 @@ struct State {
     /// The number of abandonments, by which a router notices those of another.
     abandonment_count: u64,
     expiries: Expiries,
-    /// The `valid_from` up to which the session may have forgotten its orders.
-    retention_start: Timestamp,
     /// The highest `valid_from` that a router has sent although another one had the submission.
     last_copied: Timestamp,
-    /// The abandoned orders above the floor that a node may have, by `valid_from`.
-    abandoned_orders: BTreeMap<Timestamp, Box<[OrderKey]>>,
-    /// The orders outside `retained` that a reissue must not remove: all abandoned ones above the floor, by `valid_from`,
-    /// and those of [other sessions](order_users), by `last_valid_from` at their signing.
-    unretained_orders: BTreeSet<(Timestamp, OrderKey)>,
+    /// The `valid_from` of each abandoned order above the floor that a node may have.
+    abandoned_orders: BTreeSet<Timestamp>,
     renamings: Renamings,
     /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
     leading_cancels: BTreeMap<Timestamp, LeadingCancel>,
@@ -112,9 +100,7 @@ struct Slot {
     router_count: u32,
     verdict: Verdict,
     is_removal: bool,
-    order_keys: Box<[OrderKey]>,
-    /// The floor at which a node has found it invalid. A higher floor voids that verdict.
-    invalid_floor: Option<Timestamp>,
+    places_order: bool,
 }
 
 /// The latest answer of a working node.
@@ -135,20 +121,20 @@ pub(crate) struct Reservation {
 
 impl Slot {
     fn new(expires_at: Timestamp, payload: Option<&Payload>) -> Self {
+        let is_order = |item: &Operation| matches!(item, Operation::Place { .. } | Operation::Replace { .. });
         Self {
             expires_at,
             transaction: None,
             router_count: 0,
             verdict: Verdict::Unanswered,
             is_removal: false,
-            order_keys: list_order_keys(payload),
-            invalid_floor: None,
+            places_order: payload.is_some_and(|payload| payload.operation.get_items().iter().any(is_order)),
         }
     }
 
     /// Whether its transaction is submitted, and can leave an order open.
     fn has_order(&self) -> bool {
-        self.transaction.is_some() && !self.order_keys.is_empty()
+        self.transaction.is_some() && self.places_order
     }
 }
 
@@ -213,9 +199,8 @@ impl State {
         for time in Vec::from_iter(orphans) {
             self.abandon_slot(time, Reason::OwnerAbandoned);
         }
-        self.unretained_orders.extend(slot.order_keys.iter().map(|key| (valid_from, *key)));
         if slot.router_count > 0 && slot.has_order() {
-            self.abandoned_orders.insert(valid_from, slot.order_keys);
+            self.abandoned_orders.insert(valid_from);
         }
         if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
             self.insert_leading_cancel(valid_from - POSITION_STEP, cancel);
@@ -243,10 +228,7 @@ impl State {
     }
 
     fn forget_abandoned_orders(&mut self, last_valid_from: Timestamp) {
-        self.abandoned_orders.extract_if(..=last_valid_from, |_, _| true).for_each(drop);
-        while self.unretained_orders.first().is_some_and(|(time, _)| *time <= last_valid_from) {
-            self.unretained_orders.pop_first();
-        }
+        self.abandoned_orders.extract_if(..=last_valid_from, |_| true).for_each(drop);
     }
 }
 
@@ -312,15 +294,9 @@ impl Session {
         if valid_from <= previous_valid_from {
             return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
         }
-        state.last_caller_valid_from = valid_from;
-        Ok(self.append_position(&mut state, payload, window))
-    }
-
-    fn append_position(&self, state: &mut State, payload: &Payload, window: ValidityWindow) -> Reservation {
-        let previous_valid_from = state.last_valid_from;
         state.append_slot(window, Some(payload));
-        let after = state.find_predecessor(window.valid_from);
-        Reservation { session: self.clone(), after, window, previous_valid_from }
+        let after = state.find_predecessor(valid_from);
+        Ok(Reservation { session: self.clone(), after, window, previous_valid_from })
     }
 
     fn sign_at_position(

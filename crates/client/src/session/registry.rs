@@ -8,10 +8,9 @@ use std::sync::{Arc, LazyLock, MutexGuard, Weak};
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{Operation, Payload};
+use jonquil_exchange::Payload;
 use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
 
-use super::order_users::OrderUsers;
 use super::{Reservation, Session, SharedSession, SignFunction};
 use crate::signing::SigningError;
 use crate::{TransactionSigner, record_signing};
@@ -35,8 +34,6 @@ struct Shard {
     sessions: HashMap<(Address, u64), Session>,
     default_sessions: HashMap<SignerKey, Weak<SharedSession>>,
     pruning_count: usize,
-    /// Its shard is that of the account, not of the signer.
-    order_users: OrderUsers,
 }
 
 impl Shard {
@@ -113,17 +110,14 @@ impl Drop for ClientRegistration {
 pub(crate) fn reserve_default_position(
     signer: &TransactionSigner,
     payload: &Payload,
-    reserve_window: impl Fn() -> ValidityWindow,
+    reserve_window: impl FnOnce() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
     if count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) == 0 {
         return None;
     }
     let mut shard = lock_shard(address, process_id);
-    let (session, mut window) = (shard.find_default_session(signer), reserve_window());
-    while session.as_ref().is_some_and(|session| session.has_reissue_at(window.valid_from)) {
-        window = reserve_window();
-    }
+    let (session, window) = (shard.find_default_session(signer), reserve_window());
     let session = match session {
         Some(session) if session.can_continue(window.valid_from) => session,
         _ => {
@@ -146,25 +140,9 @@ pub(crate) fn find_session(transaction: &Transaction, process_id: u32) -> Option
     lock_shard(signer, process_id).sessions.get(&(signer, position.session_id)).cloned()
 }
 
-/// Tells the other sessions of the account about the order IDs that `transaction`, which has `payload`, reuses.
-pub(crate) fn record_order_ids(transaction: &Transaction, payload: &Payload) {
-    if matches!(payload.operation, Operation::Transfer { .. }) {
-        return;
-    }
-    let (process_id, valid_from) = (std::process::id(), transaction.get_window().valid_from);
-    let session = find_session(transaction, process_id);
-    let account = payload.delegation.map_or(transaction.get_signer(), |delegation| delegation.account);
-    lock_shard(account, process_id).order_users.record_payload(
-        account,
-        payload,
-        session.as_ref(),
-        valid_from,
-    );
-}
-
 /// [`record_signing`] for a version 2 transaction whose position the caller has chosen. Adopt the transactions of a session
 /// in their order, each before its submission, and let none name a predecessor that has expired by then.
-/// `sign_transaction` signs skips and reissued cancels. Those take the microseconds after the last adopted `valid_from`.
+/// `sign_transaction` signs skips and leading cancels. Those need a free microsecond before a `valid_from`.
 pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignFunction) {
     record_signing(transaction);
     let Some(position) = transaction.get_session_position() else { return };
@@ -177,16 +155,13 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
     let payload = Payload::from_bytes(transaction.get_payload()).ok();
     session.evict_old_slots(Timestamp::read_system_clock());
     session.0.state.lock().append_slot(transaction.get_window(), payload.as_ref());
-    drop(shard);
-    if let Some(payload) = payload {
-        record_order_ids(transaction, &payload);
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use jonquil_exchange::Operation;
     use jonquil_types::{PublicKey, Signature};
 
     use super::*;

@@ -16,7 +16,7 @@ use super::POSITION_STEP;
 /// Beyond it, the oldest are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
 
-pub(super) type OrderKey = (MarketId, OrderId);
+type OrderKey = (MarketId, OrderId);
 
 /// In signing order.
 #[derive(Default)]
@@ -46,7 +46,7 @@ pub(super) struct LeadingCancel {
     pub owners: BTreeSet<Timestamp>,
 }
 
-pub(super) fn cancels_order(item: &Operation, key: OrderKey) -> bool {
+fn cancels_order(item: &Operation, key: OrderKey) -> bool {
     match *item {
         Operation::Cancel { market, order_id } => key == (market, order_id),
         Operation::CancelAll { market, from_order_id } => {

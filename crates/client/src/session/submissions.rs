@@ -13,6 +13,16 @@ use super::{POSITION_STEP, Session, Slot, State, Verdict};
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
 
+/// Whether a router may report a transaction that every node has refused.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RefusalDecision {
+    Report,
+    /// Another router may have sent a copy, which a node may have accepted.
+    MayBePending,
+    /// It is a removal, which a successor must not pass. It can be reported once that is resolved.
+    HasSuccessor,
+}
+
 impl State {
     /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
     fn retain_transaction(&mut self, transaction: &Transaction) -> Option<&mut Slot> {
@@ -51,9 +61,10 @@ impl State {
         abandoned.map(|(time, _)| time).collect()
     }
 
-    fn abandon_refused_slot(&mut self, valid_from: Timestamp) {
-        _ = self.abandon_slot(valid_from, Reason::Refused)
-            || self.abandon_slot(valid_from, Reason::RejectedRemoval);
+    /// Whether the slot at `valid_from` is a removal that no refusal may abandon.
+    fn is_removal_with_successor(&self, valid_from: Timestamp) -> bool {
+        self.retained.get(&valid_from).is_some_and(|slot| slot.is_removal)
+            && self.has_submitted_successor(valid_from)
     }
 
     /// Returns the `after` of the skip that `transaction` needs, or `None` if it names no abandoned transaction.
@@ -71,7 +82,7 @@ impl Session {
         state.last_submitted =
             transaction.get_window().valid_from.min(state.last_valid_from).max(state.last_submitted);
         if let Some(slot) = state.retain_transaction(transaction) {
-            (slot.is_removal, slot.invalid_floor) = (is_removal, None);
+            slot.is_removal = is_removal;
             slot.router_count += 1;
         }
     }
@@ -90,15 +101,13 @@ impl Session {
         self.0.state.lock().retained.get_mut(&valid_from).is_some_and(accept_slot)
     }
 
-    /// Lets a later removal abandon the transaction at `valid_from`; if it is a removal itself, only with
-    /// `invalid_floor`, the floor at the send that a node found invalid.
-    pub(crate) fn record_refusal(&self, valid_from: Timestamp, invalid_floor: Option<Timestamp>) {
+    /// Lets a later removal abandon the transaction at `valid_from`, unless that is a removal too.
+    pub(crate) fn record_refusal(&self, valid_from: Timestamp) {
         // The node of one router cannot revoke the acceptance that another router has.
         let can_refuse = |slot: &&mut Slot| slot.router_count <= 1 || slot.verdict != Verdict::Accepted;
         let mut state = self.0.state.lock();
         if let Some(slot) = state.retained.get_mut(&valid_from).filter(can_refuse) {
             slot.verdict = Verdict::Refused;
-            slot.invalid_floor = slot.invalid_floor.max(invalid_floor);
         }
     }
 
@@ -130,10 +139,11 @@ impl Session {
         !state.leading_cancels.is_empty()
     }
 
-    /// Abandons a transaction that nodes have called invalid, unless another router has its acceptance.
-    pub(crate) fn abandon_invalid(&self, valid_from: Timestamp) {
-        self.record_refusal(valid_from, None);
-        self.0.state.lock().abandon_refused_slot(valid_from);
+    /// Abandons a transaction that nodes have called invalid. Returns false if another router has its acceptance, or if it is
+    /// a removal with a successor.
+    pub(crate) fn try_abandon_invalid(&self, valid_from: Timestamp) -> bool {
+        self.record_refusal(valid_from);
+        self.0.state.lock().abandon_slot(valid_from, Reason::Refused)
     }
 
     /// Call it when a router forgets the transaction at `valid_from` without an outcome.
@@ -147,47 +157,63 @@ impl Session {
         self.0.state.lock().abandonment_count
     }
 
-    /// Abandons a transaction that is about to be reported as refused, unless another router has its submission too. Returns
-    /// false instead if another router may have sent a copy, which a node may have accepted.
-    pub(crate) fn try_refuse_transaction(&self, valid_from: Timestamp) -> bool {
+    /// With [`RefusalDecision::Report`], abandons the transaction unless another router has its submission too.
+    pub(crate) fn decide_refusal(&self, valid_from: Timestamp) -> RefusalDecision {
         let mut state = self.0.state.lock();
-        let can_refuse = valid_from > state.last_copied;
-        if let Some(slot) = state.retained.get_mut(&valid_from).filter(|_| can_refuse) {
+        if valid_from <= state.last_copied {
+            return RefusalDecision::MayBePending;
+        }
+        let has_successor = state.is_removal_with_successor(valid_from);
+        if let Some(slot) = state.retained.get_mut(&valid_from) {
+            if has_successor && slot.router_count <= 1 {
+                return RefusalDecision::HasSuccessor;
+            }
             slot.router_count = slot.router_count.saturating_sub(1);
             if slot.router_count == 0 {
-                state.abandon_refused_slot(valid_from);
+                state.abandon_slot(valid_from, Reason::Refused);
             }
         }
-        can_refuse
+        RefusalDecision::Report
     }
 
-    /// Abandons what the overdue removal at `valid_from` must not wait for. Returns the times in ascending order, and the
-    /// reissued cancels. It passes a removal only if that is invalid, and no retained order or removal before it can
-    /// make it payable. It passes accepted transactions only with `omission`.
+    /// Abandons what the overdue removal at `valid_from` must not wait for, and returns the times in ascending order. It passes
+    /// no removal, and accepted transactions only with `omission`.
     pub(crate) fn abandon_predecessors(
         &self,
         valid_from: Timestamp,
         omission: Option<Reason>,
-    ) -> (Vec<Timestamp>, Vec<Transaction>) {
-        let mut state = self.0.state.lock();
-        let (floor, mut may_be_funded, mut removals) = (state.get_floor(), false, Vec::new());
-        let times = state.abandon_slots(Timestamp(0)..valid_from, |time, slot| {
-            let is_valid_removal = slot.is_removal && (may_be_funded || slot.invalid_floor != Some(floor));
-            let is_retained = is_valid_removal || omission.is_none() && slot.verdict == Verdict::Accepted;
-            may_be_funded |= is_retained && (slot.is_removal || slot.has_order());
-            if !is_retained && let Some(payload) = slot.decode_removal() {
-                removals.push((time, payload));
-            }
-            let reason = if slot.is_removal {
-                Reason::RejectedRemoval
-            } else {
-                omission.unwrap_or(Reason::Unaccepted)
-            };
-            (!is_retained).then_some(reason)
-        });
-        let reissues = self.reissue_invalid(&mut state, &removals);
-        drop(state);
-        (times, reissues.sign_transactions())
+    ) -> Vec<Timestamp> {
+        self.0
+            .state
+            .lock()
+            .abandon_slots(Timestamp(0)..valid_from, |_, _| Some(omission.unwrap_or(Reason::Unaccepted)))
+    }
+
+    /// Returns the `valid_from` of the first retained transactions that are removals and satisfy `is_invalid`, and that of the
+    /// next one.
+    pub(crate) fn find_invalid_run(
+        &self,
+        is_invalid: impl Fn(Timestamp) -> bool,
+    ) -> (Vec<Timestamp>, Option<Timestamp>) {
+        let state = self.0.state.lock();
+        let run = state.retained.range(..).take_while(|(time, slot)| slot.is_removal && is_invalid(**time));
+        let times = Vec::from_iter(run.map(|(time, _)| *time));
+        let successor = state.retained.range(..).nth(times.len()).map(|(time, _)| *time);
+        (times, successor)
+    }
+
+    /// Returns whether the transaction at `valid_from` is no longer retained.
+    pub(crate) fn try_abandon(&self, valid_from: Timestamp, reason: Reason) -> bool {
+        self.0.state.lock().abandon_slot(valid_from, reason)
+    }
+
+    /// Whether the first retained transaction is a removal that a node has refused, and a successor waits for it.
+    pub(crate) fn is_blocked_by_refused_removal(&self) -> bool {
+        let state = self.0.state.lock();
+        let first = state.retained.range(..).next();
+        first.is_some_and(|(time, slot)| {
+            slot.verdict == Verdict::Refused && state.is_removal_with_successor(*time)
+        })
     }
 
     pub(crate) fn abandon_unsubmitted(&self, times: Range<Timestamp>) {

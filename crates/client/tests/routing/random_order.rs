@@ -388,8 +388,7 @@ impl Model {
         };
         record.may_be_passed
             || record.transaction.get_window().expires_at <= build_now(resolved_at).wall
-            || (!is_cancel(&record.transaction) || record.submitted_at + 3 * MIN_ACCEPTED_WAIT <= resolved_at)
-                && self.records[sequence..].iter().any(is_overdue_cancel)
+            || !is_cancel(&record.transaction) && self.records[sequence..].iter().any(is_overdue_cancel)
     }
 
     fn check_resolutions(&self) {

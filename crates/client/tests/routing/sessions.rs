@@ -35,6 +35,7 @@ struct Fixture {
     probe_count: usize,
     transactions: Vec<Transaction>,
     calls: Vec<(CallId, Vec<Transaction>)>,
+    call_endpoints: BTreeMap<CallId, usize>,
     resolutions: BTreeMap<usize, Resolution<()>>,
 }
 
@@ -55,8 +56,11 @@ fn build_order(market: u16, order_id: u64) -> Operation {
 
 impl Fixture {
     fn new(order: &[usize]) -> Self {
-        let mut router =
-            Router::new(&["0", "1"].map(String::from), &ClientConfig::default(), Duration::from_millis(80));
+        let mut router = Router::new(
+            &["0", "1", "2", "3"].map(String::from),
+            &ClientConfig::default(),
+            Duration::from_millis(80),
+        );
         Self {
             route: router.add_route(order),
             router,
@@ -66,6 +70,7 @@ impl Fixture {
             probe_count: 0,
             transactions: Vec::new(),
             calls: Vec::new(),
+            call_endpoints: BTreeMap::new(),
             resolutions: BTreeMap::new(),
         }
     }
@@ -112,7 +117,8 @@ impl Fixture {
             self.router.handle_timeout(build_now(self.time).monotonic);
             while let Some(action) = self.router.poll_action() {
                 match action {
-                    Action::Send { call, transactions, .. } => {
+                    Action::Send { call, transactions, endpoint } => {
+                        self.call_endpoints.insert(call, endpoint);
                         sends.extend(transactions.iter().map(|item| self.describe_transaction(item)));
                         self.calls.push((call, transactions));
                     }
@@ -344,23 +350,12 @@ fn overdue_payment_passes_a_predecessor_whose_copy_is_invalid() {
 }
 
 #[test]
-fn cancel_passes_a_predecessor_that_a_node_keeps_accepting() {
-    for (operation, expected_times) in [(PAYMENT, 2000..3500), (CANCEL, 6000..10_000)] {
-        for was_pending in [false, true] {
-            let mut fixture = Fixture::new(&[0]);
-            fixture.submit_operation(operation.clone());
-            let mut sends = fixture.submit_operation(CANCEL);
-            while sends != "skip(0) 1" {
-                assert!(fixture.time < expected_times.end, "{operation:?}, was_pending {was_pending}");
-                sends = match fixture.calls.first() {
-                    Some((_, items)) => {
-                        fixture.answer_call(&vec![Reply::Pending { was_pending }; items.len()])
-                    }
-                    None => fixture.advance_time(1),
-                };
-            }
-            assert!(expected_times.contains(&fixture.time));
-        }
+fn cancel_passes_a_payment_that_a_node_keeps_accepting() {
+    for was_pending in [false, true] {
+        let mut fixture = Fixture::new(&[0]);
+        [PAYMENT, CANCEL].into_iter().for_each(|operation| _ = fixture.submit_operation(operation));
+        assert_eq!(fixture.answer_until_skip(3500, |_| Reply::Pending { was_pending }), "skip(0) 1");
+        assert!(fixture.time >= 2000);
     }
 }
 
@@ -455,9 +450,8 @@ fn run_of_refused_removals_is_reported_at_once() {
     for kind in [RateLimited, InvalidTransaction, ErrorKind::ChainStalled] {
         let mut fixture = Fixture::new(&[0]);
         (0..11).for_each(|_| _ = fixture.submit_operation(CANCEL));
-        (0..10).for_each(|_| _ = fixture.refuse_call(&[kind]));
-        assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "skip(9) 10");
-        assert_eq!(fixture.list_refused().len(), 10);
+        (0..11).for_each(|_| _ = fixture.refuse_call(&[kind]));
+        assert_eq!(fixture.list_refused().len(), 11);
     }
 }
 
@@ -535,31 +529,16 @@ fn stored_bytes_get_no_skip_and_wait_for_their_predecessor_until_their_window_en
 }
 
 #[test]
-fn cancel_passes_an_invalid_removal_within_400_ms_unless_an_order_before_that_can_execute() {
-    for (first_operation, passes_removal) in [(PAYMENT, true), (build_order(0, 1), false)] {
+fn cancel_passes_no_refused_removal_behind_a_pending_transaction() {
+    for first_operation in [PAYMENT, build_order(0, 1)] {
         for kind in [RateLimited, InvalidTransaction] {
             let mut fixture = Fixture::new(&[0]);
-            fixture.submit_operation(first_operation.clone());
-            fixture.accept_call();
-            fixture.submit_operation(CANCEL);
-            let (deadline, mut sends) = (fixture.time + 400, fixture.submit_operation(CANCEL));
-            while fixture.time < deadline && !sends.contains("skip") {
-                let replies = [ACCEPTANCE, build_refusal(kind), build_refusal(PredecessorMissing)];
-                let build_reply = |item: &Transaction| replies[fixture.find_index(item.get_id())].clone();
-                sends = match fixture
-                    .calls
-                    .first()
-                    .map(|(_, items)| Vec::from_iter(items.iter().map(build_reply)))
-                {
-                    Some(replies) => fixture.answer_call(&replies),
-                    None => fixture.advance_time(1),
-                };
-            }
-            assert_eq!(
-                sends.ends_with("skip(1>0) 2"),
-                passes_removal && kind == InvalidTransaction,
-                "{kind:?}: {sends}"
-            );
+            [first_operation.clone(), CANCEL, CANCEL]
+                .into_iter()
+                .for_each(|it| _ = fixture.submit_operation(it));
+            let replies = [ACCEPTANCE, build_refusal(kind), build_refusal(PredecessorMissing)];
+            let sends = fixture.answer_until_skip(1900, |index| replies[index].clone());
+            assert!(!sends.contains("skip") && fixture.resolutions.is_empty(), "{kind:?}: {sends}");
         }
     }
 }
@@ -577,7 +556,9 @@ fn accepted_cancel_passes_a_run_of_unpaid_predecessors_after_two_resends() {
             + &fixture.advance_time(100),
         "0 1 2 3"
     );
-    assert_eq!(fixture.refuse_call(&[InvalidTransaction; 4]), "skip(3) 4");
+    assert_eq!(fixture.refuse_call(&[InvalidTransaction; 4]), "skip(0) 1 2 3 4");
+    let kinds = [&[InvalidTransaction; 4][..], &[PredecessorMissing]].concat();
+    assert_eq!(fixture.refuse_call(&kinds), "skip(3) 4");
 }
 
 #[test]
@@ -739,8 +720,8 @@ fn cancel_finds_and_passes_the_unpaid_cancel_of_another_route() {
         fixture.accept_call();
     }
     assert_eq!(fixture.advance_time(390), "0 1");
-    fixture.answer_call(&[build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }]);
-    assert_eq!(fixture.advance_time(200), "skip(0) 1");
+    let replies = [build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }];
+    assert_eq!(fixture.answer_call(&replies), "skip(0) 1");
 }
 
 #[test]

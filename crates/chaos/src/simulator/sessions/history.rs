@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jonquil_exchange::{FailureReason, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt};
 use jonquil_types::{Address, Height, NonceKey, Timestamp, Transaction, TransactionId};
 
-use super::Context;
+use super::{Context, is_removal};
 use crate::simulator::violation::{Checked, require};
 
 /// The IDs that an order can get by replacements have one quotient by this number.
@@ -27,6 +27,8 @@ pub(super) struct History {
     byzantine_receipts: BTreeSet<TransactionId>,
     /// By session and `valid_from`, the transactions that the library has had no reason to abandon.
     retained: BTreeMap<(NonceKey, Timestamp), Transaction>,
+    /// The removals of `retained` that were refused. The library may abandon one only without a successor.
+    refused_removals: BTreeSet<(NonceKey, Timestamp)>,
     /// The executed transactions without a predecessor whose windows are open. Only the floor excludes their replay.
     pub replayable: Vec<Transaction>,
     paid_invoices: BTreeSet<(Address, Vec<u8>)>,
@@ -69,6 +71,28 @@ impl History {
 
     pub fn allow_abandonment(&mut self, transaction: &Transaction) {
         self.retained.remove(&get_position(transaction));
+    }
+
+    pub fn record_refusal(&mut self, transaction: &Transaction) {
+        if is_removal(transaction) {
+            self.refused_removals.insert(get_position(transaction));
+        } else {
+            self.allow_abandonment(transaction);
+        }
+    }
+
+    /// Call it after each step of a library.
+    pub fn allow_refused_removals(&mut self) {
+        for position @ (session, _) in self.refused_removals.iter().rev() {
+            if self
+                .retained
+                .range(position..=&(*session, Timestamp(u64::MAX)))
+                .all(|(other, _)| other == position)
+            {
+                self.retained.remove(position);
+            }
+        }
+        self.refused_removals.retain(|position| self.retained.contains_key(position));
     }
 
     fn check_execution(&self, id: TransactionId) -> Checked {

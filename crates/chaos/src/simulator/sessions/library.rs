@@ -32,6 +32,9 @@ pub(super) struct Library {
     pub block_time: Timestamp,
     /// What an endpoint has answered with `pending`.
     pub accepted_ids: BTreeSet<TransactionId>,
+    /// The endpoints that have called each removal invalid, and how many of them let a successor pass it.
+    invalid_endpoints: BTreeMap<TransactionId, BTreeSet<usize>>,
+    required_verdict_count: usize,
     /// By endpoint, each with its next `sequence`.
     links: BTreeMap<usize, (Link, u64)>,
     /// The client has closed these, but their requests still arrive.
@@ -97,6 +100,11 @@ impl Library {
             wall: Timestamp(0),
             block_time: Timestamp(0),
             accepted_ids: BTreeSet::new(),
+            invalid_endpoints: BTreeMap::new(),
+            required_verdict_count: route_orders
+                .iter()
+                .map(Vec::len)
+                .fold(ClientConfig::default().max_refusal_count, usize::min),
             links: BTreeMap::new(),
             closed_links: Vec::new(),
             calls: BTreeMap::new(),
@@ -273,13 +281,18 @@ impl Library {
                     ));
                     match reply {
                         _ if transaction.is_skip() => {}
-                        Reply::Failed(error)
-                            if !is_removal(transaction)
-                                || error
-                                    .get_rpc_error()
-                                    .is_some_and(|it| it.kind == ErrorKind::InvalidTransaction) =>
+                        Reply::Failed(_) if !is_removal(transaction) => {
+                            context.history.record_refusal(transaction)
+                        }
+                        Reply::Failed(ClientError::Rpc { error, .. })
+                            if error.kind == ErrorKind::InvalidTransaction =>
                         {
-                            context.history.allow_abandonment(transaction)
+                            context.history.record_refusal(transaction);
+                            let endpoints = self.invalid_endpoints.entry(transaction.get_id()).or_default();
+                            endpoints.insert(endpoint);
+                            if endpoints.len() >= self.required_verdict_count {
+                                context.history.allow_abandonment(transaction);
+                            }
                         }
                         Reply::Failed(_) => {}
                         _ => _ = self.accepted_ids.insert(transaction.get_id()),

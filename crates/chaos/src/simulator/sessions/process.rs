@@ -9,7 +9,7 @@ use std::time::Duration;
 use jonquil_client::build_next_window;
 use jonquil_client::routing::{Event, Resolution};
 use jonquil_client::session::{RecentOrders, Session};
-use jonquil_exchange::{Operation, Payload};
+use jonquil_exchange::Payload;
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
     ValidityWindow,
@@ -22,14 +22,14 @@ use super::defects::{SecondSignatures, weaken_position};
 use super::endpoint::Endpoint;
 use super::history::{Outcome, get_position};
 use super::library::Library;
-use super::signing_log::{SigningLog, decode_operation};
+use super::signing_log::SigningLog;
 use super::{Context, is_removal};
 use crate::simulator::Defect;
 use crate::simulator::violation::{Checked, require};
 
 /// A later removal may abandon a transaction that no node has accepted within this time, which is one tick below 400 ms.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(375);
-/// After this much block time it may also abandon an accepted transaction, but a cancel only if it has reissued that.
+/// After this much block time it may also abandon an accepted transaction. Neither applies to a removal.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After an expiry, the library may abandon the successors that have less than this left.
 const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(4);
@@ -69,7 +69,6 @@ pub(super) struct Process {
 struct Submission {
     transaction: Transaction,
     submitted_at: MonotonicTime,
-    window_ends_at: MonotonicTime,
     /// For a removal, the block time from which it may pass accepted predecessors.
     omission_deadline: Option<Timestamp>,
     /// A refusal says nothing about an earlier submission.
@@ -191,7 +190,6 @@ impl Process {
         let submission = Submission {
             transaction: transaction.clone(),
             submitted_at: context.now,
-            window_ends_at: context.now + (window.expires_at - self.library.wall),
             omission_deadline: is_removal(&transaction).then(|| {
                 window.valid_from.max(self.library.wall).max(self.library.block_time) + CONFIRMATION_TIMEOUT
             }),
@@ -211,28 +209,6 @@ impl Process {
         self.library.handle_event(event, context);
     }
 
-    /// Whether a later transaction has the operation of `transaction` among its items.
-    fn is_reissued(&self, transaction: &Transaction) -> bool {
-        let operation = decode_operation(transaction).expect("the application has encoded the payload");
-        let log = self.signing_log.lock();
-        let later = log.transactions.iter().rev().take_while(|it| *it != transaction);
-        later.filter_map(decode_operation).any(|it| it.get_items().contains(&operation))
-    }
-
-    /// If `transaction`, which was superseded within its window, is a cancel of an open order, it must be reissued.
-    fn check_reissue(&self, transaction: &Transaction, context: &mut Context<'_>) -> Checked {
-        let Some(Operation::Cancel { order_id, .. }) = decode_operation(transaction) else { return Ok(()) };
-        if self.is_reissued(transaction) {
-            context.count_effect("reissued cancels");
-            return Ok(());
-        }
-        let is_lost = context.checker.get_inclusion_height(transaction.get_id()).is_none()
-            && context.wall < transaction.get_window().expires_at
-            && context.list_open_order_ids(transaction.get_signer()).contains(&order_id);
-        require!(!is_lost, OrderOpenAfterCancel, "the library has passed {transaction:?} without a reissue");
-        Ok(())
-    }
-
     /// Whether the verified block time has ended a predecessor of `transaction`, and has almost ended `transaction`.
     /// A predecessor that a confirmation has passed blocks nothing, and so does not count.
     fn is_within_margin(&self, transaction: &Transaction) -> bool {
@@ -247,22 +223,7 @@ impl Process {
     fn has_abandonment_reason(&self, submission: &Submission, context: &Context<'_>) -> bool {
         let (transaction, block_time) = (&submission.transaction, self.library.block_time);
         let (session, valid_from) = get_position(transaction);
-        let lacks_acceptance =
-            !is_removal(transaction) && !self.library.accepted_ids.contains(&transaction.get_id());
-        // The time at which the library has submitted a reissue is unknown here.
-        let precedes_overdue_reissue = || {
-            let (log, timeout) = (
-                self.signing_log.lock(),
-                if lacks_acceptance { ACCEPTANCE_TIMEOUT } else { CONFIRMATION_TIMEOUT },
-            );
-            let mut later = log.transactions.iter().rev().take_while(|it| *it != transaction);
-            submission.submitted_at + timeout <= context.now
-                && later.any(|it| {
-                    it.get_nonce_key() == session
-                        && is_removal(it)
-                        && !self.unconfirmed_ends.contains_key(&get_position(it))
-                })
-        };
+        let lacks_acceptance = !self.library.accepted_ids.contains(&transaction.get_id());
         let is_overdue_removal = |later: &Submission| {
             let is_unaccepted = lacks_acceptance && later.submitted_at + ACCEPTANCE_TIMEOUT <= context.now;
             later.transaction.get_nonce_key() == session
@@ -271,8 +232,7 @@ impl Process {
         };
         transaction.get_window().expires_at <= block_time
             || submission.was_within_margin
-            || (self.unresolved.values().any(is_overdue_removal) || precedes_overdue_reissue())
-                && (!is_removal(transaction) || self.is_reissued(transaction))
+            || !is_removal(transaction) && self.unresolved.values().any(is_overdue_removal)
     }
 
     /// Returns the transactions that have got an outcome.
@@ -300,7 +260,7 @@ impl Process {
             context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
             // The library has signed any other itself.
             let Some(submission) = self.unresolved.remove(&id) else { continue };
-            let Submission { is_repeated, window_ends_at, was_within_margin, .. } = submission;
+            let is_repeated = submission.is_repeated;
             let transaction = submission.transaction.clone();
             match resolution {
                 Resolution::Confirmed(_) => {
@@ -309,7 +269,7 @@ impl Process {
                     let floor = self.confirmed_floors.entry(session).or_default();
                     *floor = valid_from.max(*floor);
                 }
-                Resolution::Refused(_) => context.history.allow_abandonment(&transaction),
+                Resolution::Refused(_) => context.history.record_refusal(&transaction),
                 Resolution::WindowEnded | Resolution::Superseded(_) => {}
             }
             match resolution {
@@ -327,15 +287,13 @@ impl Process {
                         WrongOutcome,
                         "{successor_id:?} is in no block, and supersedes {id:?}"
                     );
-                    if !is_repeated && !was_within_margin && context.now < window_ends_at {
-                        self.check_reissue(&transaction, context)?;
-                    }
                     let scanned_height = height.filter(|_| context.defect != Some(Defect::ExpiryWithoutScan));
                     outcomes
                         .push((transaction, scan_blocks(id, scanned_height.unwrap_or_default(), context)));
                 }
             }
         }
+        context.history.allow_refused_removals();
         let (height, time) = (context.checker.get_height(), context.checker.get_block_time());
         let ended = self.scans.extract_if(.., |it| it.transaction.get_window().expires_at <= time);
         outcomes.extend(ended.map(|Submission { transaction, .. }| {

@@ -18,7 +18,7 @@ pub(super) struct SigningLog {
     checked_count: usize,
 }
 
-pub(super) fn decode_operation(transaction: &Transaction) -> Option<Operation> {
+fn decode_operation(transaction: &Transaction) -> Option<Operation> {
     let bytes = Some(transaction.get_payload()).filter(|_| !transaction.is_skip())?;
     Payload::from_bytes(bytes).ok().map(|payload| payload.operation)
 }
@@ -30,17 +30,13 @@ impl SigningLog {
         for transaction in &self.transactions[start..] {
             let Some(Operation::Batch { items, .. }) = decode_operation(transaction) else { continue };
             for item in &items {
-                if self.is_leading_cancel(transaction, item) {
-                    context.count_effect("leading cancels");
-                } else {
-                    let mut earlier = self.iter_session(transaction).take_while(|(it, _)| *it != transaction);
-                    let is_reissue = earlier.any(|(_, operation)| operation.get_items().contains(item));
-                    require!(
-                        is_reissue,
-                        UnrequestedOperation,
-                        "the library has signed {item:?} in {transaction:?}"
-                    );
-                }
+                let is_requested = self.is_leading_cancel(transaction, item);
+                require!(
+                    is_requested,
+                    UnrequestedOperation,
+                    "the library has signed {item:?} in {transaction:?}"
+                );
+                context.count_effect("leading cancels");
             }
         }
         Ok(())
@@ -60,7 +56,7 @@ impl SigningLog {
         let is_renaming = |(_, operation): (_, Operation)| matches!(operation, Operation::Replace { order_id, new_order_id, .. } if order_id == *old_id && new_order_id != order_id);
         let is_owner = |(owner, operation): (&Transaction, Operation)| {
             let cancels_order = |it: &Operation| matches!(it, Operation::Cancel { order_id, .. } if order_id > old_id && order_id / ORDER_ID_STRIDE == old_id / ORDER_ID_STRIDE);
-            operation.get_items().iter().any(cancels_order)
+            cancels_order(&operation)
                 && window.valid_from < owner.get_window().valid_from
                 && window.expires_at <= owner.get_window().expires_at
         };

@@ -120,6 +120,10 @@ impl Routes {
         self.routes[route.0].active
     }
 
+    pub fn get_endpoint_count(&self, route: RouteId) -> usize {
+        self.routes[route.0].order.len()
+    }
+
     pub fn get_height(&self, endpoint: EndpointIndex) -> Height {
         self.endpoints[endpoint].height
     }

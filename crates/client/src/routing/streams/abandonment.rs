@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, Now, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, TransactionId};
 
 use super::entry::{Cause, Entry, Position, Refusal, State};
 use super::{Stream, StreamKey, Streams};
@@ -16,7 +16,7 @@ use crate::session::gate::{Reason, compute_omission_deadline};
 /// A removal waits at most 400 ms for predecessors that no node has accepted. Timers are up to one tick late.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(400).saturating_sub(TICK_INTERVAL);
 /// After this many times `resend_timeout`, a removal also passes accepted predecessors. A faulty node can keep accepting
-/// one that cannot pay its fee. A predecessor that is a removal gets three times as long.
+/// one that cannot pay its fee.
 const ACCEPTANCE_TIMEOUT_FACTOR: u32 = 2;
 /// How long a transaction waits for the submission of its predecessor, which another thread may have signed.
 pub(super) const UNSUBMITTED_TIMEOUT: Duration = Duration::from_millis(100);
@@ -87,43 +87,20 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Abandons `ids`, which ascend in one stream, up to a removal that their session cannot reissue.
-    pub(super) fn pass_entries(&mut self, ids: &[TransactionId], routes: &mut Routes, now: MonotonicTime) {
-        let Some(first) = ids.first().map(|id| &self.entries[id]) else { return };
-        let (key, Some(session)) = (first.get_stream_key(), self.get_session(first)) else { return };
-        let times = Vec::from_iter(ids.iter().map(|id| self.entries[id].get_valid_from()));
-        let (passed_count, cancels) = session.reissue_removals(&times);
-        ids[..passed_count].iter().for_each(|id| self.abandon_invalid_entry(*id, routes, now));
-        self.add_reissued_cancels(key, cancels, routes, now);
-    }
-
-    /// No caller could react to their refusal, so they are resent like transactions that may be pending.
-    fn add_reissued_cancels(
-        &mut self,
-        key: StreamKey,
-        cancels: Vec<Transaction>,
-        routes: &mut Routes,
-        now: MonotonicTime,
-    ) {
-        for cancel in cancels {
-            let stream = &self.streams[&key];
-            let last_id = stream.ids.values().next_back().expect("a stream has an entry");
-            let (session, wall) = (stream.session.clone(), self.entries[last_id].get_wall_time(now));
-            let mut entry = self.create_entry(key.0, cancel, Now { monotonic: now, wall });
-            entry.history.may_be_pending = true;
-            self.add_entry(entry, session, routes);
-        }
-    }
-
-    pub(super) fn abandon_invalid_entry(
+    /// Returns false if `id` must be resent, because its session retains it.
+    pub(super) fn try_abandon_invalid_entry(
         &mut self,
         id: TransactionId,
         routes: &mut Routes,
         now: MonotonicTime,
-    ) {
+    ) -> bool {
         let entry = &self.entries[&id];
-        self.get_session(entry).inspect(|session| session.abandon_invalid(entry.get_valid_from()));
-        self.abandon_entry(id, routes, now);
+        let is_abandoned =
+            self.get_session(entry).is_none_or(|it| it.try_abandon_invalid(entry.get_valid_from()));
+        if is_abandoned {
+            self.abandon_entry(id, routes, now);
+        }
+        is_abandoned
     }
 
     /// Call it when the session has abandoned `id`.
@@ -229,7 +206,7 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) {
         let entry = &self.entries[&id];
-        let (key, Some(session)) = (entry.get_stream_key(), self.get_session(entry)) else { return };
+        let (key, Some(_)) = (entry.get_stream_key(), self.get_session(entry)) else { return };
         let iter_removals = || {
             let later = self.streams[&key].ids.range(entry.get_position()..).map(|(_, id)| &self.entries[id]);
             later.filter(|later| later.is_removal && self.count_acceptance_timeouts(later, now) > 0)
@@ -242,13 +219,6 @@ impl<C> Streams<C> {
             }
             return;
         };
-        if entry.get_position() < position
-            && entry.is_removal
-            && self.count_acceptance_timeouts(entry, now) >= 3
-            && !session.has_pending_predecessor(entry.get_valid_from())
-        {
-            self.pass_entries(&[id], routes, now);
-        }
         self.release_removal(key, position, true, routes, now);
     }
 
@@ -266,7 +236,7 @@ impl<C> Streams<C> {
         };
         let removal = ids.get(&position).map(|id| &self.entries[id]).filter(|_| passes_accepted);
         let omission = removal.and_then(|removal| self.find_omission(removal, now));
-        let (abandoned_times, cancels) = session.abandon_predecessors(position.0, omission);
+        let abandoned_times = session.abandon_predecessors(position.0, omission);
         if abandoned_times.is_empty() && !held_ids.contains_key(&position) {
             return;
         }
@@ -282,7 +252,6 @@ impl<C> Streams<C> {
                 self.queue_entry(id, now);
             }
         }
-        self.add_reissued_cancels(key, cancels, routes, now);
         self.prioritize_stream(key, now);
         self.changed_keys.push_back(key);
     }

@@ -84,7 +84,7 @@ pub(super) struct SendHistory {
     pub error: Option<Box<ClientError>>,
 }
 
-pub(super) fn is_removal(transaction: &Transaction) -> bool {
+fn is_removal(transaction: &Transaction) -> bool {
     Payload::from_bytes(transaction.get_payload()).is_ok_and(|payload| payload.operation.is_removal())
 }
 
@@ -158,10 +158,6 @@ impl Entry {
     /// Returns when the wall clock reaches `time`, or the time of the submission if it had by then.
     pub fn convert_time(&self, time: Timestamp) -> MonotonicTime {
         self.submitted_at.monotonic + (time - self.submitted_at.wall)
-    }
-
-    pub fn get_wall_time(&self, now: MonotonicTime) -> Timestamp {
-        self.submitted_at.wall + (now - self.submitted_at.monotonic)
     }
 
     /// By the local clock, which ends the submission but abandons nothing.

@@ -105,7 +105,7 @@ impl<C> Streams<C> {
         std::mem::take(&mut self.fee_checks).into_values()
     }
 
-    /// Passes the first transactions of the stream `key` if they have become invalid after their acceptance, and an accepted
+    /// Passes the first transactions of the stream `key`, except removals, if they have become invalid after their acceptance, and an accepted
     /// removal waits behind them. In a failover, each further node would first report them as pending.
     pub(super) fn pass_unpaid_run(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
         let iter_entries = || self.streams[&key].ids.values().map(|id| &self.entries[id]);
@@ -122,8 +122,10 @@ impl<C> Streams<C> {
         }
         if ids.first().is_some_and(|id| self.entries[id].state.can_fail_over())
             && iter_entries().any(Entry::is_accepted_removal)
+            && self.streams[&key].session.is_some()
         {
-            self.pass_entries(&ids, routes, now);
+            ids.retain(|id| !self.entries[id].is_removal);
+            ids.into_iter().for_each(|id| _ = self.try_abandon_invalid_entry(id, routes, now));
             self.get_stream(key).fee_check_delay.reset_delay();
         }
     }

@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod block_time;
+mod blocking;
 mod entry;
 mod fee_checks;
 mod refusals;
@@ -22,6 +23,7 @@ use jonquil_types::{
 
 use self::abandonment::UNSUBMITTED_TIMEOUT;
 use self::block_time::BlockTime;
+use self::blocking::RemovalVerdicts;
 use self::entry::{Entry, Position, State};
 use self::fee_checks::FEE_CHECK_DELAY;
 pub(super) use self::sending::{Attempt, CallItem};
@@ -69,6 +71,7 @@ struct Stream {
     abandonment_count: u64,
     /// A transaction that a resend has found uncommitted before the block time had reached the deadline of a later removal.
     uncommitted_id: Option<TransactionId>,
+    removal_verdicts: Option<Box<RemovalVerdicts>>,
     /// The attempts up to this number began before the last confirmation.
     last_confirmation_number: u64,
     endpoint: EndpointIndex,
@@ -124,6 +127,7 @@ impl Stream {
             is_served: false,
             abandonment_count: 0,
             uncommitted_id: None,
+            removal_verdicts: None,
             last_confirmation_number: 0,
             endpoint,
             tried: Vec::new(),

@@ -3,9 +3,11 @@
 use jonquil_types::{MonotonicTime, TransactionId};
 
 use super::entry::{Cause, Entry, Refusal, State};
+use super::replies::is_capacity_refusal;
 use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{EndpointIndex, Resolution};
+use crate::session::RefusalDecision;
 
 enum Decision {
     /// Resend the whole stream to this endpoint.
@@ -38,6 +40,7 @@ impl<C> Streams<C> {
         let stream = &self.streams[&key];
         let ids = stream.ids.values().rev().filter(|id| self.entries[*id].state.is_refused());
         let (mut target, mut must_wait) = (None, false);
+        let (mut final_decisions, mut is_run_untried) = (Vec::new(), false);
         let (mut follows_refused_removal, mut blocks_removal) = (false, false);
         for id in Vec::from_iter(ids.take(stream.refused_count).copied()).into_iter().rev() {
             let entry = &self.entries[&id];
@@ -48,16 +51,32 @@ impl<C> Streams<C> {
             };
             let is_blocked = entry.state == State::Blocked || entry.state.lacks_predecessor();
             blocks_removal |= follows_refused_removal && is_blocked && entry.is_priority_removal();
-            follows_refused_removal |= entry.is_removal
-                && matches!(entry.state, State::Refused(Refusal { cause: Cause::Unavailable, .. }));
+            follows_refused_removal |= entry.is_removal && !is_blocked;
+            is_run_untried |= entry.is_removal
+                && entry.history.refusal_count == 1
+                && matches!(entry.state, State::Refused(Refusal { cause: Cause::Invalid, .. }));
             self.get_stream(key).sends_predecessors |= is_blocked;
             match decision {
                 Decision::Move(endpoint) => target = target.or(Some(endpoint)),
                 Decision::Wait => must_wait = true,
-                Decision::Refuse => self.refuse_entry(id, routes, now),
-                Decision::Abandon => self.abandon_invalid_entry(id, routes, now),
+                Decision::Refuse | Decision::Abandon => final_decisions.push((id, decision)),
                 Decision::SetState(state) => self.set_state(id, state),
             }
+        }
+        // Newest first, because a removal stays while it has a successor.
+        for (id, decision) in final_decisions.into_iter().rev() {
+            must_wait |= !match decision {
+                Decision::Refuse => self.refuse_entry(id, routes, now),
+                _ => self.try_abandon_invalid_entry(id, routes, now),
+            };
+        }
+        if let Some(stream) = self.streams.get(&key).filter(|_| must_wait && target.is_none()) {
+            // A node includes an unpaid removal only if one call has its successor too.
+            let must_repeat = is_run_untried
+                && stream.tried.is_empty()
+                && stream.session.as_ref().is_some_and(|it| it.is_blocked_by_refused_removal());
+            target =
+                self.select_verdict_endpoint(key, routes, now).or(must_repeat.then_some(stream.endpoint));
         }
         let Some(stream) = self.streams.get_mut(&key) else { return };
         if let Some(target) = target {
@@ -134,27 +153,61 @@ impl<C> Streams<C> {
     }
 
     /// Reports `id`, which every node that got it from this router has refused. All refusals come from here. Without an
-    /// answer, the error is `QueueFull`.
-    pub(super) fn refuse_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+    /// answer, the error is `QueueFull`. Returns false if `id` is a removal that must be resent for its successor.
+    pub(super) fn refuse_entry(
+        &mut self,
+        id: TransactionId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> bool {
+        if self.try_refuse_entry(id, routes, now) {
+            return true;
+        }
+        let entry = &self.entries[&id];
+        let lacks_capacity = entry.history.error.as_deref().is_none_or(is_capacity_refusal);
+        if entry.is_priority_removal() || !lacks_capacity {
+            return false;
+        }
+        // A signer above its fair rate could otherwise keep any backlog of cancels, so its successors are shed too.
+        let key = entry.get_stream_key();
+        let find_last_id = |streams: &Self| streams.streams[&key].ids.values().next_back().copied();
+        while let Some(last_id) = find_last_id(self)
+            && last_id != id
+        {
+            let last = &self.entries[&last_id];
+            if !last.history.is_unaccepted() || last.is_priority_removal() {
+                return false;
+            }
+            self.try_refuse_entry(last_id, routes, now);
+            if self.entries.contains_key(&last_id) {
+                return false;
+            }
+        }
+        self.try_refuse_entry(id, routes, now)
+    }
+
+    fn try_refuse_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) -> bool {
         let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
         let stream = &self.streams[&entry.get_stream_key()];
         assert!(entry.history.is_unaccepted(), "a transaction that may be pending is never refused");
-        if stream
+        let decision = stream
             .session
             .as_ref()
-            .is_none_or(|session| session.try_refuse_transaction(entry.get_valid_from()))
-        {
+            .map_or(RefusalDecision::Report, |it| it.decide_refusal(entry.get_valid_from()));
+        if decision == RefusalDecision::Report {
             let error = match entry.history.error.take() {
                 Some(error) => *error,
                 None => self.outboxes[stream.endpoint].build_overflow_error(),
             };
-            return self.resolve_entry(id, Resolution::Refused(error), routes, now);
+            self.resolve_entry(id, Resolution::Refused(error), routes, now);
+            return true;
         }
-        entry.history.may_be_pending = true;
+        entry.history.may_be_pending = decision == RefusalDecision::MayBePending;
         if entry.state != State::Abandoned {
             let refusal = Refusal { cause: Cause::Unavailable, can_fail_over: false, is_provisional: false };
             let state = if entry.state.is_refused() { entry.state } else { State::Refused(refusal) };
             self.set_state(id, state);
         }
+        decision == RefusalDecision::MayBePending
     }
 }

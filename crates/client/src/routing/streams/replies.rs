@@ -3,7 +3,7 @@
 use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_types::{MonotonicTime, Timestamp, Transaction, TransactionId};
 
-use super::entry::{Cause, Entry, Refusal, State, is_removal};
+use super::entry::{Cause, Entry, Refusal, State};
 use super::{Attempt, CallItem, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
@@ -14,7 +14,7 @@ fn get_kind(error: &ClientError) -> Option<ErrorKind> {
     error.get_rpc_error().map(|error| error.kind)
 }
 
-fn is_capacity_refusal(error: &ClientError) -> bool {
+pub(super) fn is_capacity_refusal(error: &ClientError) -> bool {
     matches!(get_kind(error), Some(ErrorKind::RateLimited | ErrorKind::MempoolFull))
 }
 
@@ -41,7 +41,7 @@ fn is_verdict(error: &ClientError) -> bool {
     Fault::from_error(error).is_none() && get_kind(error) != Some(ErrorKind::HistoryPruned)
 }
 
-fn get_cause(error: &ClientError) -> Cause {
+pub(super) fn get_cause(error: &ClientError) -> Cause {
     match get_kind(error) {
         Some(ErrorKind::PredecessorMissing) => Cause::MissingPredecessor,
         Some(kind) if kind.get_retry_hint() == RetryHint::Never => Cause::Invalid,
@@ -65,14 +65,10 @@ fn record_predecessor_reply<C>(
             Cause::Invalid
                 if !session.has_pending_predecessor(valid_from) && session.get_floor() == sent_floor =>
             {
-                if is_removal(transaction) && session.has_abandoned_order(valid_from) {
-                    session.record_refusal(valid_from, Some(sent_floor));
-                    return false;
-                }
-                session.abandon_invalid(valid_from);
+                return session.try_abandon_invalid(valid_from);
             }
-            cause @ (Cause::Invalid | Cause::Unavailable) if is_verdict(&error) => {
-                session.record_refusal(valid_from, (cause == Cause::Invalid).then_some(sent_floor));
+            Cause::Invalid | Cause::Unavailable if is_verdict(&error) => {
+                session.record_refusal(valid_from);
                 return false;
             }
             _ => return false,
@@ -93,7 +89,7 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.purpose != CallPurpose::Submission, None);
-        let mut has_progress = false;
+        let (mut has_progress, answers) = (false, self.collect_answers(&call, &replies));
         for (item, reply) in call.items.into_iter().zip(replies) {
             let attempt @ Attempt { id, number, .. } = match item {
                 // The next send carries the predecessors that did not fit.
@@ -143,6 +139,9 @@ impl<C> Streams<C> {
             if is_current && is_copy && is_uncommitted {
                 self.release_blocked_removals(id, routes, now);
             }
+        }
+        for (key, answers) in answers {
+            self.pass_blocking_removals(key, call.endpoint, &answers, routes, now);
         }
     }
 
@@ -269,7 +268,7 @@ impl<C> Streams<C> {
                 session.has_pending_predecessor(entry.get_valid_from()) || session.get_floor() > floor
             });
         if let Some(session) = session.filter(|_| cause != Cause::MissingPredecessor) {
-            session.record_refusal(entry.get_valid_from(), attempt.floor.filter(|_| cause == Cause::Invalid));
+            session.record_refusal(entry.get_valid_from());
         }
         // A failover helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are. Nodes serve
         // removals first, so one with fewer of them may accept it even then.
@@ -303,8 +302,13 @@ impl<C> Streams<C> {
                         }
                     }
             }
-            // Its confirmation is the prompt way to the outcome of the transaction that it has passed.
-            Cause::Unavailable => entry.is_removal && previous.is_some_and(|it| it.state == State::Abandoned),
+            // Its confirmation is the prompt way to the outcome of the transaction that it has passed, or is about to.
+            Cause::Unavailable => {
+                let is_passed = |it: &Entry| {
+                    it.state == State::Abandoned || it.state.is_refused() && it.history.may_be_pending
+                };
+                entry.is_removal && previous.is_some_and(is_passed)
+            }
             // Its timeouts abandon the predecessor.
             Cause::MissingPredecessor if entry.is_removal && self.get_session(entry).is_some() => true,
             Cause::MissingPredecessor => {

@@ -1,6 +1,4 @@
-//! A session passes no cancel without reissuing it.
-
-use jonquil_exchange::{BatchMode, Delegation};
+//! A session passes a cancel only on the verdicts of several endpoints, and never repeats one.
 
 use super::*;
 
@@ -34,22 +32,6 @@ impl Fixture {
         }
     }
 
-    /// Submits a cancel of ID 99, and calls all earlier transactions invalid until it passes them. Returns the reissues.
-    fn pass_invalid_transactions(&mut self) -> Vec<Payload> {
-        let last_index = self.transactions.len();
-        self.submit_operation(build_cancel(99));
-        let (end_time, expected_skip) = (self.time + 400, format!("skip({})", last_index - 1));
-        let build_reply =
-            |index| build_refusal(if index < last_index { InvalidTransaction } else { PredecessorMissing });
-        while !self.answer_until_skip(end_time, build_reply).contains(&expected_skip) {
-            assert!(self.time < end_time, "no send has {expected_skip}");
-        }
-        self.accept_call();
-        self.advance_time(200);
-        let reissues = &self.transactions[last_index + 1..];
-        reissues.iter().map(|it| Payload::from_bytes(it.get_payload()).unwrap()).collect()
-    }
-
     /// Transaction 0 is an abandoned order with ID 1 that can still execute.
     fn with_abandoned_order() -> Self {
         let mut fixture = Self::new(&[0]);
@@ -59,11 +41,6 @@ impl Fixture {
         fixture.refuse_call(&[InvalidTransaction]);
         fixture
     }
-
-    /// Returns the items of the transactions from `first_index` on.
-    fn list_items_from(&self, first_index: usize) -> Vec<Operation> {
-        self.transactions[first_index..].iter().flat_map(list_items).collect()
-    }
 }
 
 pub(super) fn report_pending(_index: usize) -> Reply<()> {
@@ -71,71 +48,82 @@ pub(super) fn report_pending(_index: usize) -> Reply<()> {
 }
 
 #[test]
-fn unpaid_cancel_of_an_abandoned_order_is_reissued_when_a_later_cancel_passes_it() {
-    for (cancel, last_operation, expected_items) in [
-        (build_cancel(1), PAYMENT, vec![build_cancel(1)]),
-        (CANCEL, build_order(0, 2), vec![build_cancel(1)]),
-        (build_cancel(2), PAYMENT, vec![build_cancel(2)]),
-        (build_cancel(9), PAYMENT, vec![]),
-        (build_cancel(1), build_order(0, 1), vec![]),
-    ] {
-        let mut fixture = Fixture::with_abandoned_order();
-        fixture.submit_operation(cancel);
-        fixture.submit_operation(build_cancel(9));
-        fixture.sign_operation(last_operation, fixture.build_window(0));
-        let kinds = [InvalidTransaction, InvalidTransaction, PredecessorMissing];
-        let sends = fixture.answer_until_skip(fixture.time + 400, |index| build_refusal(kinds[index]));
-        assert_eq!(sends, "skip(1) 2");
-        fixture.accept_call();
-        // A deposit lets the order execute in the block before the skip.
-        [0, 2].into_iter().for_each(|index| _ = fixture.confirm_transaction(index));
-        fixture.submit_transaction(3);
-        fixture.advance_time(50);
-        assert_eq!(fixture.list_items_from(4), expected_items);
-        assert!((4..fixture.transactions.len()).all(|index| fixture.get_predecessor(index) == Some(3)));
-    }
-}
-
-fn build_atomic_batch(order_ids: [u64; 2]) -> Operation {
-    Operation::Batch { mode: BatchMode::AllOrNothing, items: order_ids.map(build_cancel).into() }
+fn unpaid_cancel_of_an_abandoned_order_is_resent_in_one_call_with_its_successor() {
+    let mut fixture = Fixture::with_abandoned_order();
+    fixture.submit_operation(build_cancel(1));
+    fixture.submit_operation(build_cancel(9));
+    fixture.refuse_call(&[InvalidTransaction]);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "1 2");
+    assert!(!fixture.answer_until_skip(10_000, report_pending).contains("skip"));
+    assert_eq!(fixture.transactions.len(), 3);
 }
 
 #[test]
-fn reissue_matches_no_later_order_that_is_abandoned() {
-    for (cancel, expected_items) in [(CANCEL, vec![build_cancel(1)]), (build_cancel(2), vec![])] {
-        for is_submitted in [true, false] {
-            let mut fixture = Fixture::with_abandoned_order();
-            fixture.submit_operation(cancel.clone());
-            let index = fixture.sign_operation(build_order(0, 2), fixture.build_window(0));
-            if is_submitted {
-                fixture.submit_transaction(index);
+fn removal_is_passed_only_if_three_of_four_endpoints_call_it_blocking() {
+    for removal in [build_cancel(1), CANCEL, Operation::RevokeKey { key: PublicKey([8; 32]) }] {
+        for blocking_endpoints in [&[0][..], &[0, 2], &[0, 1, 2], &[0, 2, 3], &[1, 2, 3]] {
+            let mut fixture = Fixture::new(&[0, 1, 2, 3]);
+            [removal.clone(), build_cancel(2)].into_iter().for_each(|it| _ = fixture.submit_operation(it));
+            let mut sends = String::new();
+            while fixture.time < 10_000 && !sends.contains("skip") {
+                let Some((call, items)) = fixture.calls.first() else {
+                    sends = fixture.advance_time(1);
+                    continue;
+                };
+                let is_blocking = blocking_endpoints.contains(&fixture.call_endpoints[call]);
+                let kinds = [if is_blocking { InvalidTransaction } else { RateLimited }, PredecessorMissing];
+                let kinds = Vec::from_iter(items.iter().map(|item| kinds[fixture.find_index(item.get_id())]));
+                sends = fixture.refuse_call(&kinds);
             }
-            fixture.pass_invalid_transactions();
-            assert_eq!(fixture.list_items_from(4), expected_items);
+            let expected = if blocking_endpoints.len() == 3 { (true, vec![0]) } else { (false, vec![]) };
+            assert_eq!((sends == "skip(0) 1", fixture.list_refused()), expected, "{blocking_endpoints:?}");
+            assert_eq!(fixture.transactions.len(), 2);
         }
     }
 }
 
 #[test]
-fn unpaid_all_or_nothing_batch_is_not_reissued() {
-    let mut fixture = Fixture::with_abandoned_order();
-    fixture.submit_operation(build_atomic_batch([7, 1]));
-    assert_eq!(fixture.pass_invalid_transactions(), []);
+fn cancel_that_is_refused_for_capacity_is_resent_while_another_waits_behind_it() {
+    let mut fixture = Fixture::new(&[0]);
+    (1..=2).for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
+    fixture.refuse_call(&[RateLimited]);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]) + &fixture.advance_time(125), "0 1");
+    assert!(fixture.resolutions.is_empty());
 }
 
 #[test]
-fn reissue_keeps_the_sponsor_and_the_delegation_of_each_cancel() {
-    let batch = Payload::from(Operation::Batch { mode: BatchMode::PerItem, items: vec![build_cancel(1)] });
-    let payloads = [
-        Payload { sponsor: Some(PublicKey([8; 32])), ..batch.clone() },
-        Payload { delegation: Some(Delegation { account: PublicKey([9; 32]), grant_id: 0 }), ..batch },
-    ];
-    let mut fixture = Fixture::with_abandoned_order();
-    for payload in &payloads {
-        fixture.transactions.push(fixture.session.sign_payload(payload, fixture.build_window(0)).unwrap());
-        fixture.submit_transaction(fixture.transactions.len() - 1);
+fn cancel_that_is_refused_for_capacity_together_with_an_unpaid_predecessor_is_resent() {
+    let mut fixture = Fixture::with_pending_payment();
+    fixture.submit_operation(CANCEL);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "0 1");
+    let sends = fixture.refuse_call(&[InvalidTransaction, RateLimited]) + &fixture.advance_time(125);
+    assert_eq!((sends.as_str(), fixture.list_refused()), ("skip(0) 1", vec![]));
+}
+
+#[test]
+fn leading_cancel_that_one_endpoint_calls_invalid_goes_to_the_next() {
+    let mut fixture = Fixture::new(&[0, 1]);
+    fixture.submit_operation(build_renaming(1, 2));
+    (0..2).for_each(|_| _ = fixture.refuse_call(&[InvalidTransaction]));
+    assert_eq!(fixture.submit_operation(build_cancel(2)), "2 1");
+    while fixture.call_endpoints[&fixture.calls[0].0] == 0 {
+        assert_eq!(fixture.refuse_call(&[InvalidTransaction, PredecessorMissing]), "2 1");
     }
-    assert_eq!(fixture.pass_invalid_transactions(), payloads);
+}
+
+#[test]
+fn endless_run_of_unpaid_cancels_stays_short() {
+    let mut fixture = Fixture::new(&[0, 1, 2, 3]);
+    for order_id in 0..500 {
+        fixture.submit_operation(build_cancel(order_id));
+        if let Some((_, items)) = fixture.calls.first() {
+            let kinds = vec![InvalidTransaction; items.len()];
+            let index = fixture.sign_operation(build_cancel(1000 + order_id), fixture.build_window(0));
+            fixture.submit_transaction(index);
+            fixture.refuse_call(&kinds);
+        }
+        assert!(fixture.transactions.len() - fixture.resolutions.len() <= 100, "at {} ms", fixture.time);
+    }
 }
 
 #[test]
@@ -149,21 +137,12 @@ fn unpaid_cancel_is_not_passed_while_an_accepted_cancel_can_release_its_fee() {
 }
 
 #[test]
-fn cancel_that_a_node_keeps_accepting_is_reissued_when_a_later_cancel_passes_it() {
+fn cancel_that_a_node_keeps_accepting_is_resent_until_its_window_ends() {
     let mut fixture = Fixture::new(&[0]);
-    fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
-    assert_eq!(fixture.answer_until_skip(10_000, report_pending), "skip(0) 1 2");
-    assert_eq!(fixture.list_items_from(2), [build_cancel(1)]);
-}
-
-#[test]
-fn reissued_cancel_is_resent_after_a_refusal_for_capacity() {
-    let mut fixture = Fixture::new(&[0]);
-    fixture.submit_expiring([1, 2].map(|order_id| (build_cancel(order_id), 25_000)));
-    fixture.answer_until_skip(10_000, report_pending);
-    fixture.confirm_transaction(1);
-    let sends = fixture.answer_call(&[ACCEPTANCE, ACCEPTANCE, build_refusal(RateLimited)]);
-    assert_eq!(sends + &fixture.advance_time(200), "2");
+    fixture.submit_expiring([(build_cancel(1), 20_000), (build_cancel(2), 25_000)]);
+    assert!(!fixture.answer_until_skip(19_990, report_pending).contains("skip"));
+    assert_eq!(fixture.answer_until_skip(20_100, report_pending), "skip(0) 1");
+    assert_eq!(fixture.transactions.len(), 2);
 }
 
 #[test]
@@ -193,8 +172,7 @@ fn accepted_cancel_passes_an_unpaid_run_within_100_ms_of_the_block_that_omits_it
     fixture.answer_until_skip(200, |_| ACCEPTANCE);
     assert_eq!(fixture.confirm_transaction(0) + &fixture.advance_time(20), "1 2 3");
     fixture.answer_call(&[1, 2, 3].map(report_pending));
-    assert_eq!(fixture.answer_until_skip(305, |_| build_refusal(InvalidTransaction)), "skip(3) 4 5");
-    assert_eq!(fixture.list_items_from(5), [build_cancel(1)]);
+    assert_eq!(fixture.answer_until_skip(305, |_| build_refusal(InvalidTransaction)), "skip(2) 3 4");
 }
 
 #[test]
