@@ -182,6 +182,14 @@ fn timely_block_that_omits_cancels_is_blamed_only_with_more_than_f_origins() {
     assert!(!is_proposal_blamed(&transactions, &[0, 2, 3], &[]), "whole batches may have been too late");
 }
 
+/// Known issue: `f` origins could have hidden their gossip from the proposer, so their omissions do not count.
+#[test]
+#[should_panic(expected = "the censor draws no complaint")]
+fn block_that_omits_the_cancels_of_one_origin_is_blamed() {
+    let transactions = [sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order")].concat();
+    assert!(is_proposal_blamed(&transactions, &[3], &transactions[40..]), "the censor draws no complaint");
+}
+
 #[test]
 fn omissions_count_only_for_current_origins_after_a_key_rotation() {
     for (origins, expected) in [([4, 5, 6], true), ([0, 1, 2], false)] {

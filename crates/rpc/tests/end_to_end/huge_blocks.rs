@@ -110,19 +110,44 @@ async fn equal_large_results_share_a_buffer_instead_of_reading_the_block_again()
     assert!(first == second, "the second response starts with {second:.200}");
 }
 
+/// Returns the endpoint of a proxy that delays each confirmation by `transfer_duration`.
+async fn start_slow_proxy(node: &Node, transfer_duration: Duration) -> String {
+    let delay_receipt = move |result: &mut serde_json::Value| {
+        if result.get("confirmation").is_some() {
+            tokio::task::block_in_place(|| std::thread::sleep(transfer_duration));
+        }
+    };
+    start_proxy(node.get_endpoint(), |_| {}, delay_receipt).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_whose_transfer_exceeds_the_request_timeout_is_looked_up() {
     let (chain, config) = (Chain::new(4), ClientConfig::default());
     let (transaction, transfer_duration) = (chain.sign_transfer(1), config.request_timeout * 3 / 2);
     chain.commit_block(vec![transaction.clone()]);
     let node = chain.start_node().await;
-    let delay_receipt = move |result: &mut serde_json::Value| {
-        if result.get("confirmation").is_some() {
-            tokio::task::block_in_place(|| std::thread::sleep(transfer_duration));
-        }
-    };
-    let endpoint = start_proxy(node.get_endpoint(), |_| {}, delay_receipt).await;
+    let endpoint = start_slow_proxy(&node, transfer_duration).await;
     let client = Client::new(&chain.genesis, &[endpoint], config).unwrap();
     let lookup = client.get_transaction(transaction.get_id()).await.unwrap();
     assert!(matches!(lookup, TransactionLookup::Confirmed(_)));
+}
+
+/// Known issue: a lookup is repeated with the bulk timeout only if no endpoint has answered.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lookup has not waited for the receipt")]
+async fn a_slow_receipt_is_looked_up_although_another_node_lacks_its_block() {
+    // An attempt in which the other node times out too does not show the bug.
+    for _ in 0..5 {
+        let (chain, config) = (Chain::new(4), ClientConfig::default());
+        let (transaction, transfer_duration) = (chain.sign_transfer(1), config.request_timeout * 3 / 2);
+        chain.commit_block(Vec::new());
+        let (node, lagging_node) = (chain.start_node().await, chain.start_node().await);
+        lagging_node.backend.behavior.lock().is_partitioned = true;
+        chain.commit_block(vec![transaction.clone()]);
+        let endpoints = [start_slow_proxy(&node, transfer_duration).await, lagging_node.get_endpoint()];
+        let client = Client::new(&chain.genesis, &endpoints, config).unwrap();
+        let lookup = client.get_transaction(transaction.get_id()).await;
+        let is_confirmed = matches!(lookup, Ok(TransactionLookup::Confirmed(_)));
+        assert!(is_confirmed, "the lookup has not waited for the receipt: {lookup:?}");
+    }
 }

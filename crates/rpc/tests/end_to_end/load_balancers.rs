@@ -163,6 +163,27 @@ async fn stall_of_every_backend_is_reported_and_causes_few_connections() {
     assert!((4..=1 + 3 * max_search_count).contains(&connection_count), "{connection_count} connections");
 }
 
+/// Known issue: a timeout ends the read, and only the next one reconnects.
+#[tokio::test]
+#[should_panic(expected = "the read has failed")]
+async fn read_leaves_a_backend_that_freezes() {
+    let chain = Chain::new(4);
+    chain.start_producing(BLOCK_INTERVAL);
+    let (node, is_frozen) = (chain.start_node().await, Arc::new(AtomicBool::new(false)));
+    let proxy_is_frozen = is_frozen.clone();
+    let drop_result = move |result: &mut serde_json::Value| {
+        if proxy_is_frozen.load(Relaxed) {
+            result.take();
+        }
+    };
+    let balancer = start_balancer(vec![start_proxy(node.get_endpoint(), |_| {}, drop_result).await]).await;
+    let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
+    wait_until(async || client.get_account(get_address(1)).await.is_ok()).await;
+    *balancer.backends.lock() = vec![node.get_endpoint()];
+    is_frozen.store(true, Relaxed);
+    client.get_account(get_address(1)).await.expect("the read has failed");
+}
+
 #[tokio::test]
 async fn handshake_is_repeated_after_a_stopped_backend_and_beside_a_silent_one() {
     let Deployment { chain, nodes: [running, stopped], .. } = start_deployment().await;
