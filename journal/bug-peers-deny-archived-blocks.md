@@ -12,6 +12,9 @@ The feed reads it outside its shared locks, so block sync does not wait for a bu
 
 **Rejected:** A metric for the lowest local height, and a step in the manual that copies another operator's objects. Every gate of the manual would still have passed without that step.
 
+**Regression:** Under `backfill_bytes_per_second`, those pages took most of the rate from the tiles, without which a new node cannot import a shared archive. The fetch of gaps now waits for the first pass over the tiles, and for any later one that gains hashes,
+as `gap_of_the_archive_waits_while_the_upload_backlog_is_full` checks.
+
 **Test:** `archived_height_is_served_and_never_denied` and `descending_commits_keep_their_limits_and_are_verified`.
 
 **Cost:** A peer can make a node download its bucket, at up to the 48 MB/s that it serves. On a validator, a slow archive delays the pages of other peers.

@@ -175,6 +175,7 @@ impl BackfillWorker {
     fn record_tile_attempt(&mut self, id: TileId, has_gained_hashes: bool, is_last: bool) {
         self.tile_scan.record_attempt(id, has_gained_hashes, is_last);
         if has_gained_hashes {
+            self.policy.is_fetching_tiles = true;
             self.policy.import_progress.request_search();
         }
     }
@@ -201,7 +202,7 @@ impl BackfillWorker {
             BackfillJob::SeekTile => self.tile_scan.start_pass(),
             BackfillJob::ReadLink(height) => stored_link = self.read_link(height),
             BackfillJob::Scan => {
-                self.tile_scan = TileScan::default();
+                (self.tile_scan, self.policy.is_fetching_tiles) = (TileScan::default(), true);
                 self.policy.import_progress.request_search();
                 self.seek_target(Height(0))?;
                 self.blocks.probe_segments()?;
@@ -241,6 +242,7 @@ impl BackfillWorker {
         }
         let target_height = self.target.map_or(Height(0), |target| target.height);
         let missing_tile = self.tile_scan.run_step(&mut self.accumulator.create_reader());
+        self.policy.is_fetching_tiles &= !self.tile_scan.is_finished();
         Ok(BackfillReport {
             target_height,
             missing_height,

@@ -49,6 +49,9 @@ pub(crate) struct HeightPolicy {
     /// Whether heights below the lowest stored or archived one count.
     pub(crate) extends_history: bool,
     pub(crate) limits_upload_backlog: bool,
+    /// Set during the first pass over the tiles, and during a later one that has gained hashes. The gaps wait for it,
+    /// because an import needs the tiles, and may fill the gaps without the peers' bandwidth.
+    pub(crate) is_fetching_tiles: bool,
     pub(crate) archived_heights: OnceLock<ArchivedHeights>,
     pub(crate) import_progress: Arc<ImportProgress>,
     /// The lowest height that this process has found stored or archived. A later loss must not raise it.
@@ -111,6 +114,7 @@ impl HeightPolicy {
             retained_blocks,
             extends_history: true,
             limits_upload_backlog: true,
+            is_fetching_tiles: false,
             archived_heights: OnceLock::new(),
             import_progress: Arc::default(),
             lowest_height: Height(u64::MAX),
@@ -148,7 +152,8 @@ impl HeightPolicy {
         let max_backlog = compute_max_backlog(self.retained_blocks);
         let fetched = &self.blocks.get_backfilled_heights() & &build_range(Height(1), first_height - 1);
         let backlog = &(&gaps & &available) | &fetched;
-        let is_paused = self.limits_upload_backlog && count_heights(&backlog) >= max_backlog;
+        let is_paused =
+            self.limits_upload_backlog && (self.is_fetching_tiles || count_heights(&backlog) >= max_backlog);
         // The replacement of a damaged block adds little to the backlog.
         let fetchable_gaps =
             &gaps & &build_range(if is_paused { earliest_height } else { Height(1) }, last_height);

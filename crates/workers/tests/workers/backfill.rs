@@ -484,11 +484,22 @@ fn build_heights(ranges: &[(u64, u64)]) -> RangeSet<Height> {
     ranges.iter().map(|(first, last)| Height(*first)..Height(last + 1)).collect()
 }
 
-/// Returns a peer with every block, and a restored disk. `chain` then retains only the last 20 blocks.
+fn fetch_tiles(node: &mut Node, peer: &mut Node) {
+    let mut report = node.workers.backfill.handle_job(BackfillJob::Scan).unwrap();
+    while let Some(id) = report.missing_tile {
+        let response = peer.workers.serving.handle_request(SyncRequest::Tile(id));
+        let SyncResponse::Tile { hashes, .. } = response else { panic!("{response:?}") };
+        report = node.workers.backfill.handle_job(BackfillJob::StoreTile { id, hashes }).unwrap();
+    }
+}
+
+/// Returns a peer with every block, and a restored disk with every tile. `chain` then retains only the last 20 blocks.
 fn build_disks_with_retention(chain: &mut Chain) -> (SimulatedDisk, SimulatedDisk) {
     let peer_disk = chain.build_disk(LAST_HEIGHT);
     (chain.config.retained_blocks, chain.config.archives) = (Some(20), vec!["archive".into()]);
-    let disk = build_restored_disk(chain, &mut chain.boot_node(&peer_disk), 0);
+    let mut peer = chain.boot_node(&peer_disk);
+    let disk = build_restored_disk(chain, &mut peer, 0);
+    fetch_tiles(&mut chain.boot_node(&disk), &mut peer);
     (peer_disk, disk)
 }
 
@@ -574,6 +585,9 @@ fn gap_of_the_archive_waits_while_the_upload_backlog_is_full() {
         let archived = archived.clone();
         move || archived.lock().clone()
     });
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!(!node.workers.block_reader.is_available(Height(10_000)), "a gap precedes the tiles");
+    fetch_tiles(&mut node, &mut peer);
     // The fetched blocks are uploaded after the first pass, and deleted after the second.
     for (is_paused, is_uploaded) in [(true, false), (true, true), (false, true)] {
         backfill_from(&mut node, &mut peer).unwrap();
