@@ -530,6 +530,25 @@ async fn only_retries_that_fail_are_limited() {
     }
 }
 
+/// Known issue: the failing retries of all clients share one budget.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the flood has used up the retries with 1000")]
+async fn flood_that_all_upstreams_refuse_leaves_retries_to_a_valid_transaction() {
+    for flood_count in [0, 1000] {
+        let mut forwarder = build_connected_forwarder(2);
+        let mut sessions = connect_sessions(&forwarder);
+        let decide_result = |index: usize, transaction: &Transaction| {
+            if index == 1 && transaction.get_nonce() == flood_count { ACCEPTED } else { MISSING }
+        };
+        for nonce in 0..=flood_count {
+            let mut reply = submit_nonces(&mut forwarder, &[(nonce, Some(u64::MAX))]);
+            answer_attempts(&mut forwarder, &mut sessions, Height(0), decide_result).await;
+            let is_refused = nonce == flood_count && reply.try_recv().unwrap().results != [ACCEPTED];
+            assert!(!is_refused, "the flood has used up the retries with {flood_count} transactions");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn refusal_waits_for_no_height_without_a_certificate() {
     let mut forwarder = build_connected_forwarder(1);

@@ -212,3 +212,46 @@ fn cancel_is_resent_beyond_max_send_count() {
         assert_eq!(fixture.handle_event(DISCONNECTION), "0");
     }
 }
+
+/// Known issue: the verdict of one of two endpoints could be false.
+#[test]
+#[should_panic(expected = "the unpaid cancel still blocks its successor")]
+fn blocking_cancel_is_passed_although_one_of_two_endpoints_is_down() {
+    let (mut fixture, mut sends) = (Fixture::new(&[0, 1]), String::new());
+    (1..=2).for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
+    while !sends.contains("skip") {
+        assert!(fixture.time < 10_000, "the unpaid cancel still blocks its successor after 10 s");
+        let Some((call, items)) = fixture.calls.first() else {
+            sends = fixture.advance_time(1);
+            continue;
+        };
+        let build_reply = |item: &Transaction| match fixture.call_endpoints[call] {
+            0 => build_refusal([InvalidTransaction, PredecessorMissing][fixture.find_index(item.get_id())]),
+            _ => build_lost_reply(),
+        };
+        let replies = Vec::from_iter(items.iter().map(build_reply));
+        sends = fixture.answer_call(&replies);
+    }
+}
+
+/// A node refuses an unpaid cancel with its successor if the cancel is in a run of over 16.
+/// Known issue: the order can execute before the skip of its cancel, and then stays open.
+#[test]
+#[should_panic(expected = "the cancel of an order that can execute is passed")]
+fn blocking_cancel_of_an_order_that_can_still_execute_is_not_passed() {
+    let mut fixture = Fixture::with_abandoned_order();
+    [1, 9].into_iter().for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
+    let kinds = [InvalidTransaction, InvalidTransaction, PredecessorMissing];
+    let sends = fixture.answer_until_skip(2000, |index| build_refusal(kinds[index]));
+    assert!(!sends.contains("skip(1"), "the cancel of an order that can execute is passed: {sends}");
+}
+
+/// Known issue: a cancel waits at most 400 ms for a predecessor that no node has accepted.
+#[test]
+#[should_panic(expected = "the valid payment is passed")]
+fn payment_before_a_cancel_outlasts_a_silence_of_500_ms() {
+    let mut fixture = Fixture::new(&[0]);
+    [PAYMENT, CANCEL].into_iter().for_each(|operation| _ = fixture.submit_operation(operation));
+    let sends = fixture.advance_time(500);
+    assert!(!sends.contains("skip(0)"), "the valid payment is passed: {sends}");
+}

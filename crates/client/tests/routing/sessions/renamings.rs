@@ -102,17 +102,18 @@ fn leading_cancel_precedes_an_order_that_reuses_the_old_id() {
     assert_eq!(list_items(&fixture.transactions[3]), [build_cancel(1)]);
 }
 
-/// The calls of this session are the same if its order 1 is still open, and if another process has cancelled that and
-/// placed its own orders 1 and 2.
+/// Known issue: the calls of this session are the same if its order 1 is still open, and if another process has cancelled
+/// that and placed its own orders 1 and 2.
 #[test]
-#[ignore = "known issue"]
-fn leading_cancel_names_an_id_that_another_process_has_reused() {
+#[should_panic(expected = "the session cancels order 1 of the other process")]
+fn leading_cancel_spares_an_id_that_another_process_has_reused() {
     let mut fixture = Fixture::with_refused_renaming();
     let session = std::mem::replace(&mut fixture.session, create_session(SIGNER, 1));
     for operation in [build_cancel(1), build_order(0, 1), build_order(0, 2)] {
         fixture.confirm_operation(operation);
     }
     fixture.session = session;
-    assert_eq!(fixture.submit_operation(build_cancel(2)), "5 4");
-    assert_eq!(list_items(&fixture.transactions[5]), [build_cancel(1)]);
+    fixture.submit_operation(build_cancel(2));
+    let has_cancel = fixture.transactions[5..].iter().any(|leading| list_items(leading) == [build_cancel(1)]);
+    assert!(!has_cancel, "the session cancels order 1 of the other process");
 }
