@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use jonquil_consensus::compute_penalty_rotations;
 use jonquil_mempool::Mempool;
-use jonquil_types::{Block, Height, MonotonicTime, ValidatorIndex, scale_block_count};
+use jonquil_types::{Block, Height, MonotonicTime, Receipts, ValidatorIndex, scale_block_count};
 
 use self::omissions::Omissions;
 use self::sample::Sample;
@@ -123,11 +123,12 @@ impl Complaints {
     pub(crate) fn record_block(
         &mut self,
         block: &Block,
+        receipts: &Receipts,
         observation: Option<Observation>,
         mempool: &Mempool,
     ) -> bool {
         let (height, proposer) = (block.get_height(), block.get_header().proposer);
-        let mut sample = Sample::new(block, mempool, self.seed);
+        let mut sample = Sample::new(block, receipts, mempool, self.seed);
         // An entry from an earlier epoch can have an origin outside the set.
         sample.transactions.retain_mut(|it| {
             let origin = &mut it.availability.origin;

@@ -1,5 +1,7 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
+use std::sync::LazyLock;
+
 use jonquil_state::{Application, BlockDebits, DebitRates, FeeVerdict, OverlayBuilder, State};
 use jonquil_types::{
     Address, Block, Funding, PayloadProfile, Priority, Receipts, RulesVersion, Timestamp, Transaction,
@@ -31,6 +33,15 @@ impl Application for Exchange {
 
     fn is_removal(payload: &[u8]) -> bool {
         decode_payload(payload).is_ok_and(|payload| payload.operation.is_removal())
+    }
+
+    fn is_unpaid_receipt(receipt: &[u8]) -> bool {
+        // The links follow the receipt. Decoding a successful one could take long.
+        static PREFIX: LazyLock<Vec<u8>> = LazyLock::new(|| {
+            borsh::to_vec(&Receipt::Failure { reason: FailureReason::InsufficientFee })
+                .expect("a vector takes any receipt")
+        });
+        receipt.starts_with(&PREFIX)
     }
 
     fn compute_cost(payload: &[u8]) -> u32 {

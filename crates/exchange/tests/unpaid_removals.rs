@@ -243,3 +243,12 @@ fn admission_accepts_exactly_the_random_removals_that_take_effect() {
     }
     assert!(case_counts.iter().all(|count| *count >= 5), "refused, free and paid removals: {case_counts:?}");
 }
+
+#[test]
+fn only_the_stored_receipt_of_an_insufficient_fee_is_unpaid() {
+    let mut chain = Chain::new(FEE, [(SPONSOR, 0, 1000)]);
+    let receipts = chain.commit_operations([(SPONSOR, build_cancel(1)), (SPONSOR + 1, build_cancel(1))]);
+    assert_eq!(receipts, [Receipt::Failure { reason: FailureReason::OrderNotFound }, UNPAID]);
+    let is_unpaid = |receipt: &LinkedReceipt| Exchange::is_unpaid_receipt(&borsh::to_vec(receipt).unwrap());
+    assert_eq!(Vec::from_iter(chain.list_linked_receipts().iter().map(is_unpaid)), [false, true]);
+}

@@ -40,6 +40,11 @@ pub trait Application {
         false
     }
 
+    /// Whether `receipt` is that of a transaction that could not pay its fee.
+    fn is_unpaid_receipt(_receipt: &[u8]) -> bool {
+        false
+    }
+
     /// Returns what a transaction with the untrusted `payload` counts toward
     /// [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST): at least 1, and far below that limit.
     fn compute_cost(_payload: &[u8]) -> u32 {

@@ -106,7 +106,8 @@ impl ChainCursor {
     ) -> Self {
         let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed)
             .with_cost_function(A::compute_cost)
-            .with_removal_function(A::is_removal);
+            .with_removal_function(A::is_removal)
+            .with_unpaid_function(A::is_unpaid_receipt);
         Self {
             history_start,
             next_height: history_start,

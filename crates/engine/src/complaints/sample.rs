@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use jonquil_mempool::{Availability, Mempool};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, NonceKey, Priority, Timestamp, Transaction};
+use jonquil_types::{Block, NonceKey, Priority, Receipts, Timestamp, Transaction};
 
 /// Transactions of a block that are looked up in the mempool.
 const SAMPLE_COUNT: usize = 512;
@@ -29,7 +29,7 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    pub fn new(block: &Block, mempool: &Mempool, seed: u64) -> Self {
+    pub fn new(block: &Block, receipts: &Receipts, mempool: &Mempool, seed: u64) -> Self {
         let stride = block.get_transactions().len().div_ceil(SAMPLE_COUNT).max(1);
         let mut sample = Self { transactions: Vec::new(), stride, byte_count: 0, cost: 0, work: 0 };
         let members =
@@ -38,7 +38,9 @@ impl Sample {
         let ids: Vec<_> = members.clone().map(|(_, transaction)| transaction.get_id()).collect();
         for ((index, transaction), availability) in members.zip(mempool.list_availabilities(&ids)) {
             let Some(availability) = availability else { continue };
-            if !availability.is_dependent {
+            // This pool knows that a removal cannot pay only if it has drafted or audited it.
+            let is_unpaid = receipts.get_receipt(index).is_some_and(|it| mempool.is_unpaid_receipt(it));
+            if !availability.is_dependent && !is_unpaid {
                 let (valid_from, priority) =
                     (transaction.get_window().valid_from, mempool.classify_transaction(transaction));
                 sample.transactions.push(SampledTransaction { index, valid_from, priority, availability });

@@ -24,6 +24,8 @@ const ORIGIN_COUNT: usize = 2;
 struct Fixture {
     complaints: Complaints,
     mempool: Mempool,
+    /// Those of the next blocks.
+    receipts: Receipts,
     height: Height,
     now: Now,
 }
@@ -66,7 +68,7 @@ impl Fixture {
             if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
         };
         let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
-        Self { complaints, mempool, height: Height(0), now }
+        Self { complaints, mempool, receipts: Receipts::default(), height: Height(0), now }
     }
 
     fn insert_gossip(&mut self, transactions: &[Transaction]) {
@@ -105,7 +107,8 @@ impl Fixture {
         let selection_times = Some(vec![self.now.monotonic; 4]);
         let observation =
             Observation { announcement_delay, repair_delay, selection_times, work_limit: u64::MAX };
-        let is_censoring = self.complaints.record_block(&block, Some(observation), &self.mempool);
+        let is_censoring =
+            self.complaints.record_block(&block, &self.receipts, Some(observation), &self.mempool);
         self.mempool.commit_block(&block);
         is_censoring
     }
@@ -227,16 +230,35 @@ fn skip_directly_before_a_payment_is_not_misordered() {
     assert!(!is_proposal_blamed(&transactions, &[0, 0, 2, 2, 3, 3], &transactions));
 }
 
-#[test]
-fn unpaid_cancel_that_waits_for_its_successor_is_not_omitted() {
+/// Returns 100 cancels and their successors.
+fn sign_cancels_with_successors() -> (Vec<Transaction>, Vec<Transaction>) {
     let sign_all = |after, valid_from, payload| {
         let position = SessionPosition { session_id: 0, after };
         let sign_account =
             |account| sign_session_transaction(ChainId::default(), account, position, valid_from, payload);
         Vec::from_iter((0..100).map(sign_account))
     };
-    let cancels = sign_all(None, Timestamp(1), b"cancel");
-    let successors = sign_all(Some(Timestamp(1)), Timestamp(2), b"payment");
+    (sign_all(None, Timestamp(1), b"cancel"), sign_all(Some(Timestamp(1)), Timestamp(2), b"payment"))
+}
+
+#[test]
+fn cancel_that_this_pool_has_not_checked_is_omitted_only_if_it_has_paid() {
+    for is_unpaid in [false, true] {
+        let ((cancels, successors), mut fixture) = (sign_cancels_with_successors(), Fixture::new());
+        fixture.mempool = fixture.mempool.with_unpaid_function(|receipt| receipt == [1]);
+        fixture.insert_from_origins(&cancels, &[0, 2, 3]);
+        fixture.advance_time(2 * BLOCK_INTERVAL);
+        fixture.commit_proposal(SUSPECT, &[], Default::default());
+        fixture.insert_from_origins(&successors, &[0, 2, 3]);
+        cancels.iter().for_each(|_| fixture.receipts.push_receipt(&is_unpaid));
+        fixture.commit_proposal(OTHER_PROPOSER, &[cancels, successors].concat(), Default::default());
+        assert_eq!(fixture.complaints.has_complaint(SUSPECT, fixture.height), !is_unpaid);
+    }
+}
+
+#[test]
+fn unpaid_cancel_that_waits_for_its_successor_is_not_omitted() {
+    let (cancels, successors) = sign_cancels_with_successors();
     let mut fixture = Fixture::new();
     fixture.mempool = fixture.mempool.with_removal_function(|payload| payload == b"cancel");
     fixture.mempool.set_fee(1);

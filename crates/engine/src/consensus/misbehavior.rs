@@ -141,7 +141,12 @@ impl Consensus {
             commit.reconstructed_at.is_some_and(|it| it.monotonic - commit.arrived_at > ESCALATION_DELAY);
         self.suspicions.tip_repair_count =
             u32::from(is_repaired) + u32::from(commit.false_announcer.is_some());
-        let is_censoring = self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        let is_censoring = self.complaints.record_block(
+            &commit.certified.block,
+            &commit.output.receipts,
+            observation,
+            parts.mempool,
+        );
         commit.false_announcer.inspect(|signer| self.complaints.add_complaint(*signer, certified.height));
         self.suspicions.censored_since =
             is_censoring.then(|| self.suspicions.censored_since.unwrap_or(self.current.started_at));

@@ -164,6 +164,7 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
     removal_function: fn(&[u8]) -> bool,
+    unpaid_function: fn(&[u8]) -> bool,
     uniform_cost: Option<u32>,
     seed: u64,
     own_index: Option<ValidatorIndex>,
@@ -215,6 +216,7 @@ impl Mempool {
             classify,
             cost_function: |_| 1,
             removal_function: |_| false,
+            unpaid_function: |_| false,
             uniform_cost: None,
             seed,
             own_index: None,
@@ -256,6 +258,16 @@ impl Mempool {
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
         Self { removal_function, ..self }
+    }
+
+    /// `unpaid_function` takes a receipt. Without it every transaction has paid.
+    pub fn with_unpaid_function(self, unpaid_function: fn(&[u8]) -> bool) -> Self {
+        Self { unpaid_function, ..self }
+    }
+
+    /// Whether `receipt` is that of a transaction that could not pay its fee.
+    pub fn is_unpaid_receipt(&self, receipt: &[u8]) -> bool {
+        (self.unpaid_function)(receipt)
     }
 
     /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
