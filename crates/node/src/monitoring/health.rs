@@ -207,6 +207,53 @@ mod tests {
         }
     }
 
+    /// Known issue: a dead link fails both of its ends, whatever `failures_to_stall` is.
+    #[test]
+    #[should_panic(expected = "disconnected")]
+    fn one_voter_that_refuses_its_link_fails_no_readiness_in_a_large_set() {
+        let (height, mut counters) = (Height(50), Default::default());
+        BackfillMetrics::default().add_counters(&mut counters);
+        let engine = EngineStatus {
+            phase: NodePhase::Active,
+            height,
+            last_vote_height: height,
+            supports_blocks: true,
+            validator_contacts: vec![ValidatorContact::Unreachable { max_vote_height: Height(0) }],
+            counters,
+            ..EngineStatus::default()
+        };
+        let voter = ValidatorActivity {
+            name: "voter".into(),
+            public_key: jonquil_types::PublicKey([1; 32]),
+            state: ValidatorState::Voting,
+            vote_count: 50,
+            last_vote_height: Some(height),
+            proposal_count: 0,
+            is_suspended: false,
+            suspended_until: None,
+        };
+        let activity = ActivityReport {
+            epoch: Default::default(),
+            block_count: 50,
+            certificate_count: 50,
+            failures_to_stall: Some(33),
+            validators: vec![voter],
+        };
+        let health = Health {
+            status: Some(NodeStatus { engine, ..NodeStatus::default() }),
+            activity: Some(activity),
+            engine_heartbeat_age: Duration::ZERO,
+            oldest_heartbeat: None,
+            clock_fault: None,
+            is_stopping: false,
+            lacks_recent_index: false,
+            index_rebuild_height: None,
+            max_vote_lag: 4,
+            role: NodeRole::Validator,
+        };
+        assert_eq!(health.check_readiness(), Ok(()));
+    }
+
     #[test]
     fn blocked_engine_fails_readiness_before_liveness() {
         let build_health = |seconds| Health {
