@@ -571,6 +571,22 @@ fn refused_object_stays_archived() {
     }
 }
 
+/// Known issue: a read error beside a readable marker counts as damage, also if it is transient.
+#[test]
+#[should_panic(expected = "the heights are no longer archived")]
+fn transient_read_errors_remove_no_archived_height() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    let mut node = chain.start_node(&disk, &locations);
+    *locations[0].unreadable_paths.lock() = locations[0].list_paths(".data").into_iter().collect();
+    assert!(node.history.read_commit(Height(1)).is_err());
+    _ = node.archiver.repair_next_damage();
+    locations[0].unreadable_paths.lock().clear();
+    let missing_height = node.history.find_missing_height(Height(LAST_HEIGHT));
+    assert_eq!(missing_height, Height(0), "the heights are no longer archived");
+}
+
 #[test]
 fn refused_manifest_fails_an_import() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
