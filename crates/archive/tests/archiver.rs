@@ -578,7 +578,7 @@ fn transient_read_errors_remove_no_archived_height() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
     let disk = chain.build_disk(1);
     chain.start_node(&disk, &locations).delete_segments().unwrap();
-    let mut node = chain.start_node(&disk, &locations);
+    let node = chain.start_node(&disk, &locations);
     *locations[0].unreadable_paths.lock() = locations[0].list_paths(".data").into_iter().collect();
     assert!(node.history.read_commit(Height(1)).is_err());
     _ = node.archiver.repair_next_damage();

@@ -117,3 +117,17 @@ fn leading_cancel_spares_an_id_that_another_process_has_reused() {
     let has_cancel = fixture.transactions[5..].iter().any(|leading| list_items(leading) == [build_cancel(1)]);
     assert!(!has_cancel, "the session cancels order 1 of the other process");
 }
+
+/// Known issue: the signing of a cancel triggers its leading cancel, which ends only when the cancel is abandoned.
+#[test]
+#[should_panic(expected = "the session cancels order 1 without a submitted cancel")]
+fn cancel_that_is_never_submitted_has_no_leading_cancel() {
+    let mut fixture = Fixture::new(&[0]);
+    [build_renaming(1, 2), PAYMENT].into_iter().for_each(|operation| _ = fixture.submit_operation(operation));
+    fixture.sign_operation(build_cancel(2), fixture.build_window(0));
+    fixture.refuse_call(&[InvalidTransaction]);
+    let sends = fixture.refuse_call(&[PredecessorMissing]);
+    assert!(sends.contains("skip(0"), "the renaming has no skip: {sends}");
+    let has_cancel = fixture.transactions[3..].iter().any(|leading| list_items(leading) == [build_cancel(1)]);
+    assert!(!has_cancel, "the session cancels order 1 without a submitted cancel: {sends}");
+}
