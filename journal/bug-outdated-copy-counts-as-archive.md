@@ -9,6 +9,9 @@
 **Fix:** The marker has a sequence number that rises with each new bundle, and the node records it. A location with a lower one, or with no marker, counts only if it has the newest bundle or an operator confirms it.
 What it lacks meanwhile is no lost copy, so the catalog keeps it.
 
+**Missed at first:** A marker that was listed but unreadable was rewritten with the current number. A second model tester so had a lagging replica adopted during 12 s of `503 SlowDown`.
+That needs the newest bundle too, as `unreadable_marker_is_replaced_only_beside_the_newest_bundle` checks.
+
 **Rejected:** Requiring the newest bundle alone. That cannot tell an old copy from one lost object, which the node must repair by itself.
 
 **Test:** `outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed`.

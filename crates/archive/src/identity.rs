@@ -48,13 +48,13 @@ impl Archive {
 
     /// Returns whether `location`, whose marker cannot be read, is still an archive of this node, or its first one.
     fn accepts_location(&self, location: &dyn Location) -> io::Result<bool> {
-        if location.list_names(MARKER_DIRECTORY)?.contains(&self.catalog.get_marker_name()) {
-            return Ok(true);
-        }
         if self.catalog.get_lowest_height().is_none() {
-            return Ok(!self.catalog.has_written_markers() || !location.list_names("blocks")?.is_empty());
+            return Ok(location.list_names(MARKER_DIRECTORY)?.contains(&self.catalog.get_marker_name())
+                || !self.catalog.has_written_markers()
+                || !location.list_names("blocks")?.is_empty());
         }
-        // This adopts an archive from before the markers, and one whose marker or marker name is lost.
+        // This adopts an archive from before the markers, and one whose marker or marker name is lost. An old copy
+        // lists the marker too, so that alone proves nothing.
         self.has_highest_bundle(location)
     }
 

@@ -510,6 +510,24 @@ fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
 }
 
 #[test]
+fn unreadable_marker_is_replaced_only_beside_the_newest_bundle() {
+    for is_refused in [true, false] {
+        let (chain, [volume, copy]) = (Chain::new(1), create_locations());
+        let disk = chain.build_disk(1);
+        let node = chain.start_node(&disk, std::slice::from_ref(&volume));
+        node.archiver.upload_next_bundle().unwrap();
+        *copy.objects.lock() = volume.objects.lock().clone();
+        node.upload_bundles().unwrap();
+        for (location, is_current) in [(copy, false), (volume, true)] {
+            let paths = if is_refused { &location.refused_paths } else { &location.unreadable_paths };
+            paths.lock().extend(location.list_paths(".marker"));
+            let result = chain.start_node(&disk, std::slice::from_ref(&location)).archiver.bind_locations();
+            assert_eq!([result.is_ok(), paths.lock().is_empty()], [is_current; 2]);
+        }
+    }
+}
+
+#[test]
 fn archive_without_markers_is_adopted_by_its_bundles() {
     let (chain, locations) = (Chain::new(1), create_locations());
     let disk = chain.build_disk(1);
