@@ -8,6 +8,9 @@
 
 **Fix:** A window starts at 128 KiB, and then has the size that the last fetch would have carried in 0.6 s. It grows at most fourfold at a time.
 
+**Regression:** The first version counted the latency as transfer time, so above 0.6 s the window shrank to two blocks and a stream fell behind the chain. A second model tester found that.
+The duration of the latest read of one or two blocks is now subtracted, as `latency_does_not_shrink_the_window` checks.
+
 **Rejected:** Doubling the window with the length of the sequence. A client that looks up consecutive payments would still reach 4 MiB.
 
 **Test:** `window_follows_the_rate_of_the_link`.

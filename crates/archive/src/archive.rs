@@ -240,8 +240,10 @@ impl Archive {
         if let Some(commit) = cached_bytes.and_then(decode) {
             return Ok(Some(commit));
         }
-        let path = id.format_path(object_digest, DATA_EXTENSION);
-        self.read_bundle_object(id, &path, Some(entry.range.clone()), decode).map(Some)
+        let (path, started_at) = (id.format_path(object_digest, DATA_EXTENSION), Instant::now());
+        let commit = self.read_bundle_object(id, &path, Some(entry.range.clone()), decode)?;
+        self.read_ahead_cache.lock().latency = started_at.elapsed();
+        Ok(Some(commit))
     }
 
     /// Returns the commits of consecutive heights from `height` down, as far as one request yields them. Only the first may

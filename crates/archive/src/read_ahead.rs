@@ -14,8 +14,8 @@ use crate::{Archive, BundleId};
 
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 128 << 10;
-/// The size of a window follows the rate of the link, because a lookup can wait for one too. A client's default timeout is 1.5 s.
-const TARGET_FETCH_DURATION: Duration = Duration::from_millis(600);
+/// The size of a window follows the rate of the link, because a lookup can wait for one too. The latency does not count.
+const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(600);
 /// For all windows. Beyond it, each block takes its own request.
 const MAX_CACHED_BYTES: usize = 32 << 20;
 /// A window is evicted once it has not been read for this long.
@@ -38,6 +38,8 @@ pub(crate) struct ReadAheadCache {
     windows: Vec<Window>,
     /// `None` before the first fetch.
     window_bytes: Option<u64>,
+    /// The duration of the latest request for one or two blocks, or of a faster one since.
+    pub latency: Duration,
 }
 
 impl ReadAheadCache {
@@ -79,9 +81,13 @@ impl ReadAheadCache {
     }
 
     fn record_fetch(&mut self, byte_count: u64, duration: Duration) {
-        let size = (byte_count as f64 * TARGET_FETCH_DURATION.div_duration_f64(duration).min(4.0)) as u64;
+        self.latency = self.latency.min(duration);
+        let transfer_duration = duration - self.latency;
+        let size = (byte_count as f64 * TARGET_TRANSFER_DURATION.div_duration_f64(transfer_duration).min(4.0))
+            as u64;
         // The last window of an object is small, and says little about the rate.
-        let min_size = if duration <= TARGET_FETCH_DURATION { self.get_window_bytes() } else { 0 };
+        let min_size =
+            if transfer_duration <= TARGET_TRANSFER_DURATION { self.get_window_bytes() } else { 0 };
         self.window_bytes = Some(size.clamp(min_size, MAX_WINDOW_BYTES));
     }
 
@@ -122,7 +128,12 @@ impl Archive {
         let (path, started_at) = (id.format_path(object_digest, DATA_EXTENSION), Instant::now());
         let bytes = self.read_bundle_object(id, &path, Some(offset..end_offset), Some)?;
         let mut cache = self.read_ahead_cache.lock();
-        cache.record_fetch(end_offset - offset, started_at.elapsed());
+        let duration = started_at.elapsed();
+        // A latency that rises during a stream shrinks the window down to this.
+        if end_offset - offset <= min_bytes {
+            cache.latency = duration;
+        }
+        cache.record_fetch(end_offset - offset, duration);
         cache.windows.push(Window { object_digest, offset, bytes, used_at: Instant::now() });
         Ok(())
     }
@@ -149,5 +160,14 @@ mod tests {
         assert!(measure_fetches(500_000).iter().all(is_prompt));
         assert_eq!(measure_fetches(100_000_000)[4].0, MAX_WINDOW_BYTES);
         assert!(measure_fetches(500_000)[1..].iter().all(is_prompt));
+    }
+
+    #[test]
+    fn latency_does_not_shrink_the_window() {
+        let latency = Duration::from_secs(2);
+        let mut cache = ReadAheadCache { latency, ..ReadAheadCache::default() };
+        (0..3)
+            .for_each(|_| cache.record_fetch(cache.get_window_bytes(), latency + Duration::from_millis(50)));
+        assert_eq!(cache.get_window_bytes(), MAX_WINDOW_BYTES);
     }
 }
