@@ -10,6 +10,8 @@ An archive follower also stayed incomplete behind an upstream whose `jonquil_ear
 **Fix:** Such a page is read from the archive, with one request for each data object, and verified against the certified headers. An archive that fails gives no denial.
 The feed reads it outside its shared locks, so block sync does not wait for a bucket.
 
+**Missed at first:** An archive follower restores no snapshot, so it still stalled behind such an upstream, as a second model tester showed. The feed now also reads single blocks from the archive, with the read-ahead of streams.
+
 **Rejected:** A metric for the lowest local height, and a step in the manual that copies another operator's objects. Every gate of the manual would still have passed without that step.
 
 **Regression:** Under `backfill_bytes_per_second`, those pages took most of the rate from the tiles, without which a new node cannot import a shared archive. The fetch of gaps now waits for the first pass over the tiles, and for any later one that gains hashes,

@@ -145,6 +145,12 @@ impl BlockArchive for PeerArchive {
         self.0.find_archived_height(height)
     }
 
+    fn read_block(&self, height: Height) -> io::Result<Option<CertifiedBlock>> {
+        // The read of a single block may avoid the damage.
+        _ = self.0.read_ahead(height);
+        Ok(self.0.read_commit(height)?.map(|(certified, _)| certified))
+    }
+
     fn read_commits(
         &self,
         height: Height,

@@ -1,4 +1,4 @@
-//! Serves the pages of heights that only the archive has. A denial would tell a peer that its backfill may end without them.
+//! Serves the pages and blocks of heights that only the archive has. A denial would tell a peer that its backfill may end without them.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -11,10 +11,13 @@ use jonquil_storage::BlockReader;
 use jonquil_types::{CertifiedBlock, ExecutionOutput, Height, encode_value};
 
 use crate::page::{PageKind, build_failure_response, is_full_page};
+use crate::serving::{build_block_denial, log_error};
 
 pub trait BlockArchive: Send + Sync {
     /// Returns the highest archived height up to `height`, or 0 if there is none.
     fn find_archived_height(&self, height: Height) -> Height;
+    /// For a peer that reads ascending heights.
+    fn read_block(&self, height: Height) -> io::Result<Option<CertifiedBlock>>;
     /// Returns the verified commits of consecutive heights from `height` down. Only the first may exceed the limits.
     fn read_commits(
         &self,
@@ -104,16 +107,30 @@ impl ArchivedPageServer {
             }
             _ => return None,
         };
-        (!is_local && height > Height(0) && self.find_archived_height(height) == height)
-            .then_some((kind, height, offset))
+        (!is_local && self.is_archived(height)).then_some((kind, height, offset))
+    }
+
+    fn is_archived(&self, height: Height) -> bool {
+        height > Height(0) && self.find_archived_height(height) == height
     }
 
     pub fn needs_archive(&self, request: SyncRequest) -> bool {
-        self.parse_request(request).is_some()
+        match request {
+            SyncRequest::Block(height) => !self.blocks.has_block(height) && self.is_archived(height),
+            _ => self.parse_request(request).is_some(),
+        }
     }
 
-    /// Returns `None` unless `request` needs the archive. Also returns the size of the page that was read.
-    pub fn handle_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
+    /// Returns `None` unless `request` needs the archive. Also returns the size of a page that was read.
+    /// It is for a follower, which may have to execute every block. A validator restores a snapshot instead.
+    pub fn handle_feed_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
+        let SyncRequest::Block(height) = request else { return self.handle_page_request(request) };
+        let block = log_error(self.archive.get().filter(|_| self.needs_archive(request))?.read_block(height))
+            .flatten();
+        Some((block.map_or_else(|| build_block_denial(&self.blocks, height), SyncResponse::Block), 0))
+    }
+
+    pub(crate) fn handle_page_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
         let (kind, height, offset) = self.parse_request(request)?;
         Some(match read_part(&**self.archive.get()?, kind, height, offset) {
             Ok(part) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_state::MAX_PROVEN_HEIGHTS;
-use jonquil_storage::{BlockReader, ChangeProofStore, CheckpointStore, StorageError, StorageResult};
+use jonquil_storage::{BlockReader, ChangeProofStore, CheckpointStore, StorageError};
 use jonquil_types::Height;
 use parking_lot::Mutex;
 
@@ -37,8 +37,15 @@ pub struct ServingWorker {
     damaged_heights: BTreeSet<Height>,
 }
 
-fn log_error<T>(result: StorageResult<T>) -> Option<T> {
+pub(crate) fn log_error<T>(result: Result<T, impl std::fmt::Display>) -> Option<T> {
     result.inspect_err(|error| tracing::warn!("cannot serve a peer: {error}")).ok()
+}
+
+pub(crate) fn build_block_denial(blocks: &BlockReader, height: Height) -> SyncResponse {
+    // After a start at a lower height, the deleted blocks may lie above the last one.
+    let stored_height = blocks.find_stored_height(Height(u64::MAX));
+    let earliest_height = blocks.find_earliest_height(stored_height).unwrap_or(Height(1));
+    SyncResponse::BlockUnavailable { height, earliest_height }
 }
 
 impl ServingWorker {
@@ -102,7 +109,7 @@ impl ServingWorker {
 
     /// Returns the content of the `Message::SyncResponse` for the requester, which `peer_id` identifies.
     pub fn handle_peer_request(&mut self, peer_id: u64, request: SyncRequest) -> SyncResponse {
-        if let Some((response, page_bytes)) = self.archived_pages.handle_request(request) {
+        if let Some((response, page_bytes)) = self.archived_pages.handle_page_request(request) {
             self.archived_bytes += page_bytes;
             return response;
         }
@@ -113,13 +120,7 @@ impl ServingWorker {
                     self.open_checkpoints.lock().record_block_read(peer_id, height);
                     SyncResponse::Block(certified)
                 }
-                None => {
-                    // After a start at a lower height, the deleted blocks may lie above the last one.
-                    let stored_height = self.blocks.find_stored_height(Height(u64::MAX));
-                    let earliest_height =
-                        self.blocks.find_earliest_height(stored_height).unwrap_or(Height(1));
-                    SyncResponse::BlockUnavailable { height, earliest_height }
-                }
+                None => build_block_denial(&self.blocks, height),
             },
             SyncRequest::Manifest => {
                 let heights = self.checkpoints.list_served_heights();

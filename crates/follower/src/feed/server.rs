@@ -206,7 +206,7 @@ impl FeedServer {
             drop(frames.reserve().await?);
             let local_count = queue.iter().take_while(|it| !self.archived_pages.needs_archive(**it)).count();
             if local_count == 0 {
-                if let Some(frame) = self.read_archived_page(queue[0]).await? {
+                if let Some(frame) = self.read_from_archive(queue[0]).await? {
                     queue.remove(0);
                     frames.send(frame).await?;
                 }
@@ -229,15 +229,14 @@ impl FeedServer {
         Ok(())
     }
 
-    /// Takes its turn at the budget only after the read, so that a slow archive delays no other request.
-    async fn read_archived_page(&self, request: SyncRequest) -> Result<Option<Bytes>> {
+    /// Takes its turn at the budget only after the read, so that a slow archive delays no other follower.
+    async fn read_from_archive(&self, request: SyncRequest) -> Result<Option<Bytes>> {
         let (pages, rate) = (self.archived_pages.clone(), self.config.sync_bytes_per_second.get());
         let read_frame = move || {
-            let (response, page_bytes) = pages.handle_request(request)?;
-            Some((
-                Bytes::from(encode_value(&Reply::Sync(response))),
-                page_bytes + compute_overhead_bytes(rate),
-            ))
+            let (response, page_bytes) = pages.handle_feed_request(request)?;
+            let frame = Bytes::from(encode_value(&Reply::Sync(response)));
+            let cost_bytes = page_bytes.max(frame.len()) + compute_overhead_bytes(rate);
+            Some((frame, cost_bytes))
         };
         let Some(response) = tokio::task::spawn_blocking(read_frame).await? else { return Ok(None) };
         Ok(run_charged_reads(&self.sync_budget, rate, vec![request], move |_| response.clone()).await?.pop())

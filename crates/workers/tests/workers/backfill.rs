@@ -679,6 +679,10 @@ impl BlockArchive for TestArchive {
         Height(self.heights.clone().rfind(|it| *it <= height.0).unwrap_or(0))
     }
 
+    fn read_block(&self, height: Height) -> std::io::Result<Option<CertifiedBlock>> {
+        Ok(Some(self.read_commits(height, 1, 0)?.remove(0).0))
+    }
+
     fn read_commits(
         &self,
         height: Height,
@@ -713,6 +717,11 @@ fn archived_height_is_served_and_never_denied() {
                 );
             }
         }
+        let (request, pages) = (SyncRequest::Block(Height(7)), serving.get_archived_pages().clone());
+        let expected =
+            if is_reachable { &mut source.workers.serving } else { &mut serving }.handle_request(request);
+        assert!(pages.needs_archive(request) && !pages.needs_archive(SyncRequest::Block(Height(25))));
+        assert!(encode_value(&pages.handle_feed_request(request).unwrap().0) == encode_value(&expected));
         let response = serving.handle_request(SyncRequest::Page { height: Height(25), offset: 0 });
         assert!(
             matches!(response, SyncResponse::PageUnavailable { next_height: Height(20), .. }),
