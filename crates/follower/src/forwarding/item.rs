@@ -15,6 +15,8 @@ pub(super) struct Item {
     pub client: ClientId,
     pub predecessor: Option<PredecessorId>,
     pub skip: Option<Transaction>,
+    /// In a resend, copies of the unconfirmed removals directly before it, with their skips. They may lack the fee.
+    pub removals: Vec<Transaction>,
 }
 
 /// The IDs of an item's members. The attachments decide the result, so a submission must not share the delivery of
@@ -27,7 +29,7 @@ fn get_charged_size(transaction: &Transaction) -> usize {
 
 impl From<Transaction> for Item {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, client: ClientId::default(), predecessor: None, skip: None }
+        Self { transaction, client: ClientId::default(), predecessor: None, skip: None, removals: Vec::new() }
     }
 }
 
@@ -37,11 +39,12 @@ impl Item {
     }
 
     pub fn get_charged_size(&self) -> usize {
-        get_charged_size(&self.transaction) + self.skip.as_ref().map_or(0, get_charged_size)
+        get_charged_size(&self.transaction)
+            + self.removals.iter().chain(&self.skip).map(get_charged_size).sum::<usize>()
     }
 
     pub fn count_transactions(&self) -> usize {
-        1 + usize::from(self.skip.is_some())
+        1 + usize::from(self.skip.is_some()) + self.removals.len()
     }
 
     /// Returns the floor that the session must reach before the item can execute.
@@ -62,7 +65,7 @@ impl Item {
     }
 
     pub fn iter_wire_items(&self) -> impl Iterator<Item = OrderedTransaction> {
-        let skip = self.skip.clone().map(|skip| (skip, None, self.client));
-        skip.into_iter().chain([(self.transaction.clone(), self.predecessor, self.client)])
+        let dependents = self.removals.iter().chain(&self.skip).map(|it| (it.clone(), None, self.client));
+        dependents.chain([(self.transaction.clone(), self.predecessor, self.client)])
     }
 }

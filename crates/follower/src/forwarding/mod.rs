@@ -268,7 +268,13 @@ impl Forwarder {
                         let (arrival, index) = (&submission.arrival, results.len());
                         let predecessor = arrival.predecessors.get(index).copied().flatten();
                         let client = arrival.forwarded_clients.get(index).copied().unwrap_or(arrival.client);
-                        let item = Item { transaction, client, predecessor, skip: skip.take() };
+                        let item = Item {
+                            transaction,
+                            client,
+                            predecessor,
+                            skip: skip.take(),
+                            removals: Vec::new(),
+                        };
                         self.forward_item(item, submission.source, &mut batch, now)
                     }
                 };
@@ -415,6 +421,7 @@ impl Forwarder {
     fn resend_items(&mut self, mut items: Vec<Item>, ranks: AcceptanceRanks) {
         self.queue.resent_count.fetch_add(items.len() as u64, Relaxed);
         self.unconfirmed.sort_items(&mut items);
+        self.unconfirmed.attach_removals(&mut items);
         for items in split_items(items) {
             let mut batch = Batch::default();
             items.into_iter().for_each(|item| self.add_to_batch(item, &mut batch));

@@ -580,3 +580,31 @@ async fn an_unpaid_removal_goes_to_the_next_upstream_with_its_successor() {
         assert_eq!(Vec::from_iter(items.into_iter().map(|item| item.0)), transactions, "{results:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_is_resent_in_one_call_with_the_removals_before_it() {
+    thread_local!(static TIME: Cell<Timestamp> = const { Cell::new(SESSION_START) });
+    let mut forwarder = Forwarder { read_clock: || TIME.get(), ..build_connected_forwarder(2) };
+    let mut sessions = connect_sessions(&forwarder);
+    let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    let transactions = [
+        sign_in_session(1, None, &cancel),
+        sign_in_session(2, Some(1), &cancel),
+        sign_in_session(500_000, Some(2), b"payment"),
+    ];
+    submit_transactions(&mut forwarder, &transactions);
+    answer_attempts(&mut forwarder, &mut sessions, Height(0), |_, _| ACCEPTED).await;
+    let mut sent = Vec::new();
+    // Only the removals are overdue after the first step.
+    for elapsed_ms in [1000, 1400] {
+        TIME.set(SESSION_START + Duration::from_millis(elapsed_ms));
+        sent.clear();
+        (0..5).for_each(|_| commit_transactions(&mut forwarder, &[]));
+        answer_attempts(&mut forwarder, &mut sessions, Height(0), |_, transaction| {
+            sent.push(transaction.clone());
+            if elapsed_ms == 1000 { Err(AdmissionError::InsufficientFee.into()) } else { ACCEPTED }
+        })
+        .await;
+    }
+    assert_eq!(sent, transactions);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_mempool::PostDatedShares;
-use jonquil_types::{Backoff, Block, Height, Timestamp, TransactionId};
+use jonquil_types::{Backoff, Block, Height, Timestamp, TransactionId, is_within_dependent_limits};
 
 use super::item::{DeliveryKey, Item};
 use super::known_nonces::KnownNonces;
@@ -142,6 +142,7 @@ impl UnconfirmedSet {
     /// `item` is that of `begin_delivery`, and `upstream` is `None` if all refused. A client's own resend does not
     /// postpone the next resend.
     pub fn end_delivery(&mut self, item: Item, upstream: Option<usize>, height: Height, now: Timestamp) {
+        let item = Item { removals: Vec::new(), ..item };
         let (id, valid_from) = (item.transaction.get_id(), item.transaction.get_window().valid_from);
         self.deliveries.remove(&item.get_key());
         let Some(entry) = self.entries.get_mut(&id) else { return };
@@ -198,6 +199,31 @@ impl UnconfirmedSet {
             next_id = self.known_nonces.find_predecessor(&entry.item);
         }
         has_predecessor
+    }
+
+    /// No upstream admits an unpaid removal or its successor alone, and the two can be overdue at different blocks. Each of
+    /// `items`, which are in the order of submission, therefore gets the accepted removals before it, unless a later one has it.
+    pub fn attach_removals(&self, items: &mut [Item]) {
+        let mut attached_ids = BTreeSet::new();
+        for item in items.iter_mut().rev() {
+            if attached_ids.contains(&item.transaction.get_id()) {
+                continue;
+            }
+            let (mut removals, mut successor) = (Vec::new(), &*item);
+            while let Some(entry) =
+                self.known_nonces.find_predecessor(successor).and_then(|id| self.entries.get(&id))
+                && entry.upstream.is_some()
+                && entry.item.may_depend_on(successor)
+                && !self.known_nonces.is_excluded(&entry.item.transaction)
+                && is_within_dependent_limits(removals.iter().chain([&entry.item.transaction]))
+            {
+                successor = &entry.item;
+                attached_ids.insert(successor.transaction.get_id());
+                removals.extend([&successor.transaction].into_iter().chain(&successor.skip).cloned());
+            }
+            removals.reverse();
+            item.removals = removals;
+        }
     }
 
     pub fn get_ranks(&self, item: &Item) -> AcceptanceRanks {
