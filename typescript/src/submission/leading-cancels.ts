@@ -5,7 +5,7 @@
 
 import { buildCancelBatch, MAX_BATCH_ITEMS, type Operation, type OrderKey } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction } from "../formats/transaction.js";
-import { isResolved, type Renaming } from "./renamings.js";
+import { isResolved, isReused, type Renaming } from "./renamings.js";
 import { isRetained, type SessionOrder, type Slot } from "./session-order.js";
 import { retrySigning } from "./signing.js";
 
@@ -35,7 +35,7 @@ export class LeadingCancels {
     private readonly renamings: Renaming[],
     private readonly host: LeadingCancelHost,
   ) {
-    this.#reused = new Set(renamings.filter((renaming) => renaming.isOldKeyReused));
+    this.#reused = new Set(renamings.filter((renaming) => isReused(renaming.oldKeyReuses)));
     // Another client, which may have submitted the renaming and may submit `owner`, could not send the leading cancel.
     for (const renaming of this.#listMissed().filter(({ slot }) => slot.submission))
       this.#insertBefore(owner, renaming);
@@ -51,12 +51,16 @@ export class LeadingCancels {
     for (const renaming of this.#listMissed()) {
       // Each skip of the renaming then names the cancel, so that no node can leave that out.
       const { validFrom } = renaming.slot;
-      const canPrecedeSkip =
+      // That position is valid at once, which the cancel of a post-dated `owner` must not be.
+      const canPrecedeRenaming =
         renaming.order === this.order &&
-        validFrom > this.order.lastSkipped &&
+        this.owner.validFrom <= Math.max(blockTime, Date.now() * 1000) &&
         validFrom + MAX_WINDOW_US > blockTime;
-      if (!(canPrecedeSkip && this.#insertBefore(renaming.slot, renaming)))
-        this.#insertBefore(this.owner, renaming);
+      const successors =
+        validFrom > this.order.lastSkipped ? [renaming.slot, this.owner] : [this.owner, renaming.slot];
+      successors.some(
+        (slot) => (slot === this.owner || canPrecedeRenaming) && this.#insertBefore(slot, renaming),
+      );
     }
     for (const cancel of this.#cancels) {
       if (!cancel.slot.isAbandoned) cancel.signing ??= this.#signCancel(cancel);

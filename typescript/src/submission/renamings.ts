@@ -22,8 +22,9 @@ export interface Renaming {
   previous?: Renaming;
   /** The later transactions that cancel `oldKey`. */
   cancels: Slot[];
-  isOldKeyReused?: boolean;
-  isNewKeyReused?: boolean;
+  /** The later transactions that place an order with each key. */
+  oldKeyReuses: Slot[];
+  newKeyReuses: Slot[];
   isEvicted?: boolean;
 }
 
@@ -35,6 +36,11 @@ export function isResolved({ slot, cancels, isEvicted }: Renaming): boolean {
   return Boolean(isEvicted || slot.isConfirmed || cancels.some((cancel) => cancel.isConfirmed));
 }
 
+/** An abandoned order has given its key to no other order, unless it is confirmed after all. */
+export function isReused(reuses: Slot[]): boolean {
+  return reuses.some((slot) => slot.isConfirmed || !slot.isAbandoned);
+}
+
 export class Renamings {
   /** In signing order. */
   #renamings: Renaming[] = [];
@@ -43,17 +49,28 @@ export class Renamings {
   recordSigning(order: SessionOrder, slot: Slot, operation: Operation): Renaming[] {
     this.#removeResolved();
     const reached = new Set<Renaming>();
+    const canAbort = operation.op === "batch" && operation.mode === "all_or_nothing";
     for (const item of listItems(operation)) {
       const key = findPlacedOrder(item);
-      if (!key) this.#recordCancel(slot, item, reached);
-      else if (item.op !== "replace") this.#recordReuse(key);
+      if (!key) {
+        if (!canAbort) this.#recordCancel(slot, item, reached);
+      } else if (item.op !== "replace") this.#recordReuse(slot, key);
       else if (key.orderId !== item.orderId) {
         const oldKey = { market: item.market, orderId: item.orderId };
         const previous = this.#renamings.findLast(
-          (it) => !it.isNewKeyReused && isSameOrder(it.newKey, oldKey),
+          (it) => !isReused(it.newKeyReuses) && isSameOrder(it.newKey, oldKey),
         );
-        this.#recordReuse(key);
-        this.#renamings.push({ oldKey, newKey: key, order, slot, previous, cancels: [] });
+        this.#recordReuse(slot, key);
+        this.#renamings.push({
+          oldKey,
+          newKey: key,
+          order,
+          slot,
+          previous,
+          cancels: [],
+          oldKeyReuses: [],
+          newKeyReuses: [],
+        });
       }
     }
     return [...reached].filter((renaming) => renaming.slot !== slot);
@@ -63,17 +80,19 @@ export class Renamings {
     for (const renaming of this.#renamings) {
       if (cancelsOrder(item, renaming.oldKey))
         renaming.cancels = [...renaming.cancels.filter((cancel) => !cancel.isAbandoned), slot];
-      if (renaming.isNewKeyReused || !cancelsOrder(item, renaming.newKey)) continue;
+      if (isReused(renaming.newKeyReuses) || !cancelsOrder(item, renaming.newKey)) continue;
       for (let link: Renaming | undefined = renaming; link && !reached.has(link); link = link.previous)
         reached.add(link);
     }
   }
 
   /** From now on `key` may name another order. */
-  #recordReuse(key: OrderKey): void {
+  #recordReuse(slot: Slot, key: OrderKey): void {
+    const addReuse = (reuses: Slot[]) =>
+      reuses.some((it) => it.isConfirmed) ? reuses : [...reuses.filter((it) => !it.isAbandoned), slot];
     for (const renaming of this.#renamings) {
-      renaming.isOldKeyReused ||= isSameOrder(renaming.oldKey, key);
-      renaming.isNewKeyReused ||= isSameOrder(renaming.newKey, key);
+      if (isSameOrder(renaming.oldKey, key)) renaming.oldKeyReuses = addReuse(renaming.oldKeyReuses);
+      if (isSameOrder(renaming.newKey, key)) renaming.newKeyReuses = addReuse(renaming.newKeyReuses);
     }
   }
 

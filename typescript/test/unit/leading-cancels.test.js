@@ -168,3 +168,16 @@ test.fails("a node cannot drop the leading cancel of a cancel that was signed be
   await client.submitTransaction(cancel);
   expect(listExecuted()).toEqual(["skip", "transfer", "[cancel 1]", "cancel 2"]);
 });
+
+test("an atomic batch has none", async () => {
+  await executeOperations(renaming);
+  await executeOperations({ op: "batch", mode: "all_or_nothing", items: [buildCancel(2n), buildCancel(7n)] });
+  expect(listExecuted()).toEqual(["[cancel 2, cancel 7]"]);
+});
+
+test.each([1n, 2n])("a refused order with ID %s ends no renaming", async (orderId) => {
+  refuseTransactions("replace 1", `place ${orderId}`);
+  for (const operation of [renaming, { ...place, orderId }, buildCancel(2n)])
+    await executeOperations(operation);
+  expect(listExecuted()).toEqual(["[cancel 1]", "cancel 2"]);
+});

@@ -95,7 +95,7 @@ mod tests {
                 .sign_payload(&payload, build_default_window(start + Duration::from_secs(seconds)))
                 .unwrap()
         });
-        session.record_submission(&transactions[0], true);
+        session.record_submission(&transactions[0], true, false);
         session.evict_old_slots(start + Duration::from_secs(300));
         let state = session.0.state.lock();
         let is_retained = transactions.map(|it| state.retained.get(&it.get_window().valid_from).is_some());

@@ -32,7 +32,7 @@ use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
 pub use self::order_log::{OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-use self::renamings::{LeadingCancel, Renamings};
+use self::renamings::{CancelStage, LeadingCancel, Renamings};
 pub(crate) use self::submissions::RefusalDecision;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
@@ -80,6 +80,8 @@ struct State {
     last_submitted: Timestamp,
     /// The highest `valid_from` that was abandoned.
     last_abandoned: Timestamp,
+    /// The highest `valid_from` of a signed skip that names no leading cancel.
+    last_skipped: Timestamp,
     /// The number of abandonments, by which a router notices those of another.
     abandonment_count: u64,
     expiries: Expiries,
@@ -168,7 +170,8 @@ impl State {
     fn append_slot(&mut self, window: ValidityWindow, payload: Option<&Payload>) {
         if let Some(payload) = payload {
             self.renamings.record_orders(payload, window);
-            self.record_cancels(payload, window, true);
+            self.renamings.record_cancels(payload, window, CancelStage::Signed, None);
+            self.insert_leading_cancels();
         }
         self.insert_slot(window.valid_from, Slot::new(window.expires_at, payload));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
@@ -202,16 +205,13 @@ impl State {
         if slot.router_count > 0 && slot.has_order() {
             self.abandoned_orders.insert(valid_from);
         }
-        if let Some(cancel) = self.renamings.record_abandonment(valid_from) {
-            self.insert_leading_cancel(valid_from - POSITION_STEP, cancel);
-        }
+        self.renamings.record_abandonment(valid_from);
+        self.insert_leading_cancels();
         true
     }
 
-    fn record_cancels(&mut self, payload: &Payload, window: ValidityWindow, can_name_cancel: bool) {
-        for (time, cancel) in
-            self.renamings.record_cancels(payload, window, can_name_cancel, self.get_floor())
-        {
+    fn insert_leading_cancels(&mut self) {
+        for (time, cancel) in self.renamings.take_leading_cancels(self.last_skipped.max(self.get_floor())) {
             self.insert_leading_cancel(time, cancel);
         }
     }
@@ -220,6 +220,12 @@ impl State {
     fn insert_leading_cancel(&mut self, valid_from: Timestamp, cancel: LeadingCancel) {
         if let Some(earlier) = self.leading_cancels.get_mut(&valid_from) {
             earlier.owners.extend(cancel.owners);
+            let new_keys = Vec::from_iter(cancel.keys.into_iter().filter(|key| !earlier.keys.contains(key)));
+            earlier.keys.extend(new_keys);
+            if let Some(slot) = self.retained.get_mut(&valid_from).filter(|slot| slot.transaction.is_none()) {
+                slot.expires_at =
+                    slot.expires_at.max(cancel.expires_at.min(valid_from + MAX_VALIDITY_WINDOW));
+            }
         } else if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
             let expires_at = cancel.expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
             self.insert_slot(valid_from, Slot { is_removal: true, ..Slot::new(expires_at, None) });
@@ -308,7 +314,12 @@ impl Session {
         (self.0.sign_transaction)(SessionPosition { session_id: self.0.session_id, after }, window, payload)
     }
 
-    /// Whether a new session would behave as this one does: no transaction of it can still execute or need a skip.
+    fn inherit_renamings(&self, previous: &Self, valid_from: Timestamp) {
+        let renamings = previous.0.state.lock().renamings.copy_abandoned(valid_from);
+        self.0.state.lock().renamings = renamings;
+    }
+
+    /// Whether a new session would behave as this one does, except for its renamings: no transaction of it can still execute or need a skip.
     fn is_finished(&self, now: Timestamp) -> bool {
         let state = self.0.state.lock();
         let is_confirmed =

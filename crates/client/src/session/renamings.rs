@@ -2,11 +2,11 @@
 //! is skipped, so a cancel of its new ID would leave the old order open.
 //!
 //! The session therefore inserts a *leading cancel* of the old ID, which the chain executes before the caller's cancel:
-//! directly before that cancel if the renaming is abandoned already, and otherwise directly before the renaming, once it
-//! is abandoned. No skip has passed the renaming until then, so each one names the leading cancel. A leading cancel has the
-//! `expires_at` of the caller's, and is abandoned with it.
+//! directly before that cancel, or directly before the renaming, whose skip then names it. The latter is valid at once, so it
+//! needs a cancel that is submitted and not post-dated. A leading cancel has the `expires_at` of the caller's, and is
+//! abandoned with it. An `all_or_nothing` batch gets none, because its cancels may be undone.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
 use jonquil_types::{Timestamp, ValidityWindow};
@@ -16,7 +16,7 @@ use super::POSITION_STEP;
 /// Beyond it, the oldest are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
 
-type OrderKey = (MarketId, OrderId);
+pub(super) type OrderKey = (MarketId, OrderId);
 
 /// In signing order.
 #[derive(Default)]
@@ -30,20 +30,51 @@ struct Renaming {
     is_abandoned: bool,
     /// It has executed, and stays only as long as the renaming that it continues.
     is_continuation: bool,
-    /// The retained cancels that reach `new_key`, directly or through later renamings, with payloads without items.
-    cancels: Vec<(ValidityWindow, Payload)>,
+    /// The retained cancels that reach `new_key`, directly or through later renamings.
+    cancels: Vec<CallerCancel>,
     /// The `valid_from` of each retained cancel of `old_key`.
     old_key_cancels: Vec<Timestamp>,
-    /// The `valid_from` of the first later order with each key.
-    old_key_reuse: Option<Timestamp>,
-    new_key_reuse: Option<Timestamp>,
+    /// The later orders with either key.
+    reuses: Vec<Reuse>,
+}
+
+struct Reuse {
+    key: OrderKey,
+    valid_from: Timestamp,
+    is_abandoned: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CancelStage {
+    Signed,
+    PostDated,
+    /// It is submitted and not post-dated.
+    Current,
+}
+
+struct CallerCancel {
+    window: ValidityWindow,
+    /// It has the sponsor and the delegation, and no items.
+    template: Payload,
+    stage: CancelStage,
+    /// Whether it has, or can have, `after` at the position directly before it.
+    names_previous_position: bool,
+    /// It has a leading cancel for this renaming, or needs none.
+    is_covered: bool,
 }
 
 pub(super) struct LeadingCancel {
-    pub payload: Payload,
+    template: Payload,
+    pub keys: Vec<OrderKey>,
     pub expires_at: Timestamp,
     /// The `valid_from` of each retained cancel of the caller that needs it.
     pub owners: BTreeSet<Timestamp>,
+}
+
+impl LeadingCancel {
+    pub fn build_payload(&self) -> Payload {
+        build_cancel(&self.template, &self.keys)
+    }
 }
 
 fn cancels_order(item: &Operation, key: OrderKey) -> bool {
@@ -65,14 +96,62 @@ fn build_cancel(template: &Payload, keys: &[OrderKey]) -> Payload {
 }
 
 impl Renaming {
+    fn new(old_key: OrderKey, new_key: OrderKey, window: ValidityWindow) -> Self {
+        let (is_abandoned, is_continuation, cancels, old_key_cancels, reuses) = Default::default();
+        Self { old_key, new_key, window, is_abandoned, is_continuation, cancels, old_key_cancels, reuses }
+    }
+
     /// Whether the confirmation at `floor` has removed its order, or has given one of its IDs to another.
     fn is_obsolete(&self, floor: Timestamp) -> bool {
-        let cancels = self.cancels.iter().map(|(window, _)| &window.valid_from).chain(&self.old_key_cancels);
-        cancels.chain(&self.old_key_reuse).chain(&self.new_key_reuse).any(|time| *time <= floor)
+        let mut cancels = self.cancels.iter().map(|it| &it.window.valid_from).chain(&self.old_key_cancels);
+        cancels.any(|time| *time <= floor)
+            || self
+                .reuses
+                .iter()
+                .any(|it| it.valid_from == floor || it.valid_from < floor && !it.is_abandoned)
+    }
+
+    fn is_reused(&self, key: OrderKey, valid_from: Timestamp) -> bool {
+        self.reuses.iter().any(|it| it.key == key && it.valid_from < valid_from && !it.is_abandoned)
+    }
+
+    /// Returns the `valid_from` of the leading cancel for `cancel`, or `None` while it must have none.
+    fn select_position(&self, cancel: &CallerCancel, last_skipped: Timestamp) -> Option<Timestamp> {
+        let (position, valid_from) = (self.window.valid_from, cancel.window.valid_from);
+        let is_current = cancel.stage == CancelStage::Current;
+        let successor = if self.is_reused(self.old_key, valid_from) {
+            is_current.then_some(position)
+        } else if cancel.names_previous_position {
+            Some(valid_from)
+        } else if is_current && last_skipped < position {
+            Some(position)
+        } else {
+            (cancel.stage != CancelStage::Signed).then_some(valid_from)
+        };
+        successor.map(|time| time - POSITION_STEP)
     }
 }
 
 impl Renamings {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns what a session that replaces this one at `valid_from` must know.
+    pub fn copy_abandoned(&self, valid_from: Timestamp) -> Self {
+        let window = ValidityWindow { valid_from: Timestamp(0), expires_at: Timestamp(0) };
+        let is_needed = |it: &&Renaming| {
+            (it.is_abandoned || it.window.expires_at <= valid_from)
+                && it.reuses.iter().all(|reuse| reuse.is_abandoned)
+        };
+        let copy_renaming = |it: &Renaming| Renaming {
+            is_abandoned: true,
+            is_continuation: it.is_continuation,
+            ..Renaming::new(it.old_key, it.new_key, window)
+        };
+        Self(self.0.iter().filter(is_needed).map(copy_renaming).collect())
+    }
+
     /// Records the placements and renamings of a transaction that is being signed.
     pub fn record_orders(&mut self, payload: &Payload, window: ValidityWindow) {
         for item in payload.operation.get_items() {
@@ -83,17 +162,7 @@ impl Renamings {
                 Operation::Replace { market, order_id, new_order_id, .. } if order_id != new_order_id => {
                     self.record_reuse((market, new_order_id), window.valid_from);
                     self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_RENAMING_COUNT));
-                    self.0.push_back(Renaming {
-                        old_key: (market, order_id),
-                        new_key: (market, new_order_id),
-                        window,
-                        is_abandoned: false,
-                        is_continuation: false,
-                        cancels: Vec::new(),
-                        old_key_cancels: Vec::new(),
-                        old_key_reuse: None,
-                        new_key_reuse: None,
-                    });
+                    self.0.push_back(Renaming::new((market, order_id), (market, new_order_id), window));
                 }
                 _ => {}
             }
@@ -101,91 +170,95 @@ impl Renamings {
     }
 
     fn record_reuse(&mut self, key: OrderKey, valid_from: Timestamp) {
-        for renaming in &mut self.0 {
-            if renaming.old_key == key {
-                renaming.old_key_reuse.get_or_insert(valid_from);
-            } else if renaming.new_key == key {
-                renaming.new_key_reuse.get_or_insert(valid_from);
-            }
+        for renaming in self.0.iter_mut().filter(|it| key == it.old_key || key == it.new_key) {
+            renaming.reuses.push(Reuse { key, valid_from, is_abandoned: false });
         }
     }
 
-    /// Records the cancels of a transaction that has become retained, and returns its leading cancels by `valid_from`.
-    /// `can_name_cancel` tells whether it can name one directly before it. Otherwise one must precede a skip above `floor`.
+    /// Records the cancels of a retained transaction, at its signing and at each submission.
     pub fn record_cancels(
         &mut self,
         payload: &Payload,
         window: ValidityWindow,
-        can_name_cancel: bool,
-        floor: Timestamp,
-    ) -> Vec<(Timestamp, LeadingCancel)> {
+        stage: CancelStage,
+        after: Option<Timestamp>,
+    ) {
         let (items, valid_from) = (payload.operation.get_items(), window.valid_from);
-        if !items.iter().any(|item| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. })) {
-            return Vec::new();
+        if matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
+            || !items
+                .iter()
+                .any(|item| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. }))
+        {
+            return;
         }
-        let is_cancelled = |key| items.iter().any(|item| cancels_order(item, key));
-        let can_abort = matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. });
-        let precedes_cancel = |reuse: Option<Timestamp>| reuse.is_some_and(|time| time < valid_from);
-        let (mut earlier_keys, mut missed_keys) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for renaming in self.0.iter_mut().rev().filter(|it| it.window.valid_from <= valid_from) {
-            let (position, is_old_key_reused) =
-                (renaming.window.valid_from, precedes_cancel(renaming.old_key_reuse));
-            let cancels_old_key = is_cancelled(renaming.old_key);
-            if cancels_old_key && !can_abort {
+        let is_cancelled =
+            |first_index: usize, key| items[first_index..].iter().any(|item| cancels_order(item, key));
+        let mut earlier_keys = Vec::new();
+        for (index, item) in items.iter().enumerate().rev() {
+            if let Operation::Replace { market, order_id, new_order_id, .. } = *item
+                && (is_cancelled(index, (market, new_order_id))
+                    || earlier_keys.contains(&(market, new_order_id)))
+            {
+                earlier_keys.push((market, order_id));
+            }
+        }
+        for renaming in self.0.iter_mut().rev().filter(|it| it.window.valid_from < valid_from) {
+            let cancels_old_key = is_cancelled(0, renaming.old_key);
+            if cancels_old_key && !renaming.old_key_cancels.contains(&valid_from) {
                 renaming.old_key_cancels.push(valid_from);
             }
-            if precedes_cancel(renaming.new_key_reuse)
-                || !is_cancelled(renaming.new_key) && !earlier_keys.contains(&renaming.new_key)
+            if renaming.is_reused(renaming.new_key, valid_from)
+                || !is_cancelled(0, renaming.new_key) && !earlier_keys.contains(&renaming.new_key)
             {
                 continue;
             }
             earlier_keys.push(renaming.old_key);
-            renaming.cancels.push((window, build_cancel(payload, &[])));
             // No transaction names one whose window has ended.
             renaming.is_abandoned |= renaming.window.expires_at <= valid_from;
-            if renaming.is_abandoned && !cancels_old_key {
-                let precedes_renaming = is_old_key_reused || !can_name_cancel && floor < position;
-                let successor = if precedes_renaming { position } else { valid_from };
-                missed_keys.entry(successor - POSITION_STEP).or_default().insert(0, renaming.old_key);
-            }
+            let previous = renaming.cancels.extract_if(.., |it| it.window == window).last();
+            renaming.cancels.push(CallerCancel {
+                window,
+                template: build_cancel(payload, &[]),
+                stage,
+                names_previous_position: renaming.is_abandoned
+                    && (stage == CancelStage::Signed || after == Some(valid_from - POSITION_STEP)),
+                is_covered: cancels_old_key && !renaming.is_reused(renaming.old_key, valid_from)
+                    || previous.is_some_and(|it| it.is_covered),
+            });
         }
-        let build_leading_cancel = |keys: Vec<_>| LeadingCancel {
-            payload: build_cancel(payload, &keys),
-            expires_at: window.expires_at,
-            owners: [valid_from].into(),
-        };
-        missed_keys.into_iter().map(|(time, keys)| (time, build_leading_cancel(keys))).collect()
     }
 
-    /// The abandoned transaction at `valid_from` is retained again.
-    pub fn record_retention(&mut self, valid_from: Timestamp) {
-        self.0
-            .iter_mut()
-            .filter(|it| it.window.valid_from == valid_from)
-            .for_each(|it| it.is_abandoned = false);
-    }
-
-    /// Returns the leading cancel that must directly precede the abandoned position `valid_from`.
-    pub fn record_abandonment(&mut self, valid_from: Timestamp) -> Option<LeadingCancel> {
-        let (mut cancels, mut missed_keys) = (Vec::new(), Vec::new());
+    pub fn record_abandonment(&mut self, valid_from: Timestamp) {
         for renaming in &mut self.0 {
-            renaming.cancels.retain(|(window, _)| window.valid_from != valid_from);
+            renaming.cancels.retain(|it| it.window.valid_from != valid_from);
             renaming.old_key_cancels.retain(|time| *time != valid_from);
-            if renaming.window.valid_from == valid_from
-                && !std::mem::replace(&mut renaming.is_abandoned, true)
-                && !renaming.cancels.is_empty()
-            {
-                cancels.extend(&renaming.cancels);
-                missed_keys.push(renaming.old_key);
+            renaming.reuses.iter_mut().for_each(|it| it.is_abandoned |= it.valid_from == valid_from);
+            // It stays so if it is submitted again, because not every successor names it.
+            renaming.is_abandoned |= renaming.window.valid_from == valid_from;
+        }
+    }
+
+    /// Returns the leading cancels that have become necessary, each with its `valid_from`. `last_skipped` is the highest
+    /// position that the floor or a signed skip has passed.
+    pub fn take_leading_cancels(&mut self, last_skipped: Timestamp) -> Vec<(Timestamp, LeadingCancel)> {
+        let mut leading_cancels = Vec::new();
+        for renaming in self.0.iter_mut().filter(|it| it.is_abandoned) {
+            for index in 0..renaming.cancels.len() {
+                let cancel = &renaming.cancels[index];
+                let Some(time) =
+                    renaming.select_position(cancel, last_skipped).filter(|_| !cancel.is_covered)
+                else {
+                    continue;
+                };
+                let (template, ValidityWindow { valid_from, expires_at }) =
+                    (cancel.template.clone(), cancel.window);
+                let keys = vec![renaming.old_key];
+                leading_cancels
+                    .push((time, LeadingCancel { template, keys, expires_at, owners: [valid_from].into() }));
+                renaming.cancels[index].is_covered = true;
             }
         }
-        let (window, template) = cancels.iter().max_by_key(|(window, _)| window.expires_at)?;
-        let owners = cancels.iter().map(|(window, _)| window.valid_from).collect();
-        Some(LeadingCancel {
-            payload: build_cancel(template, &missed_keys),
-            expires_at: window.expires_at,
-            owners,
-        })
+        leading_cancels
     }
 
     /// The transaction at `valid_from` has executed, and so has each retained one before it whose window had not ended.

@@ -8,7 +8,8 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::gate::Reason;
-use super::{POSITION_STEP, Session, Slot, State, Verdict};
+use super::renamings::CancelStage;
+use super::{Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
@@ -26,7 +27,7 @@ pub(crate) enum RefusalDecision {
 impl State {
     /// Returns the slot of `transaction`, and retains it again if it was abandoned but can still execute.
     fn retain_transaction(&mut self, transaction: &Transaction) -> Option<&mut Slot> {
-        let window @ ValidityWindow { valid_from, expires_at } = transaction.get_window();
+        let ValidityWindow { valid_from, expires_at } = transaction.get_window();
         if valid_from <= self.get_floor() || self.last_valid_from < valid_from {
             return None;
         }
@@ -34,14 +35,6 @@ impl State {
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
             let is_removal = payload.as_ref().is_some_and(|it| it.operation.is_removal());
             self.insert_slot(valid_from, Slot { is_removal, ..Slot::new(expires_at, payload.as_ref()) });
-            self.renamings.record_retention(valid_from);
-            if let Some(payload) = payload {
-                self.record_cancels(
-                    &payload,
-                    window,
-                    transaction.get_after() == Some(valid_from - POSITION_STEP),
-                );
-            }
         }
         let slot = self.retained.get_mut(&valid_from)?;
         slot.transaction.get_or_insert_with(|| transaction.clone());
@@ -77,13 +70,25 @@ impl State {
 }
 
 impl Session {
-    pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool) {
+    pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool, is_post_dated: bool) {
         let mut state = self.0.state.lock();
         state.last_submitted =
             transaction.get_window().valid_from.min(state.last_valid_from).max(state.last_submitted);
         if let Some(slot) = state.retain_transaction(transaction) {
             slot.is_removal = is_removal;
             slot.router_count += 1;
+            if !state.renamings.is_empty()
+                && let Ok(payload) = Payload::from_bytes(transaction.get_payload())
+            {
+                let stage = if is_post_dated { CancelStage::PostDated } else { CancelStage::Current };
+                state.renamings.record_cancels(
+                    &payload,
+                    transaction.get_window(),
+                    stage,
+                    transaction.get_after(),
+                );
+                state.insert_leading_cancels();
+            }
         }
     }
 
@@ -131,9 +136,16 @@ impl Session {
         let state = &mut *self.0.state.lock();
         for (&valid_from, cancel) in &state.leading_cancels {
             let after = state.find_predecessor(valid_from);
-            if let Some(slot) = state.retained.get_mut(&valid_from).filter(|it| it.transaction.is_none()) {
+            let has_owner = cancel
+                .owners
+                .iter()
+                .any(|time| state.retained.get(time).is_some_and(|it| it.transaction.is_some()));
+            if let Some(slot) =
+                state.retained.get_mut(&valid_from).filter(|it| has_owner && it.transaction.is_none())
+            {
                 let window = ValidityWindow { valid_from, expires_at: slot.expires_at };
-                slot.transaction = self.sign_at_position(after, window, &cancel.payload.to_bytes()).ok();
+                slot.transaction =
+                    self.sign_at_position(after, window, &cancel.build_payload().to_bytes()).ok();
             }
         }
         !state.leading_cancels.is_empty()
@@ -257,7 +269,12 @@ impl Session {
     /// itself names the previous retained transaction, which a proposer could otherwise invalidate with it.
     pub(crate) fn sign_skip(&self, transaction: &Transaction) -> Option<Transaction> {
         let valid_from = transaction.get_after()?;
-        let after = self.0.state.lock().find_skip_predecessor(transaction)?;
+        let mut state = self.0.state.lock();
+        let after = state.find_skip_predecessor(transaction)?;
+        if after.is_none_or(|after| !state.leading_cancels.contains_key(&after)) {
+            state.last_skipped = state.last_skipped.max(valid_from);
+        }
+        drop(state);
         let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
         self.sign_at_position(after, ValidityWindow { valid_from, expires_at }, &[]).ok()
     }

@@ -59,7 +59,11 @@ impl<C> Streams<C> {
         if !self.streams.contains_key(&entry.get_stream_key()) {
             session.apply_block_time(self.block_time.latest, false);
         }
-        session.record_submission(&entry.transaction, entry.is_removal);
+        session.record_submission(
+            &entry.transaction,
+            entry.is_removal,
+            entry.get_valid_from() > entry.submitted_at.wall.max(self.block_time.latest),
+        );
         let early_window_end =
             Some(entry.get_window_end()).filter(|time| *time < self.get_expiry_time(entry));
         for time in [entry.get_removal_deadline(), early_window_end].into_iter().flatten() {

@@ -118,9 +118,7 @@ fn leading_cancel_spares_an_id_that_another_process_has_reused() {
     assert!(!has_cancel, "the session cancels order 1 of the other process");
 }
 
-/// Known issue: the signing of a cancel triggers its leading cancel, which ends only when the cancel is abandoned.
 #[test]
-#[should_panic(expected = "the session cancels order 1 without a submitted cancel")]
 fn cancel_that_is_never_submitted_has_no_leading_cancel() {
     let mut fixture = Fixture::new(&[0]);
     [build_renaming(1, 2), PAYMENT].into_iter().for_each(|operation| _ = fixture.submit_operation(operation));
@@ -130,4 +128,59 @@ fn cancel_that_is_never_submitted_has_no_leading_cancel() {
     assert!(sends.contains("skip(0"), "the renaming has no skip: {sends}");
     let has_cancel = fixture.transactions[3..].iter().any(|leading| list_items(leading) == [build_cancel(1)]);
     assert!(!has_cancel, "the session cancels order 1 without a submitted cancel: {sends}");
+}
+
+#[test]
+fn leading_cancel_of_a_post_dated_cancel_is_post_dated_too() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_operation(build_renaming(1, 2));
+    fixture.submit_in_window(build_cancel(2), fixture.build_window(20_000));
+    fixture.refuse_call(&[InvalidTransaction]);
+    fixture.refuse_call(&[PredecessorMissing]);
+    let [cancel, leading] = [1, 2].map(|index| fixture.transactions[index].get_window().valid_from);
+    assert_eq!(cancel - leading, Duration::from_micros(1));
+}
+
+#[test]
+fn batch_gets_a_leading_cancel_only_for_an_unconditional_cancel_after_the_renaming() {
+    for (mode, items, expected_sends) in [
+        (BatchMode::AllOrNothing, vec![build_cancel(2), build_order(0, 3)], "1"),
+        (BatchMode::PerItem, vec![build_cancel(3), build_renaming(2, 3)], "1"),
+        (BatchMode::PerItem, vec![build_renaming(2, 3), build_cancel(3)], "2 1"),
+    ] {
+        let mut fixture = Fixture::with_refused_renaming();
+        assert_eq!(fixture.submit_operation(Operation::Batch { mode, items }), expected_sends);
+    }
+}
+
+#[test]
+fn refused_order_with_either_id_ends_no_renaming() {
+    for order_id in [1, 2] {
+        let mut fixture = Fixture::with_refused_renaming();
+        fixture.submit_operation(build_order(0, order_id));
+        fixture.refuse_all_calls();
+        fixture.confirm_operation(PAYMENT);
+        assert_eq!(fixture.submit_operation(build_cancel(2)), "4 3");
+    }
+}
+
+#[test]
+fn resubmitted_renaming_has_not_executed_when_a_payment_passes_it() {
+    let mut fixture = Fixture::with_refused_renaming();
+    fixture.submit_operation(PAYMENT);
+    fixture.submit_transaction(0);
+    fixture.confirm_transaction(1);
+    assert_eq!(fixture.submit_operation(build_cancel(2)), "3 2");
+}
+
+/// Known issue: a trailing cancel is signed before the receipt of the batch is known.
+#[test]
+#[should_panic(expected = "a batch that can abort has a trailing cancel")]
+fn batch_that_can_abort_has_no_trailing_cancel() {
+    let (mut orders, fast_time, now) = (RecentOrders::default(), build_now(12_000).wall, build_now(0).wall);
+    orders.record_operation(0, build_default_window(fast_time).valid_from, &build_renaming(1, 1), fast_time);
+    let batch =
+        Operation::Batch { mode: BatchMode::AllOrNothing, items: vec![build_cancel(1), build_cancel(7)] };
+    let cancels = orders.record_operation(0, build_default_window(now).valid_from, &batch, now);
+    assert!(cancels.is_empty(), "a batch that can abort has a trailing cancel");
 }
