@@ -10,7 +10,7 @@
 | The replacement was submitted again while a payment passed it | The same | The first fix cleared its abandonment, and then took it as executed |
 | The default session was pruned or replaced | The same | The renamings ended with it |
 
-**Fix:** A leading cancel needs a cancel that cannot be undone, and goes before the renaming only if that cancel is submitted and not post-dated. Otherwise it goes directly before the cancel. In Rust one function,
+**Fix:** A leading cancel needs a cancel that cannot be undone, and goes before the renaming only if that cancel is submitted and not post-dated. Otherwise it goes directly before the cancel, which is resent with it. In Rust one function,
 `Renaming::select_position`, decides that after each signing, submission and abandonment. An abandoned order is no reuse, and an abandoned renaming stays so until its own confirmation. A default session with renamings is not pruned,
 and its successor inherits them. TypeScript has the first three fixes, and also tries the position before the renaming if the one before the cancel is taken.
 
@@ -19,3 +19,4 @@ and its successor inherits them. TypeScript has the first three fixes, and also 
 **Cost:** A cancel that was signed before the renaming's skip and is submitted after it cannot name its leading cancel, so a faulty node can drop that. An `all_or_nothing` batch that cancels the new ID aborts, and leaves the old order open.
 
 **Open:** A trailing cancel ignores whether its batch or replacement fails. Omitting it would let the order that was signed ahead open later, so a fix must wait for the receipt.
+An order with the new ID that is refused only after the cancel was submitted still ends the link between that cancel and the renaming.

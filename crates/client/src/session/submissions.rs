@@ -9,7 +9,7 @@ use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::gate::Reason;
 use super::renamings::CancelStage;
-use super::{Session, Slot, State, Verdict};
+use super::{POSITION_STEP, Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
@@ -129,6 +129,14 @@ impl Session {
         }
         state.forget_abandoned_orders(valid_from);
         state.renamings.record_confirmation(valid_from);
+    }
+
+    /// Returns the `valid_from` of each cancel that directly follows a leading cancel which no send has carried yet.
+    pub(crate) fn list_unsent_owners(&self) -> Vec<Timestamp> {
+        let state = self.0.state.lock();
+        let is_unsigned =
+            |time: &&Timestamp| state.retained.get(time).is_some_and(|it| it.transaction.is_none());
+        state.leading_cancels.keys().filter(is_unsigned).map(|time| *time + POSITION_STEP).collect()
     }
 
     /// Makes the retained leading cancels available to [`Self::copy_transactions`], and returns whether there are any.

@@ -184,3 +184,26 @@ fn batch_that_can_abort_has_no_trailing_cancel() {
     let cancels = orders.record_operation(0, build_default_window(now).valid_from, &batch, now);
     assert!(cancels.is_empty(), "a batch that can abort has a trailing cancel");
 }
+
+#[test]
+fn accepted_post_dated_cancel_is_resent_with_its_leading_cancel() {
+    let mut fixture = Fixture::new(&[0]);
+    [build_renaming(1, 2), PAYMENT].into_iter().for_each(|operation| _ = fixture.submit_operation(operation));
+    fixture.submit_in_window(build_cancel(2), fixture.build_window(20_000));
+    (0..3).for_each(|_| _ = fixture.accept_call());
+    assert_eq!(fixture.advance_time(1100), "0");
+    assert_eq!(fixture.refuse_call(&[InvalidTransaction]), "skip(0) 1 3 2");
+}
+
+/// Known issue: the cancel is taken for that of the later order, and is not linked to the renaming again.
+#[test]
+#[should_panic(expected = "the session sends no leading cancel")]
+fn order_with_the_new_id_that_is_refused_after_the_cancel_ends_no_renaming() {
+    let mut fixture = Fixture::with_refused_renaming();
+    [build_order(0, 2), build_cancel(2)]
+        .into_iter()
+        .for_each(|operation| _ = fixture.submit_operation(operation));
+    fixture.refuse_call(&[InvalidTransaction]);
+    assert!(fixture.refuse_call(&[PredecessorMissing]).ends_with('2'));
+    assert!(fixture.transactions.len() > 3, "the session sends no leading cancel");
+}
