@@ -6,8 +6,8 @@
 
 **Cause:** Every height of `retained_blocks` that the block log lacked counted as missing.
 
-**Fix:** One that the archive has, and that no start reads, is still fetched from the peers, but counts for neither `/readyz`, the log nor the metrics.
+**Fix:** One that the archive has, and that no start reads, is still fetched from the peers, but counts for neither the log nor the metrics once they have denied it. At first it did not count for `/readyz` either: `bug-ready-before-backfill-loses-block.md`.
 
-**Test:** `archived_height_is_fetched_but_missing_only_if_a_start_reads_it` and `optional_height_is_fetched_and_not_pending`.
+**Test:** `archived_height_is_fetched_but_missing_only_if_a_start_reads_it`.
 
-**Cost:** A node with an archive can be ready before its disk has all of `retained_blocks`. It does not copy them from its own archive.
+**Cost:** A node does not copy such heights from its own archive.

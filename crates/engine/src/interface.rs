@@ -122,7 +122,7 @@ pub struct BackfillReport {
     /// The highest missing height, or 0.
     pub missing_height: Height,
     pub missing_count: u64,
-    /// Further heights to fetch, which do not count as missing because the archive has them.
+    /// Further heights to fetch, which the archive lists. They are not lost if no peer has them.
     pub optional_count: u64,
     /// Whether an import from the archive may still supply or reveal a missing height, or one waits for room on the disk.
     pub awaits_archive: bool,

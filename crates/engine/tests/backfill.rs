@@ -485,9 +485,11 @@ fn search_of_the_archive_is_pending_without_a_missing_height() {
 }
 
 #[test]
-fn optional_height_is_fetched_and_not_pending() {
-    let peers = [Peer::Partial(3), Peer::Disconnected, EMPTY_PEER];
-    let mut harness = Harness { is_archived: true, ..Harness::new(peers, 1000, 5) };
-    harness.run_for(5);
-    assert_eq!((harness.missing_heights.len(), harness.get_progress()), (2, (0, false)));
+fn archived_height_is_pending_until_every_holder_has_denied_it_and_then_not_lost() {
+    for (peer, progress) in [(Peer::Disconnected, (2, true)), (EMPTY_PEER, (0, false))] {
+        let peers = [Peer::Partial(3), peer, EMPTY_PEER];
+        let mut harness = Harness { is_archived: true, ..Harness::new(peers, 1000, 5) };
+        harness.run_for(5);
+        assert_eq!((harness.missing_heights.len(), harness.get_progress()), (2, progress));
+    }
 }

@@ -70,7 +70,7 @@ pub(crate) struct KeptHeights {
     /// `local`, and those gaps of the archive that may be fetched now.
     pub(crate) fetchable: RangeSet<Height>,
     pub(crate) missing: RangeSet<Height>,
-    /// The missing heights that the archive has and that no start reads. Nothing waits for them.
+    /// The missing heights that the archive has and that no start reads. They are not lost if no peer has them.
     pub(crate) optional: RangeSet<Height>,
     /// Whether an import may still supply or reveal a missing height, or the archiver must make room for one.
     pub(crate) awaits_archive: bool,

@@ -152,6 +152,11 @@ fn compute_max_page_bytes(part: &PagePart) -> usize {
     MAX_UNPROVEN_PAGE_BYTES + proof.map_or(0, compute_proven_bytes)
 }
 
+/// Includes the heights that the archive lists, because its copy of one may be damaged and the last.
+fn count_unfetched(report: &BackfillReport) -> u64 {
+    report.missing_count + report.optional_count
+}
+
 impl Page {
     fn get_received_bytes(&self) -> usize {
         self.parts.iter().map(Vec::len).sum()
@@ -199,7 +204,7 @@ impl Backfill {
 
     fn is_pending(&self) -> bool {
         let may_get_height = |report: BackfillReport| {
-            report.awaits_archive || report.missing_count > 0 && !self.search.is_exhausted()
+            report.awaits_archive || count_unfetched(&report) > 0 && !self.search.is_exhausted()
         };
         self.tiles.is_pending() || self.get_scanned_report().is_none_or(may_get_height)
     }
@@ -223,7 +228,9 @@ impl Backfill {
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,
-            backfill_missing_blocks: report.map_or(0, |report| report.missing_count),
+            backfill_missing_blocks: report.map_or(0, |report| {
+                if self.is_pending() { count_unfetched(&report) } else { report.missing_count }
+            }),
             backfill_missing_tiles: self.tiles.missing_count,
             backfill_pending: self.is_pending().into(),
         }
@@ -283,7 +290,7 @@ impl Backfill {
         if report.target_height > Height(0) {
             return self.continue_pass(report.target_height, context);
         }
-        if std::mem::take(&mut self.stage) == PassStage::Commits && report.missing_count > 0 {
+        if std::mem::take(&mut self.stage) == PassStage::Commits && count_unfetched(&report) > 0 {
             self.stage = PassStage::Blocks;
             self.sources.clear_denials();
             return Some(BackfillAction::RunJob(BackfillJob::SeekBlocks));
@@ -293,20 +300,19 @@ impl Backfill {
             let old_holders = self.awaited_holders.take().filter(|_| report.awaits_archive);
             self.awaited_holders = Some(holders | &old_holders.unwrap_or_default());
         }
-        if report.missing_count == 0 {
+        if count_unfetched(&report) == 0 {
             self.awaited_holders = Some(BTreeSet::new());
         }
-        let job =
-            if report.missing_count + report.optional_count > 0 && self.search.try_start_pass(context.now) {
-                self.stage = PassStage::Commits;
-                self.sources.clear_claims();
-                BackfillJob::Seek(Height(u64::MAX))
-            } else if self.next_scrub_at <= context.now {
-                self.next_scrub_at = context.now + SCRUB_INTERVAL;
-                BackfillJob::Scrub
-            } else {
-                return None;
-            };
+        let job = if count_unfetched(&report) > 0 && self.search.try_start_pass(context.now) {
+            self.stage = PassStage::Commits;
+            self.sources.clear_claims();
+            BackfillJob::Seek(Height(u64::MAX))
+        } else if self.next_scrub_at <= context.now {
+            self.next_scrub_at = context.now + SCRUB_INTERVAL;
+            BackfillJob::Scrub
+        } else {
+            return None;
+        };
         Some(BackfillAction::RunJob(job))
     }
 
