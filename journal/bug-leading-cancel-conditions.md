@@ -20,3 +20,6 @@ and its successor inherits them. TypeScript has the first three fixes, and also 
 
 **Open:** A trailing cancel ignores whether its batch or replacement fails. Omitting it would let the order that was signed ahead open later, so a fix must wait for the receipt.
 An order with the new ID that is refused only after the cancel was submitted still ends the link between that cancel and the renaming.
+
+**Wrong guess:** At first any signed skip above a renaming ruled out the position before it. The tester's fuzzer then left 2 orders open in 801 cancels: a later renaming was skipped first, and its leading cancel had taken the other
+position. Only a skip whose `after` is below that position counts.

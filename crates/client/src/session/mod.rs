@@ -80,8 +80,6 @@ struct State {
     last_submitted: Timestamp,
     /// The highest `valid_from` that was abandoned.
     last_abandoned: Timestamp,
-    /// The highest `valid_from` of a signed skip that names no leading cancel.
-    last_skipped: Timestamp,
     /// The number of abandonments, by which a router notices those of another.
     abandonment_count: u64,
     expiries: Expiries,
@@ -211,7 +209,7 @@ impl State {
     }
 
     fn insert_leading_cancels(&mut self) {
-        for (time, cancel) in self.renamings.take_leading_cancels(self.last_skipped.max(self.get_floor())) {
+        for (time, cancel) in self.renamings.take_leading_cancels(self.get_floor()) {
             self.insert_leading_cancel(time, cancel);
         }
     }

@@ -30,6 +30,8 @@ struct Renaming {
     is_abandoned: bool,
     /// It has executed, and stays only as long as the renaming that it continues.
     is_continuation: bool,
+    /// A signed skip passes the position before it, and so would pass a leading cancel there.
+    is_skipped: bool,
     /// The retained cancels that reach `new_key`, directly or through later renamings.
     cancels: Vec<CallerCancel>,
     /// The `valid_from` of each retained cancel of `old_key`.
@@ -98,7 +100,17 @@ fn build_cancel(template: &Payload, keys: &[OrderKey]) -> Payload {
 impl Renaming {
     fn new(old_key: OrderKey, new_key: OrderKey, window: ValidityWindow) -> Self {
         let (is_abandoned, is_continuation, cancels, old_key_cancels, reuses) = Default::default();
-        Self { old_key, new_key, window, is_abandoned, is_continuation, cancels, old_key_cancels, reuses }
+        Self {
+            old_key,
+            new_key,
+            window,
+            is_abandoned,
+            is_continuation,
+            is_skipped: false,
+            cancels,
+            old_key_cancels,
+            reuses,
+        }
     }
 
     /// Whether the confirmation at `floor` has removed its order, or has given one of its IDs to another.
@@ -116,14 +128,14 @@ impl Renaming {
     }
 
     /// Returns the `valid_from` of the leading cancel for `cancel`, or `None` while it must have none.
-    fn select_position(&self, cancel: &CallerCancel, last_skipped: Timestamp) -> Option<Timestamp> {
+    fn select_position(&self, cancel: &CallerCancel, floor: Timestamp) -> Option<Timestamp> {
         let (position, valid_from) = (self.window.valid_from, cancel.window.valid_from);
         let is_current = cancel.stage == CancelStage::Current;
         let successor = if self.is_reused(self.old_key, valid_from) {
             is_current.then_some(position)
         } else if cancel.names_previous_position {
             Some(valid_from)
-        } else if is_current && last_skipped < position {
+        } else if is_current && !self.is_skipped && floor < position {
             Some(position)
         } else {
             (cancel.stage != CancelStage::Signed).then_some(valid_from)
@@ -228,6 +240,12 @@ impl Renamings {
         }
     }
 
+    pub fn record_skip(&mut self, after: Option<Timestamp>, valid_from: Timestamp) {
+        for renaming in self.0.iter_mut().filter(|it| it.window.valid_from <= valid_from) {
+            renaming.is_skipped |= after < Some(renaming.window.valid_from - POSITION_STEP);
+        }
+    }
+
     pub fn record_abandonment(&mut self, valid_from: Timestamp) {
         for renaming in &mut self.0 {
             renaming.cancels.retain(|it| it.window.valid_from != valid_from);
@@ -238,15 +256,13 @@ impl Renamings {
         }
     }
 
-    /// Returns the leading cancels that have become necessary, each with its `valid_from`. `last_skipped` is the highest
-    /// position that the floor or a signed skip has passed.
-    pub fn take_leading_cancels(&mut self, last_skipped: Timestamp) -> Vec<(Timestamp, LeadingCancel)> {
+    /// Returns the leading cancels that have become necessary, each with its `valid_from`.
+    pub fn take_leading_cancels(&mut self, floor: Timestamp) -> Vec<(Timestamp, LeadingCancel)> {
         let mut leading_cancels = Vec::new();
         for renaming in self.0.iter_mut().filter(|it| it.is_abandoned) {
             for index in 0..renaming.cancels.len() {
                 let cancel = &renaming.cancels[index];
-                let Some(time) =
-                    renaming.select_position(cancel, last_skipped).filter(|_| !cancel.is_covered)
+                let Some(time) = renaming.select_position(cancel, floor).filter(|_| !cancel.is_covered)
                 else {
                     continue;
                 };

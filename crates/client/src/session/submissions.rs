@@ -279,9 +279,7 @@ impl Session {
         let valid_from = transaction.get_after()?;
         let mut state = self.0.state.lock();
         let after = state.find_skip_predecessor(transaction)?;
-        if after.is_none_or(|after| !state.leading_cancels.contains_key(&after)) {
-            state.last_skipped = state.last_skipped.max(valid_from);
-        }
+        state.renamings.record_skip(after, valid_from);
         drop(state);
         let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
         self.sign_at_position(after, ValidityWindow { valid_from, expires_at }, &[]).ok()

@@ -207,3 +207,22 @@ fn order_with_the_new_id_that_is_refused_after_the_cancel_ends_no_renaming() {
     assert!(fixture.refuse_call(&[PredecessorMissing]).ends_with('2'));
     assert!(fixture.transactions.len() > 3, "the session sends no leading cancel");
 }
+
+#[test]
+fn earlier_renaming_that_is_abandoned_after_a_later_one_gets_its_own_leading_cancel() {
+    let mut fixture = Fixture::new(&[0]);
+    for operation in [build_renaming(1, 2), build_renaming(2, 3), PAYMENT] {
+        fixture.submit_operation(operation);
+    }
+    fixture.accept_call();
+    fixture.refuse_call(&[InvalidTransaction]);
+    assert_eq!(fixture.refuse_call(&[PredecessorMissing]), "skip(1>0) 2");
+    fixture.accept_call();
+    assert_eq!(fixture.submit_operation(build_cancel(3)), "4 3");
+    fixture.accept_call();
+    fixture.handle_event(DISCONNECTION);
+    let mut kinds = vec![PredecessorMissing; fixture.calls[0].1.len()];
+    kinds[0] = InvalidTransaction;
+    assert_eq!(fixture.refuse_call(&kinds), "5 skip(1>5) 2 4 3");
+    assert_eq!(list_items(&fixture.transactions[5]), [build_cancel(1)]);
+}
