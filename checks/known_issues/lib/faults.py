@@ -7,9 +7,10 @@ import socket
 import subprocess
 import threading
 import time
+import tomllib
 from pathlib import Path
 
-from lib.network import HOST, JONQUIL, Network
+from lib.network import HOST, JONQUIL, PROXY_PORT_OFFSET, Network
 from lib.operations import LINK_PORT_OFFSET
 
 CLOCK_SOURCE = """
@@ -98,3 +99,14 @@ def delay_inbound_traffic(network: Network, index: int, delay_seconds: float) ->
         start_delay_proxy(proxy_port, network.get_peer_port(other_index), *delays)
         dialer_indexes = set(range(len(validators))) - {index} if other_index == index else [index]
         network.set_config(f"network.peers.{validator['public_key']}", f"{HOST}:{proxy_port}", dialer_indexes)
+
+
+def delay_follower_feed(network: Network, index: int, delay_seconds: float) -> None:
+    """Leaves follower `index` only its first upstream, and delays all that it sends by `delay_seconds`."""
+    config = tomllib.loads((network.homes[index] / "config.toml").read_text())
+    proxy_port, feed_port = (
+        network.base_port + PROXY_PORT_OFFSET,
+        config["follower"]["upstreams"][0].rpartition(":")[2],
+    )
+    start_delay_proxy(proxy_port, int(feed_port), 0, delay_seconds)
+    network.set_config("follower.upstreams", [f"{HOST}:{proxy_port}"], [index])

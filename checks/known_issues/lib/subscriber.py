@@ -1,22 +1,14 @@
 """A minimal blocking WebSocket client for JSON-RPC subscriptions, and a probe of the monitoring endpoints."""
 
 import socket
-import urllib.error
-import urllib.request
 
 from lib.network import HOST, Network
+from lib.operations import read_monitoring_path
 
 
 def get_probe_status(network: Network, index: int, path: str = "/healthz") -> int:
     """Returns the HTTP status of `path` on the monitoring port of node `index`."""
-    try:
-        return int(
-            urllib.request.urlopen(
-                f"http://{HOST}:{network.get_monitoring_port(index)}{path}", timeout=5
-            ).status
-        )
-    except urllib.error.HTTPError as error:
-        return error.code
+    return read_monitoring_path(network, index, path)[0]
 
 
 class WebSocket:

@@ -13,9 +13,16 @@ from .network import HOST, Json
 
 # Takes the client's connection, the request of a response (None for a notification), and the node's message.
 MessageHandler = Callable[[ServerConnection, Json, Json], Awaitable[None]]
+# Takes the client's connection and a request, which it may modify. Returns whether to forward the request.
+RequestHandler = Callable[[ServerConnection, Json], Awaitable[bool]]
 
 
-def start_websocket_proxy(listen_port: int, target_port: int, handle_message: MessageHandler) -> str:
+def start_websocket_proxy(
+    listen_port: int,
+    target_port: int,
+    handle_message: MessageHandler,
+    handle_request: RequestHandler | None = None,
+) -> str:
     """Serves on a daemon thread, and returns the endpoint of the proxy."""
     options: Json = {"max_size": None, "compression": None, "ping_interval": None}
     is_listening = threading.Event()
@@ -31,8 +38,9 @@ def start_websocket_proxy(listen_port: int, target_port: int, handle_message: Me
                     with contextlib.suppress(websockets.WebSocketException):
                         async for text in client:
                             request = json.loads(text)
-                            requests[request.get("id")] = request
-                            await server.send(text)
+                            if handle_request is None or await handle_request(client, request):
+                                requests[request.get("id")] = request
+                                await server.send(text if handle_request is None else json.dumps(request))
                     await server.close()
 
                 forwarding_task = asyncio.create_task(forward_requests())
