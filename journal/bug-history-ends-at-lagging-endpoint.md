@@ -6,8 +6,10 @@
 
 **Cause:** Only the export waited for the end of its range, and it decided by the local clock that the end was in the future. The text had no height.
 
-**Fix:** If the range ends after the latest block, both take the highest header of all endpoints. The text states its height, and an export that ends early names its last block. The future begins after the later of the clock and the block time.
+**Fix:** If the range ends after the latest block, both take the highest header of all endpoints. A history that still ends early names its last block on the standard error. The future begins after the later of the clock and the block time.
 
 **Test:** `python/tests/test_lagging_history.py`.
 
 **Cost:** Such a read waits for the timeouts of silent endpoints.
+
+**What failed:** A first line with the height in every text. It broke the programs that read the first entry, as the test of the HTTP walkthrough does.

@@ -53,4 +53,10 @@ def test_history_reaches_to_height(localnet: Localnet, tmp_path: Path, options: 
     environment = os.environ | {"LD_PRELOAD": str(compile_clock_offset(tmp_path, offset_seconds=-60))}
     output = subprocess.check_output(command, cwd=tmp_path, env=environment, timeout=TIMEOUT_SECONDS)
     assert b"987654" in output
-    assert options or output.startswith(b"verified at height")
+
+
+def test_history_names_its_last_block_if_its_range_ends_later(localnet: Localnet, tmp_path: Path) -> None:
+    command = [BINARY, "query", "history", "1", f"--to-height={2**40}", "--state-dir=."]
+    command += [f"--genesis={localnet.genesis}", f"--endpoints={localnet.endpoints[0]}"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_SECONDS, check=True)
+    assert b"The history ends at block" in result.stderr

@@ -191,6 +191,16 @@ impl PageArguments {
         self.cursor.is_none() && (range.to_height.is_some() || range.to_time.is_some())
     }
 
+    /// `header` is that of the page.
+    fn report_incomplete_range(&self, header @ Header { height, time, .. }: &Header) {
+        if self.needs_range_end() && !self.get_range().is_complete_at(header) {
+            eprintln!(
+                "The history ends at block {height} of {}, before the end of its range",
+                time.to_rfc3339()
+            );
+        }
+    }
+
     fn get_range(&self) -> HistoryRange {
         let [from_height, to_height] = [self.from_height, self.to_height].map(|height| height.map(Height));
         HistoryRange { from_height, to_height, from_time: self.from_time, to_time: self.to_time }
@@ -285,6 +295,7 @@ async fn show_history(
     }
     let Verified { header, value: page } =
         session.client.get_account_history_in_range(address, range, cursor, limit).await?;
+    arguments.report_incomplete_range(&header.header);
     let (value, lines) = format_entries(&session.get_output_units().await?, &page.entries);
     let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
     let text: String = headers
@@ -325,10 +336,7 @@ async fn export_history(session: &Session, arguments: &PageArguments) -> Result<
     let read_page =
         |cursor| session.client.get_account_history_in_range(address, range, cursor, MAX_QUERY_LIMIT);
     let Verified { header, value: mut page } = read_page(arguments.cursor).await?;
-    if arguments.needs_range_end() && !range.is_complete_at(&header.header) {
-        let Header { height, time, .. } = header.header;
-        eprintln!("The export ends at block {height} of {}, before the end of its range", time.to_rfc3339());
-    }
+    arguments.report_incomplete_range(&header.header);
     // Read after the newest entries, so that they cover every asset of those.
     let units = Arc::new(session.get_output_units().await?);
     session.print_result(&Value::Null, COLUMN_NAMES.join(","))?;
@@ -354,6 +362,7 @@ async fn show_order_history(
     }
     let Verified { header, value: page } =
         session.client.get_order_history_in_range(address, range, cursor, limit).await?;
+    arguments.report_incomplete_range(&header.header);
     let units = session.get_output_units().await?;
     let text =
         page.entries.iter().map(|it| format!("{}  {}\n", it.height, format_order_end(&units, it))).collect();
@@ -376,7 +385,7 @@ fn print_page(
     if cursor.is_some() {
         session.print_result(&value, text)
     } else {
-        print_latest(session, header, value, format!("verified at height {}\n{text}", header.get_height()))
+        print_latest(session, header, value, text)
     }
 }
 
