@@ -44,6 +44,8 @@ struct Reuse {
     key: OrderKey,
     valid_from: Timestamp,
     is_abandoned: bool,
+    /// It stays set after a new submission, because a transaction that was signed meanwhile does not name the order.
+    was_abandoned: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,7 +122,7 @@ impl Renaming {
             || self
                 .reuses
                 .iter()
-                .any(|it| it.valid_from == floor || it.valid_from < floor && !it.is_abandoned)
+                .any(|it| it.valid_from == floor || it.valid_from < floor && !it.was_abandoned)
     }
 
     fn is_reused(&self, key: OrderKey, valid_from: Timestamp) -> bool {
@@ -183,7 +185,7 @@ impl Renamings {
 
     fn record_reuse(&mut self, key: OrderKey, valid_from: Timestamp) {
         for renaming in self.0.iter_mut().filter(|it| key == it.old_key || key == it.new_key) {
-            renaming.reuses.push(Reuse { key, valid_from, is_abandoned: false });
+            renaming.reuses.push(Reuse { key, valid_from, is_abandoned: false, was_abandoned: false });
         }
     }
 
@@ -240,6 +242,12 @@ impl Renamings {
         }
     }
 
+    /// An abandoned order that is submitted again may take its ID after all.
+    pub fn record_submission(&mut self, valid_from: Timestamp) {
+        let reuses = self.0.iter_mut().flat_map(|renaming| &mut renaming.reuses);
+        reuses.filter(|it| it.valid_from == valid_from).for_each(|it| it.is_abandoned = false);
+    }
+
     pub fn record_skip(&mut self, after: Option<Timestamp>, valid_from: Timestamp) {
         for renaming in self.0.iter_mut().filter(|it| it.window.valid_from <= valid_from) {
             renaming.is_skipped |= after < Some(renaming.window.valid_from - POSITION_STEP);
@@ -250,7 +258,9 @@ impl Renamings {
         for renaming in &mut self.0 {
             renaming.cancels.retain(|it| it.window.valid_from != valid_from);
             renaming.old_key_cancels.retain(|time| *time != valid_from);
-            renaming.reuses.iter_mut().for_each(|it| it.is_abandoned |= it.valid_from == valid_from);
+            for reuse in renaming.reuses.iter_mut().filter(|it| it.valid_from == valid_from) {
+                (reuse.is_abandoned, reuse.was_abandoned) = (true, true);
+            }
             // It stays so if it is submitted again, because not every successor names it.
             renaming.is_abandoned |= renaming.window.valid_from == valid_from;
         }

@@ -81,6 +81,7 @@ impl Session {
                 && let Ok(payload) = Payload::from_bytes(transaction.get_payload())
             {
                 let stage = if is_post_dated { CancelStage::PostDated } else { CancelStage::Current };
+                state.renamings.record_submission(transaction.get_window().valid_from);
                 state.renamings.record_cancels(
                     &payload,
                     transaction.get_window(),
