@@ -53,7 +53,8 @@ export class Renamings {
     for (const item of listItems(operation)) {
       const key = findPlacedOrder(item);
       if (!key) {
-        if (!canAbort) this.#recordCancel(slot, item, reached);
+        // A cancel that misses its order aborts such a batch, whereas a cancel-all succeeds.
+        if (!canAbort || item.op === "cancel_all") this.#recordCancel(slot, item, reached, canAbort);
       } else if (item.op !== "replace") this.#recordReuse(slot, key);
       else if (key.orderId !== item.orderId) {
         const oldKey = { market: item.market, orderId: item.orderId };
@@ -76,8 +77,9 @@ export class Renamings {
     return [...reached].filter((renaming) => renaming.slot !== slot);
   }
 
-  #recordCancel(slot: Slot, item: Operation, reached: Set<Renaming>): void {
+  #recordCancel(slot: Slot, item: Operation, reached: Set<Renaming>, canAbort: boolean): void {
     for (const renaming of this.#renamings) {
+      if (canAbort && cancelsOrder(item, renaming.oldKey)) continue;
       if (cancelsOrder(item, renaming.oldKey))
         renaming.cancels = [...renaming.cancels.filter((cancel) => !cancel.isAbandoned), slot];
       if (isReused(renaming.newKeyReuses) || !cancelsOrder(item, renaming.newKey)) continue;

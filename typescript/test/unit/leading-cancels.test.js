@@ -175,6 +175,13 @@ test("an atomic batch has none", async () => {
   expect(listExecuted()).toEqual(["[cancel 2, cancel 7]"]);
 });
 
+test("the cancel-all of an atomic batch has one if it reaches only the new ID", async () => {
+  await executeOperations(renaming);
+  const items = [{ op: "cancel_all", market: 0, fromOrderId: 2n }];
+  await executeOperations({ op: "batch", mode: "all_or_nothing", items });
+  expect(listExecuted()).toEqual(["[cancel 1]", "[cancel_all]"]);
+});
+
 test.each([1n, 2n])("a refused order with ID %s ends no renaming", async (orderId) => {
   refuseTransactions("replace 1", `place ${orderId}`);
   for (const operation of [renaming, { ...place, orderId }, buildCancel(2n)])

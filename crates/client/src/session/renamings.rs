@@ -4,7 +4,7 @@
 //! The session therefore inserts a *leading cancel* of the old ID, which the chain executes before the caller's cancel:
 //! directly before that cancel, or directly before the renaming, whose skip then names it. The latter is valid at once, so it
 //! needs a cancel that is submitted and not post-dated. A leading cancel has the `expires_at` of the caller's, and is
-//! abandoned with it. An `all_or_nothing` batch gets none, because its cancels may be undone.
+//! abandoned with it. An `all_or_nothing` batch gets one only for a cancel-all.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -198,15 +198,18 @@ impl Renamings {
         after: Option<Timestamp>,
     ) {
         let (items, valid_from) = (payload.operation.get_items(), window.valid_from);
-        if matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
-            || !items
-                .iter()
-                .any(|item| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. }))
-        {
+        let can_abort = matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. });
+        // A cancel that misses its order aborts such a batch, whereas a cancel-all succeeds.
+        let needs_alias = |item: &Operation| {
+            matches!(item, Operation::CancelAll { .. })
+                || !can_abort && matches!(item, Operation::Cancel { .. })
+        };
+        if !items.iter().any(needs_alias) {
             return;
         }
-        let is_cancelled =
-            |first_index: usize, key| items[first_index..].iter().any(|item| cancels_order(item, key));
+        let is_cancelled = |first_index: usize, key| {
+            items[first_index..].iter().any(|item| needs_alias(item) && cancels_order(item, key))
+        };
         let mut earlier_keys = Vec::new();
         for (index, item) in items.iter().enumerate().rev() {
             if let Operation::Replace { market, order_id, new_order_id, .. } = *item
@@ -217,7 +220,10 @@ impl Renamings {
             }
         }
         for renaming in self.0.iter_mut().rev().filter(|it| it.window.valid_from < valid_from) {
-            let cancels_old_key = is_cancelled(0, renaming.old_key);
+            let cancels_old_key = items.iter().any(|item| cancels_order(item, renaming.old_key));
+            if cancels_old_key && can_abort {
+                continue;
+            }
             if cancels_old_key && !renaming.old_key_cancels.contains(&valid_from) {
                 renaming.old_key_cancels.push(valid_from);
             }

@@ -226,3 +226,30 @@ fn earlier_renaming_that_is_abandoned_after_a_later_one_gets_its_own_leading_can
     assert_eq!(fixture.refuse_call(&kinds), "5 skip(1>5) 2 4 3");
     assert_eq!(list_items(&fixture.transactions[5]), [build_cancel(1)]);
 }
+
+#[test]
+fn resubmitted_order_with_either_id_is_not_removed_by_a_leading_cancel() {
+    for order_id in [1, 2] {
+        let mut fixture = Fixture::with_refused_renaming();
+        fixture.submit_operation(build_order(0, order_id));
+        fixture.refuse_all_calls();
+        fixture.submit_transaction(1);
+        fixture.submit_operation(build_cancel(2));
+        let order_time = fixture.transactions[1].get_window().valid_from;
+        let is_allowed =
+            |leading: &Transaction| order_id == 1 && leading.get_window().valid_from < order_time;
+        assert!(fixture.transactions[3..].iter().all(is_allowed), "order {order_id}");
+    }
+}
+
+#[test]
+fn atomic_cancel_all_that_reaches_only_the_new_id_gets_a_leading_cancel() {
+    for (from_order_id, expected_sends) in [(2, "2 1"), (1, "1")] {
+        let mut fixture = Fixture::with_refused_renaming();
+        let items = vec![Operation::CancelAll { market: None, from_order_id }, build_order(0, 3)];
+        assert_eq!(
+            fixture.submit_operation(Operation::Batch { mode: BatchMode::AllOrNothing, items }),
+            expected_sends
+        );
+    }
+}
