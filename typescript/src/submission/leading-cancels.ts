@@ -56,8 +56,9 @@ export class LeadingCancels {
         renaming.order === this.order &&
         this.owner.validFrom <= Math.max(blockTime, Date.now() * 1000) &&
         validFrom + MAX_WINDOW_US > blockTime;
-      const successors =
-        validFrom > this.order.lastSkipped ? [renaming.slot, this.owner] : [this.owner, renaming.slot];
+      const successors = this.order.isPassedBySkip(validFrom - 1)
+        ? [this.owner, renaming.slot]
+        : [renaming.slot, this.owner];
       successors.some(
         (slot) => (slot === this.owner || canPrecedeRenaming) && this.#insertBefore(slot, renaming),
       );

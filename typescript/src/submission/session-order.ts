@@ -43,8 +43,8 @@ export class SessionOrder {
   slots: Slot[] = [];
   /** The last confirmed transaction. */
   #floor?: Transaction;
-  /** The highest position of a skip that was signed. */
-  lastSkipped = 0;
+  /** The signed skips, of which those at or below the floor are dropped at the next one. */
+  #skipRanges: { after: number; validFrom: number }[] = [];
   /** Only the client that opened the session has it. */
   signSkip?: SkipSigner;
 
@@ -70,6 +70,11 @@ export class SessionOrder {
     const slot = { ...window, isRemoval: true, isLeadingCancel: true, isAbandoned: false };
     this.slots.splice(index, 0, slot);
     return slot;
+  }
+
+  /** Whether a signed skip would pass a transaction at `position` without waiting for it. */
+  isPassedBySkip(position: number): boolean {
+    return this.#skipRanges.some(({ after, validFrom }) => after < position && position < validFrom);
   }
 
   /** Returns the slot of `transaction`, which is retained again if it was abandoned. */
@@ -135,7 +140,8 @@ export class SessionOrder {
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;
-      this.lastSkipped = Math.max(this.lastSkipped, validFrom);
+      this.#skipRanges = this.#skipRanges.filter((range) => range.validFrom > this.floor);
+      this.#skipRanges.push({ after: after ?? 0, validFrom });
       this.signSkip({ validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) }, after)
         .then(
           (transaction) => [transaction],

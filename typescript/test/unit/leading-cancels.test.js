@@ -169,6 +169,27 @@ test.fails("a node cannot drop the leading cancel of a cancel that was signed be
   expect(listExecuted()).toEqual(["skip", "transfer", "[cancel 1]", "cancel 2"]);
 });
 
+test("the leading cancel precedes the renaming although a later payment was skipped first", async () => {
+  const ownClient = createClient([node], { resendTimeoutMs: 50 });
+  session = ownClient.openSession(key);
+  let isRenamingLost = true;
+  // A node checks the fee before the predecessor.
+  const checkSessionRule = node.checkSessionRule.bind(node);
+  node.checkSessionRule = (transaction, accepted) => {
+    const text = describeTransaction(transaction);
+    if (text === "skip" && transaction.after !== undefined) isRenamingLost = false;
+    if (text === "replace 1") return isRenamingLost ? PENDING : INVALID;
+    return text === "transfer" ? INVALID : checkSessionRule(transaction, accepted);
+  };
+  const first = await session.signOperation(renaming);
+  ownClient.submitTransaction(first);
+  await waitUntil(() => node.countCalls("sendTransactions") > 0);
+  session.submitOperation(transfer);
+  await session.submitOperation(buildCancel(2n));
+  const [leading] = chain.listTransactions();
+  expect([describeTransaction(leading), leading.validFrom]).toEqual(["[cancel 1]", first.validFrom - 1]);
+});
+
 test("an atomic batch has none", async () => {
   await executeOperations(renaming);
   await executeOperations({ op: "batch", mode: "all_or_nothing", items: [buildCancel(2n), buildCancel(7n)] });
