@@ -1,4 +1,4 @@
-"""A test network on loopback, for `benchmark-history`."""
+"""A test network on loopback, for `benchmark-history` and `profile_latency.py`."""
 
 import json
 import os
@@ -59,6 +59,9 @@ class Node:
         self.process.wait()
 
     def call_method(self, method: str, **parameters: object) -> dict[str, Any]:
+        return dict(self.fetch_result(method, **parameters))
+
+    def fetch_result(self, method: str, **parameters: object) -> Any:
         """Returns the result, which is empty if the call fails."""
         if self.process.poll() is not None:
             raise SystemExit(f"{self.home.name} has exited:\n{(self.home / 'log').read_text()}")
@@ -68,7 +71,7 @@ class Node:
         )
         try:
             with urllib.request.urlopen(request, timeout=WAIT_TIMEOUT_S) as response:
-                return dict(json.load(response).get("result", {}))
+                return json.load(response).get("result", {})
         except OSError:
             return {}
 
