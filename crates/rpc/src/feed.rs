@@ -100,9 +100,14 @@ impl Feed {
         self.service.upgrade().is_some_and(|service| service.submissions.lacks_recent_index())
     }
 
-    /// Returns the height that a rebuild of the transaction index has reached, or `None` if the index is complete.
+    /// Returns the height that a rebuild of the transaction index has reached, or `None` if it has passed every block.
     pub fn get_index_rebuild_height(&self) -> Option<Height> {
         self.service.upgrade()?.blocks.get_index_rebuild_height()
+    }
+
+    /// Returns the highest backfilled or archived height that the transaction index has passed and still lacks.
+    pub fn find_unindexed_height(&self) -> Option<Height> {
+        self.service.upgrade()?.blocks.find_unindexed_height()
     }
 
     /// Returns the block interval of the latest epoch, or `None` once the server has stopped.

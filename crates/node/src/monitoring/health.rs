@@ -26,6 +26,8 @@ pub(super) struct Health {
     pub(super) lacks_recent_index: bool,
     /// The height that a rebuild of the transaction index has reached, while it lasts.
     pub(super) index_rebuild_height: Option<Height>,
+    /// The highest backfilled or archived height that the index lacks. Lookups of it fail with `HistoryPruned`.
+    pub(super) unindexed_height: Option<Height>,
     /// The heights by which the newest own vote of a ready validator may trail its chain.
     pub(super) max_vote_lag: u64,
     pub(super) role: NodeRole,
@@ -82,6 +84,11 @@ impl Health {
         if let Some(indexed_height) = self.index_rebuild_height {
             return Err(format!(
                 "indexing: height {height}, the transaction index is at height {indexed_height}"
+            ));
+        }
+        if let Some(unindexed_height) = self.unindexed_height.filter(|_| self.role != NodeRole::Follower) {
+            return Err(format!(
+                "indexing: height {height}, the transaction index lacks heights up to {unindexed_height}"
             ));
         }
         // This is the last check, so that its failure shows that the named validators can be stopped.
@@ -187,6 +194,7 @@ mod tests {
                 is_stopping: false,
                 lacks_recent_index: false,
                 index_rebuild_height: None,
+                unindexed_height: None,
                 max_vote_lag: 4,
                 role,
             };
@@ -197,6 +205,10 @@ mod tests {
                 health.check_readiness().is_err_and(|verdict| verdict.starts_with("nonvoting"));
             assert_eq!(is_nonvoting, role == NodeRole::Validator);
             health.status.as_mut().unwrap().engine.supports_blocks = true;
+            let health = Health { unindexed_height: Some(Height(1)), ..health };
+            let gap_verdict = health.check_readiness().err().unwrap_or("ok".into());
+            let replacement = if role == NodeRole::Follower { "ok" } else { "indexing" };
+            assert!(gap_verdict.starts_with(&expected.replace("ok", replacement)), "{gap_verdict}");
             let health = Health { index_rebuild_height: Some(Height(1)), ..health };
             let rebuild_verdict = health.check_readiness().unwrap_err();
             assert!(rebuild_verdict.starts_with(&expected.replace("ok", "indexing")), "{rebuild_verdict}");
@@ -248,6 +260,7 @@ mod tests {
             is_stopping: false,
             lacks_recent_index: false,
             index_rebuild_height: None,
+            unindexed_height: None,
             max_vote_lag: 4,
             role: NodeRole::Validator,
         };
@@ -265,6 +278,7 @@ mod tests {
             is_stopping: false,
             lacks_recent_index: false,
             index_rebuild_height: None,
+            unindexed_height: None,
             max_vote_lag: 4,
             role: NodeRole::Validator,
         };

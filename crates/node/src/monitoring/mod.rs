@@ -136,6 +136,8 @@ impl Monitor {
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             lacks_recent_index: feed.is_some_and(Feed::lacks_recent_index),
             index_rebuild_height: feed.and_then(Feed::get_index_rebuild_height),
+            // After `status`, so that it covers every block that a finished backfill has stored.
+            unindexed_height: feed.and_then(Feed::find_unindexed_height),
             max_vote_lag: compute_max_active_lag(feed.and_then(Feed::get_block_interval).unwrap_or_default()),
             role: self.role,
         }

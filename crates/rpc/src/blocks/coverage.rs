@@ -39,6 +39,10 @@ impl BlockStore {
         self.index.get_rebuild_height()
     }
 
+    pub fn find_unindexed_height(&self) -> Option<Height> {
+        self.index.find_backfilled_height(&*self.backend)
+    }
+
     /// Returns the height from which neither the block log nor the index has a gap.
     pub fn get_earliest_height(&self) -> Height {
         self.backend.get_earliest_height().max(self.index.get_first_block_height())

@@ -31,11 +31,12 @@ use rustix::io::Errno;
 
 pub use self::accounts::{AccountEntry, AccountKey, AccountTable};
 pub use self::archived::RunArchive;
-use self::gaps::Gaps;
+use self::gaps::{Gaps, find_stored_height};
 use self::recent::RecentKeys;
 use self::run::{Period, Run, StoredRun};
 use self::store::RunList;
 pub use self::writer::IndexWriter;
+use crate::Backend;
 
 /// A run is written when it has this many entries, or covers this many blocks. Both bound the work
 /// of a restart.
@@ -212,6 +213,13 @@ impl TransactionIndex {
     pub fn get_rebuild_height(&self) -> Option<Height> {
         let memory = self.memory.read();
         Some(memory.indexed_height).filter(|height| *height + 1 < memory.live_heights.start)
+    }
+
+    /// Returns the highest height that `backend` has gained after the index passed it, and that is not indexed yet.
+    pub fn find_backfilled_height(&self, backend: &dyn Backend) -> Option<Height> {
+        let gaps = self.memory.read().gaps.clone();
+        let block_height = find_stored_height(&gaps.blocks, |height| backend.find_block_height(height));
+        block_height.max(find_stored_height(&gaps.outputs, |height| backend.find_output_height(height)))
     }
 
     /// Returns the height above the highest unreadable block. Fails unless `height`, and every readable block below it,

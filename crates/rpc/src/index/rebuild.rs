@@ -7,7 +7,6 @@ use std::time::Instant;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{BlockOutline, Height, Timestamp, TransactionId, encode_value};
 
-use super::gaps::find_stored_height;
 use super::writer::ERROR_RETRY_INTERVAL;
 use super::{AccountEntry, AccountTable, IndexedBlock, TransactionIndex};
 use crate::read_pool::ReadPool;
@@ -106,11 +105,8 @@ impl Rebuilder {
 
     /// Indexes the highest blocks of the gaps that the block log has. Lower blocks do not wait for a missing one.
     fn index_backfilled_block(&self) -> bool {
+        let Some(height) = self.index.find_backfilled_height(&*self.backend) else { return false };
         let gaps = self.index.memory.read().gaps.clone();
-        let block_height = find_stored_height(&gaps.blocks, |height| self.backend.find_block_height(height));
-        let output_height =
-            find_stored_height(&gaps.outputs, |height| self.backend.find_output_height(height));
-        let Some(height) = block_height.max(output_height) else { return false };
         let is_due = |height: &Height| {
             gaps.outputs.contains(height) && self.backend.find_output_height(*height) == *height
         };

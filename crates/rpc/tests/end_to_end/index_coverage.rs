@@ -115,8 +115,13 @@ async fn an_unreachable_archive_delays_only_the_index_of_its_own_blocks() {
     wait_until(async || node.server.get_feed().get_index_rebuild_height().is_none()).await;
     let parameters = json!({"id": payments[0].get_id()});
     assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "HistoryPruned");
+    assert_eq!(node.server.get_feed().find_unindexed_height(), Some(Height(1)));
     chain.set_first_reachable_height(Height(1));
-    wait_for_confirmation(&node, &payments[0]).await;
+    wait_until(async || node.server.get_feed().find_unindexed_height().is_none()).await;
+    assert_eq!(
+        fetch_verdict(&node, "getTransaction", json!({"id": payments[0].get_id()})).await,
+        "confirmed"
+    );
 }
 
 #[tokio::test]
