@@ -99,9 +99,9 @@ impl Archive {
             let marker = self.read_marker(location).map_err(|marker_error| {
                 build_unreachable_error(format!("{error}; the marker is unreadable too: {marker_error}"))
             })?;
-            marker.ok_or_else(|| {
-                build_unreachable_error(format!("{error}; the archive is an outdated copy"))
-            })?;
+            if marker.is_none() && !self.is_current(location)? {
+                return Err(build_unreachable_error(format!("{error}; the archive is an outdated copy")));
+            }
             result = read();
         }
         let reason = match result {

@@ -123,7 +123,7 @@ impl Archiver {
         }
         let digest = store_object(manifest.to_bytes(), MANIFEST_EXTENSION)?;
         if self.archive.catalog.read_digest(id.0).map_err(io::Error::other)? != Some(digest) {
-            self.archive.advance_markers()?;
+            self.archive.advance_markers(id, digest)?;
         }
         self.record_bundle(id, digest, &manifest)
     }
@@ -253,13 +253,8 @@ impl Archiver {
 
     fn is_listed_everywhere(&self, id: BundleId) -> io::Result<bool> {
         let Some((digest, manifest)) = self.archive.read_manifest(id)? else { return Ok(false) };
-        let paths = manifest.list_paths(id, digest);
         self.archive.locations.iter().try_fold(true, |is_listed, location| {
-            let names = location.list_names(&id.format_directory())?;
-            Ok(is_listed
-                && paths
-                    .iter()
-                    .all(|(_, path)| names.iter().any(|name| path.rsplit('/').next() == Some(name))))
+            Ok(manifest.is_listed(&**location, id, digest)? && is_listed)
         })
     }
 

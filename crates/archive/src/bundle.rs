@@ -135,6 +135,13 @@ impl Manifest {
             .ok()
             .map(|index| &self.entries[index])
     }
+
+    /// Returns whether `location` lists this manifest, which has `digest`, and each of its data objects.
+    pub fn is_listed(&self, location: &dyn Location, id: BundleId, digest: Hash) -> io::Result<bool> {
+        let names = location.list_names(&id.format_directory())?;
+        let has_name = |path: &str| names.iter().any(|name| path.rsplit('/').next() == Some(name));
+        Ok(self.list_paths(id, digest).iter().all(|(_, path)| has_name(path)))
+    }
 }
 
 impl ManifestEntry {

@@ -2,19 +2,23 @@
 //!
 //! The node keeps a marker object with a random name in each archive. An empty mount point or another bucket lacks it. Its
 //! content is a nonce that differs by archive, so two addresses of one archive return the same. It also has a sequence
-//! number that rises with each uploaded bundle, which reveals an old copy.
+//! number that rises with each uploaded bundle, which reveals an old copy. The node records that number only once each
+//! archive has listed the bundle after the write, so a marker that an unmount has diverted identifies nothing.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use jonquil_types::Height;
+use jonquil_types::{Hash, Height};
 
 use crate::location::build_unreachable_error;
+use crate::verification::read_listed_manifest;
 use crate::{Archive, BundleId, Location, is_unreachable};
 
 const MARKER_DIRECTORY: &str = "markers";
 const SEQUENCE_SEPARATOR: &str = " sequence=";
+/// The increment is random, so that the node never records the number of a failed attempt.
+const MAX_SEQUENCE_INCREMENT: u64 = 1 << 24;
 
 fn parse_sequence(content: &[u8]) -> Option<u64> {
     str::from_utf8(content).ok()?.split_once(SEQUENCE_SEPARATOR)?.1.trim_end().parse().ok()
@@ -32,26 +36,41 @@ impl Archive {
         location.sync_object(&path).map(|()| content)
     }
 
-    /// Returns the content of the marker, or `None` if it is outdated. One that an operator has written has no sequence number.
+    /// Returns the content of the marker, or `None` if its sequence number is not the recorded one. One that an operator has
+    /// written has no sequence number.
     pub(crate) fn read_marker(&self, location: &dyn Location) -> io::Result<Option<Bytes>> {
-        // In this order, because the archives get a sequence number before the catalog.
-        let min_sequence = self.catalog.get_marker_sequence();
+        let recorded_sequence = self.catalog.get_marker_sequence();
         let content = location.read_object(&self.format_marker_path(), None)?;
-        Ok(parse_sequence(&content).is_none_or(|sequence| sequence >= min_sequence).then_some(content))
+        Ok(parse_sequence(&content).is_none_or(|sequence| sequence == recorded_sequence).then_some(content))
     }
 
     fn has_highest_bundle(&self, location: &dyn Location) -> io::Result<bool> {
         let id = BundleId::for_height(self.catalog.find_included_height(Height(u64::MAX)));
-        let digest = self.catalog.read_digest(id.0).map_err(io::Error::other)?;
-        digest.map_or(Ok(false), |digest| Ok(id.list_manifests(location)?.contains(&digest)))
+        let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)? else {
+            return Ok(false);
+        };
+        // An unmount may have diverted the manifest alone.
+        match read_listed_manifest(location, id, digest) {
+            Ok(manifest) => manifest.is_listed(location, id, digest),
+            Err(error) if is_unreachable(&error) => Err(error),
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// Returns whether `location`, whose marker has another sequence number, has all that this node has archived.
+    pub(crate) fn is_current(&self, location: &dyn Location) -> io::Result<bool> {
+        match self.catalog.get_lowest_height() {
+            Some(_) => self.has_highest_bundle(location),
+            // A marker gets its first number after the objects of the first bundle.
+            None => Ok(!location.list_names("blocks")?.is_empty()),
+        }
     }
 
     /// Returns whether `location`, whose marker cannot be read, is still an archive of this node, or its first one.
     fn accepts_location(&self, location: &dyn Location) -> io::Result<bool> {
         if self.catalog.get_lowest_height().is_none() {
             return Ok(location.list_names(MARKER_DIRECTORY)?.contains(&self.catalog.get_marker_name())
-                || !self.catalog.has_written_markers()
-                || !location.list_names("blocks")?.is_empty());
+                || !self.catalog.has_written_markers());
         }
         // This adopts an archive from before the markers, and one whose marker or marker name is lost. An old copy
         // lists the marker too, so that alone proves nothing.
@@ -62,9 +81,7 @@ impl Archive {
     fn verify_identity(&self, location: &dyn Location) -> io::Result<Bytes> {
         let (is_accepted, finding) = match self.read_marker(location) {
             Ok(Some(content)) => return Ok(content),
-            Ok(None) => {
-                (self.has_highest_bundle(location)?, "is an outdated copy, without the newest bundle")
-            }
+            Ok(None) => (self.is_current(location)?, "is an outdated copy, without the newest bundle"),
             Err(error) if is_unreachable(&error) => return Err(error),
             Err(_) => (self.accepts_location(location)?, "lacks this node's marker and its newest bundle"),
         };
@@ -79,10 +96,19 @@ impl Archive {
         )))
     }
 
-    /// Makes every earlier copy of an archive outdated. The locations must have been verified.
-    pub(crate) fn advance_markers(&self) -> io::Result<()> {
-        let (_guard, sequence) = (self.marker_lock.lock(), self.catalog.get_marker_sequence() + 1);
-        self.locations.iter().try_for_each(|location| self.write_marker(&**location, sequence).map(drop))?;
+    /// Makes every earlier copy of an archive outdated. Each location must have the manifest `digest` of bundle `id`.
+    pub(crate) fn advance_markers(&self, id: BundleId, digest: Hash) -> io::Result<()> {
+        let _guard = self.marker_lock.lock();
+        let sequence = self.catalog.get_marker_sequence() + rand::random_range(1..=MAX_SEQUENCE_INCREMENT);
+        for location in self.locations.iter().map(|location| &**location) {
+            self.write_marker(location, sequence)?;
+            if !id.list_manifests(location)?.contains(&digest) {
+                return Err(build_unreachable_error(format!(
+                    "the archive {location} no longer has {}; its volume may have been unmounted",
+                    id.format_directory()
+                )));
+            }
+        }
         self.catalog.set_marker_sequence(sequence).map_err(io::Error::other)
     }
 

@@ -509,6 +509,73 @@ fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
     }
 }
 
+/// Forwards the first `unmount_index` requests to `volume`, and all later ones to `mount_point`.
+struct UnmountedLocation {
+    volume: MemoryLocation,
+    mount_point: MemoryLocation,
+    unmount_index: usize,
+    request_count: Arc<Mutex<usize>>,
+}
+
+impl UnmountedLocation {
+    fn select_location(&self) -> &MemoryLocation {
+        let mut request_count = self.request_count.lock();
+        *request_count += 1;
+        if *request_count > self.unmount_index { &self.mount_point } else { &self.volume }
+    }
+}
+
+impl fmt::Display for UnmountedLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.volume.fmt(formatter)
+    }
+}
+
+impl Location for UnmountedLocation {
+    fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.select_location().write_object(path, bytes)
+    }
+
+    fn sync_object(&self, path: &str) -> io::Result<()> {
+        self.select_location().sync_object(path)
+    }
+
+    fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.select_location().read_object(path, range)
+    }
+
+    fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.select_location().list_names(directory)
+    }
+}
+
+#[test]
+fn unmount_at_any_request_makes_no_archive_of_the_mount_point() {
+    let chain = Chain::new(1);
+    let initial_disk = chain.build_disk(1);
+    for unmount_index in 0.. {
+        let (disk, [volume, mount_point]) = (initial_disk.take_snapshot(), create_locations());
+        chain.start_node(&disk, std::slice::from_ref(&volume)).archiver.bind_locations().unwrap();
+        let request_count = Arc::default();
+        let location = UnmountedLocation {
+            volume: volume.clone(),
+            mount_point: mount_point.clone(),
+            unmount_index,
+            request_count: Arc::clone(&request_count),
+        };
+        _ = chain.start_with_locations(&disk, vec![Box::new(location)]).upload_bundles();
+        if *request_count.lock() <= unmount_index {
+            return assert!(unmount_index > 20, "the uploads have only {unmount_index} requests");
+        }
+        for is_mounted in [false, true, false] {
+            let location = if is_mounted { &volume } else { &mount_point };
+            let node = chain.start_node(&disk, std::slice::from_ref(location));
+            let result = node.archiver.bind_locations().and_then(|()| node.archiver.upload_next_bundle());
+            assert_eq!(result.is_ok(), is_mounted, "unmount after {unmount_index} requests: {result:?}");
+        }
+    }
+}
+
 #[test]
 fn unreadable_marker_is_replaced_only_beside_the_newest_bundle() {
     for is_refused in [true, false] {
