@@ -11,6 +11,6 @@ The import also skipped such a manifest, and counted its search as complete.
 
 **Rejected:** Counting it as an unreachable archive. One object that a server can never read would then stop all deletion, although the node has a copy.
 
-**Test:** `error_response_is_no_damage`, `refused_object_stays_archived`, `refused_manifest_fails_an_import` and `refused_object_is_replaced_from_another_copy`.
+**Test:** `error_response_is_no_damage`, `refused_object_stays_archived`, `refused_or_unreadable_manifest_fails_an_import` and `refused_object_is_replaced_from_another_copy`.
 
 **Cost:** If a bucket fails for good on the only copy of an object, the node fetches those heights from its peers only after an operator has deleted the object. `jonquil_archive_failures_total` rises until then.

@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 
 use crate::bundle::{DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry};
 use crate::damage::{Damage, DamageQueue, IndexDamage};
-use crate::location::{build_damage_error, build_unreachable_error, is_refused};
+use crate::location::{build_damage_error, build_unreachable_error, is_refused, is_unreadable};
 use crate::read_ahead::ReadAheadCache;
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{BundleId, Location, is_unreachable};
@@ -38,6 +38,8 @@ pub struct Archive {
     /// The copies that were verified once, and then found missing or damaged.
     pub(crate) lost_copy_count: AtomicU64,
     pub(crate) damage_queue: DamageQueue,
+    /// The heights of the bundles whose last repair has failed with a read error.
+    pub(crate) unreadable_heights: Mutex<RangeSet<Height>>,
     /// The steps of the archiver that have failed.
     failure_count: AtomicU64,
     /// Held while the markers are compared.
@@ -58,6 +60,7 @@ impl Archive {
             read_ahead_cache: Mutex::default(),
             lost_copy_count: AtomicU64::new(0),
             damage_queue: DamageQueue::default(),
+            unreadable_heights: Mutex::default(),
             failure_count: AtomicU64::new(0),
             marker_lock: Mutex::default(),
         }
@@ -80,8 +83,11 @@ impl Archive {
         self.catalog.find_included_height(height)
     }
 
-    pub fn get_archived_heights(&self) -> RangeSet<Height> {
-        self.catalog.get_heights()
+    /// Returns the archived heights, except those whose repair needs a peer's copy.
+    pub fn get_readable_heights(&self) -> RangeSet<Height> {
+        let mut heights = self.catalog.get_heights();
+        self.unreadable_heights.lock().iter().for_each(|range| heights.remove(range.clone()));
+        heights
     }
 
     /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only
@@ -104,15 +110,17 @@ impl Archive {
             }
             result = read();
         }
-        let reason = match result {
-            Ok(Some(value)) => return Ok(Some(value)),
-            Err(error) if is_unreachable(&error) || is_refused(&error) => return Err(error),
+        let reason = match &result {
+            Ok(Some(_)) => return result,
+            Err(error) if is_unreachable(error) || is_refused(error) && !is_unreadable(error) => {
+                return result;
+            }
             Err(error) => error.to_string(),
             Ok(None) => "its content has changed".to_owned(),
         };
         tracing::warn!("{path} is missing or damaged in the archive {location}: {reason}");
         self.lost_copy_count.fetch_add(1, Relaxed);
-        Ok(None)
+        result.or_else(|error| if is_unreadable(&error) { Err(error) } else { Ok(None) })
     }
 
     /// Returns the first copy that `read` accepts. Each location first gets a short timeout, unless it is the only one left,

@@ -17,7 +17,7 @@ use crate::bundle::{
 };
 use crate::damage::Damage;
 use crate::links::verify_links;
-use crate::location::{build_damage_error, is_refused};
+use crate::location::{build_damage_error, is_refused, is_unreadable};
 use crate::verification::{read_listed_manifest, verify_data_objects};
 use crate::{Archive, BundleId, HistoryReader, Location, is_unreachable};
 
@@ -190,15 +190,30 @@ impl Archiver {
         };
         // The reads of the repair must not queue it again, so it is removed only now.
         queue.remove_damage(&damage);
-        if result.as_ref().is_err_and(is_unreachable) {
+        let is_bundle = matches!(damage, Damage::Bundle(_));
+        if result.as_ref().is_err_and(|error| is_unreachable(error) || is_bundle && is_unreadable(error)) {
             queue.insert_damage(damage);
         }
         result.map(|()| true)
     }
 
     /// Reads every copy of the bundle, and replaces each lost one from another location, from the block log or from the
-    /// objects of another node. A height without any intact copy then no longer counts as archived.
+    /// objects of another node. A height without any intact copy then no longer counts as archived. One with a read
+    /// error still does, but the backfill fetches it until a repair succeeds.
     fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
+        let result = self.replace_lost_copies(id);
+        match &result {
+            Ok(()) => self.archive.unreadable_heights.lock().remove(id.get_heights()),
+            Err(error) if is_unreadable(error) => {
+                self.archive.unreadable_heights.lock().insert(id.get_heights());
+                self.archive.damage_queue.insert_damage(Damage::Bundle(id));
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn replace_lost_copies(&self, id: BundleId) -> io::Result<()> {
         if !self.archive.catalog.get_heights().overlaps(&id.get_heights()) {
             return Ok(());
         }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 /// The objects of one chain. Paths are separated by `/`. A missing object is `ErrorKind::NotFound`, and a failure that
 /// says nothing about the object is `ErrorKind::NotConnected`. Any other error of a read may concern only its object.
-/// `ErrorKind::ResourceBusy` is an error response of a server, after which the object may still be intact.
+/// `ErrorKind::ResourceBusy` is an error response of a server, and `ErrorKind::Other` a read error of a file. After
+/// either, the object may still be intact.
 pub trait Location: fmt::Display + Send + Sync {
     /// The object appears atomically, and is then durable.
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()>;
@@ -27,8 +28,14 @@ pub fn is_unreachable(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotConnected
 }
 
+/// Whether the location has answered without showing that the object is missing or damaged.
 pub(crate) fn is_refused(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::ResourceBusy
+    error.kind() == io::ErrorKind::ResourceBusy || is_unreadable(error)
+}
+
+/// Unlike an error response of a server, it is often permanent.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::Other
 }
 
 pub(crate) fn build_damage_error(message: String) -> io::Error {

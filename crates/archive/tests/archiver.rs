@@ -271,6 +271,11 @@ impl Node {
         self.history.blocks.get_earliest_height().unwrap().0
     }
 
+    /// The backfill fetches the lower heights.
+    fn get_first_readable_height(&self) -> u64 {
+        self.history.archive.as_ref().unwrap().get_readable_heights().first().unwrap().start.0
+    }
+
     fn count_lost_copies(&self) -> u64 {
         self.history.archive.as_ref().unwrap().count_lost_copies()
     }
@@ -656,9 +661,7 @@ fn refused_object_stays_archived() {
     }
 }
 
-/// Known issue: a read error beside a readable marker counts as damage, also if it is transient.
 #[test]
-#[should_panic(expected = "the heights are no longer archived")]
 fn transient_read_errors_remove_no_archived_height() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
     let disk = chain.build_disk(1);
@@ -670,16 +673,40 @@ fn transient_read_errors_remove_no_archived_height() {
     locations[0].unreadable_paths.lock().clear();
     let missing_height = node.history.find_missing_height(Height(LAST_HEIGHT));
     assert_eq!(missing_height, Height(0), "the heights are no longer archived");
+    chain.assert_commits(&node, 1..=LAST_HEIGHT);
+    assert_eq!(node.get_first_readable_height(), BUNDLE_BLOCK_COUNT + 1);
+    node.repair_damage();
+    assert_eq!(node.get_first_readable_height(), 1);
 }
 
 #[test]
-fn refused_manifest_fails_an_import() {
+fn unreadable_only_copy_is_replaced_after_a_backfill() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let node = chain.start_node(&chain.build_disk(1), &locations);
+    node.delete_segments().unwrap();
+    locations[0].unreadable_paths.lock().insert(locations[0].list_paths(".data").remove(0));
+    assert!(node.history.read_commit(Height(1)).is_err() && node.archiver.repair_next_damage().is_err());
+    let mut writer = node.log.create_backfill_writer();
+    for (certified, output) in chain.commits[..node.get_first_readable_height() as usize - 1].iter().rev() {
+        writer.append_commit(certified, output).unwrap();
+    }
+    writer.seal_segment().unwrap();
+    node.repair_damage();
+    assert_eq!(chain.verify_location(&locations[0]), (ARCHIVED_HEIGHT, vec![]));
+    assert_eq!(node.get_first_readable_height(), 1);
+}
+
+#[test]
+fn refused_or_unreadable_manifest_fails_an_import() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
     chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
-    *locations[0].refused_paths.lock() = locations[0].list_paths(".manifest").into_iter().collect();
-    let mut node = chain.start_node(&chain.build_disk(LAST_HEIGHT as usize), &locations);
-    node.archiver.start_import().unwrap();
-    assert!(node.archiver.import_next_bundle().is_err());
+    for paths in [&locations[0].refused_paths, &locations[0].unreadable_paths] {
+        paths.lock().extend(locations[0].list_paths(".manifest"));
+        let mut node = chain.start_node(&chain.build_disk(LAST_HEIGHT as usize), &locations);
+        node.archiver.start_import().unwrap();
+        assert!(node.archiver.import_next_bundle().is_err());
+        paths.lock().clear();
+    }
 }
 
 #[test]

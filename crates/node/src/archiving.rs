@@ -71,7 +71,7 @@ impl ArchiveService {
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
         let archive = self.archive.clone();
-        let import_progress = workers.backfill.attach_archive(move || archive.get_archived_heights());
+        let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
             run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);

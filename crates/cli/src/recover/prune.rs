@@ -72,7 +72,7 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     let (config, follower) = (&home.config.storage, home.config.follower.as_ref());
     let growth = estimate_growth(disk.clone(), &home.genesis, config, checkpoint_bytes, follower.is_some())?;
     let backlog_count = service.as_ref().filter(|_| growth.has_peers).map_or(0, |service| {
-        let archived = service.archive.get_archived_heights();
+        let archived = service.archive.get_readable_heights();
         let first_height = match follower {
             Some(follower) if !follower.archive => archived.first().map_or(first_kept_height, |it| it.start),
             _ => Height(1),
