@@ -131,7 +131,9 @@ impl NodeBase {
             validator.as_ref().map(|role| (role.public_key, role.inbox.clone(), role.network.get_counters()));
         let archive_service = ArchiveService::open_archive(home, self.disk.clone())?;
         if let Some(service) = &archive_service {
-            workers.serving.get_archived_pages().attach_archive(PeerArchive(service.archive.clone()));
+            let (archive, import_progress) =
+                (PeerArchive(service.archive.clone()), workers.backfill.get_import_progress());
+            workers.serving.get_archived_pages().attach_archive(archive, import_progress);
         }
         let backend = NodeBackend::new(
             workers,

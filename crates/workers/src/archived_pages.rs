@@ -10,6 +10,7 @@ use jonquil_engine::{
 use jonquil_storage::BlockReader;
 use jonquil_types::{CertifiedBlock, ExecutionOutput, Height, encode_value};
 
+use crate::ImportProgress;
 use crate::page::{PageKind, build_failure_response, is_full_page};
 use crate::serving::{build_block_denial, log_error};
 
@@ -32,6 +33,7 @@ pub trait BlockArchive: Send + Sync {
 pub struct ArchivedPageServer {
     blocks: BlockReader,
     archive: Arc<OnceLock<Box<dyn BlockArchive>>>,
+    import_progress: Arc<OnceLock<Arc<ImportProgress>>>,
 }
 
 /// Each part reads the whole page again. Only a page with a block of several MiB has a second one.
@@ -85,12 +87,17 @@ fn read_part(
 
 impl ArchivedPageServer {
     pub(crate) fn new(blocks: BlockReader) -> Self {
-        Self { blocks, archive: Arc::default() }
+        Self { blocks, archive: Arc::default(), import_progress: Arc::default() }
     }
 
     /// Only the first call counts.
-    pub fn attach_archive(&self, archive: impl BlockArchive + 'static) {
+    pub fn attach_archive(&self, archive: impl BlockArchive + 'static, import_progress: Arc<ImportProgress>) {
+        self.import_progress.get_or_init(|| import_progress);
         self.archive.get_or_init(|| Box::new(archive));
+    }
+
+    pub(crate) fn may_import(&self) -> bool {
+        self.import_progress.get().is_some_and(|progress| progress.may_import())
     }
 
     pub(crate) fn find_archived_height(&self, height: Height) -> Height {

@@ -164,6 +164,10 @@ impl BackfillWorker {
         get_archived_heights: impl Fn() -> RangeSet<Height> + Send + Sync + 'static,
     ) -> Arc<ImportProgress> {
         self.policy.archived_heights.get_or_init(|| Box::new(get_archived_heights));
+        self.get_import_progress()
+    }
+
+    pub fn get_import_progress(&self) -> Arc<ImportProgress> {
         self.policy.import_progress.clone()
     }
 
@@ -243,6 +247,8 @@ impl BackfillWorker {
         let target_height = self.target.map_or(Height(0), |target| target.height);
         let missing_tile = self.tile_scan.run_step(&mut self.accumulator.create_reader());
         self.policy.is_fetching_tiles &= !self.tile_scan.is_finished();
+        let can_verify = !self.policy.is_fetching_tiles && self.get_last_height() > Height(0);
+        self.policy.import_progress.set_can_verify_bundles(can_verify);
         Ok(BackfillReport {
             target_height,
             missing_height,

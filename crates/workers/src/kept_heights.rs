@@ -3,7 +3,7 @@
 //! They are those of `retained_blocks`, those that a start from a checkpoint reads, and every one that the archive lacks.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use jonquil_storage::{BlockReader, CheckpointStore};
@@ -19,6 +19,8 @@ const MIN_UPLOAD_BACKLOG: u64 = 1 << 14;
 pub struct ImportProgress {
     requested_search: AtomicU64,
     finished_search: AtomicU64,
+    /// Whether the node has a block and has fetched the tiles, without which a search verifies no bundle.
+    can_verify_bundles: AtomicBool,
 }
 
 impl ImportProgress {
@@ -33,6 +35,16 @@ impl ImportProgress {
 
     pub(crate) fn request_search(&self) {
         self.requested_search.fetch_add(1, SeqCst);
+    }
+
+    /// Call it after any `request_search` of the same job.
+    pub(crate) fn set_can_verify_bundles(&self, can_verify: bool) {
+        self.can_verify_bundles.store(can_verify, SeqCst);
+    }
+
+    /// Whether the archive may have heights that the node has yet to record.
+    pub(crate) fn may_import(&self) -> bool {
+        !(self.can_verify_bundles.load(SeqCst) && self.is_finished())
     }
 
     fn is_finished(&self) -> bool {

@@ -161,11 +161,19 @@ impl ServingWorker {
         }
     }
 
-    /// A denial also offers the next archived height.
+    /// A denial also offers the next archived height. It denies no height that an import may still supply.
     fn serve_local_page(&mut self, kind: PageKind, height: Height, offset: u32) -> SyncResponse {
         let mut response = self.pages.serve_part(kind, height, offset);
         if let SyncResponse::PageUnavailable { next_height, .. } = &mut response {
+            // In this order, because an import records before it ends.
+            let may_import = self.archived_pages.may_import();
             *next_height = self.archived_pages.find_archived_height(height).max(*next_height);
+            // An import covers no height above the last one, but a node without a block has yet to restore.
+            if may_import
+                && self.blocks.get_last_height().is_none_or(|last_height| *next_height < last_height)
+            {
+                *next_height = height;
+            }
         }
         response
     }

@@ -1,7 +1,34 @@
 //! A validator fills an archive, and a follower that has restored a snapshot serves the earlier history from it.
 
+use jonquil_engine::{SyncRequest, SyncResponse};
+use jonquil_follower::wire::{Reply, Request, open_connection};
+use jonquil_types::Height;
+use jonquil_types::limits::MAX_MESSAGE_BYTES;
+use tokio::runtime::Runtime;
+
 use crate::cluster::Cluster;
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, wait_until};
+
+/// Requests the backfill page of height 1, which fits one fragment, from the feed of node `index`.
+fn fetch_first_page(cluster: &Cluster, index: usize) -> SyncResponse {
+    let fetch = async {
+        let stream = tokio::net::TcpStream::connect(cluster.get_feed_address(index)).await.unwrap();
+        let chain_id = cluster.localnet.get_genesis().compute_chain_id();
+        let (mut reader, mut writer) = open_connection(stream, chain_id, MAX_MESSAGE_BYTES).await.unwrap();
+        writer
+            .write_message(&Request::Sync(SyncRequest::Page { height: Height(1), offset: 0 }))
+            .await
+            .unwrap();
+        loop {
+            if let Reply::PageFragment { bytes, .. } = reader.read_message().await.unwrap()
+                && let Reply::Sync(response) = borsh::from_slice(&bytes).unwrap()
+            {
+                return response;
+            }
+        }
+    };
+    Runtime::new().unwrap().block_on(async { tokio::time::timeout(TIMEOUT, fetch).await }).unwrap()
+}
 
 #[test]
 fn new_follower_serves_the_history_of_a_shared_archive() {
@@ -49,6 +76,9 @@ fn new_follower_serves_the_history_of_a_shared_archive() {
     let query = cluster.add_endpoint(1, &format!("query transaction {}", payment["id"].as_str().unwrap()));
     wait_until("the follower has the receipt", || cluster.workspace.run_command(&query).status.success());
     cluster.assert_confirmation(1, &payment);
+    wait_until("the follower serves an archived page", || {
+        matches!(fetch_first_page(&cluster, 1), SyncResponse::Page(_))
+    });
 
     std::fs::rename(&directory, cluster.workspace.get_path("moved")).unwrap();
     cluster.workspace.assert_failure(

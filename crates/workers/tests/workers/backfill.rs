@@ -702,9 +702,15 @@ fn archived_height_is_served_and_never_denied() {
     let mut source = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
     let disk = build_restored_disk(&chain, &mut source, 0);
     for blocks in [Some(source.workers.block_reader.clone()), None] {
-        let (peer, is_reachable) = (chain.boot_node(&disk.take_snapshot()), blocks.is_some());
-        let mut serving = peer.workers.serving.create_copy();
-        peer.workers.serving.get_archived_pages().attach_archive(TestArchive { heights: 1..=20, blocks });
+        let (mut peer, is_reachable) = (chain.boot_node(&disk.take_snapshot()), blocks.is_some());
+        let (mut serving, progress) =
+            (peer.workers.serving.create_copy(), peer.workers.backfill.get_import_progress());
+        peer.workers
+            .serving
+            .get_archived_pages()
+            .attach_archive(TestArchive { heights: 1..=20, blocks }, progress.clone());
+        fetch_tiles(&mut peer, &mut source);
+        progress.finish_search(progress.start_search());
         for (height, offset) in [(Height(20), 0), (Height(7), 0), (Height(7), 100)] {
             for request in [SyncRequest::Page { height, offset }, SyncRequest::BlockPage { height, offset }] {
                 let expected = match is_reachable {
@@ -727,6 +733,33 @@ fn archived_height_is_served_and_never_denied() {
             matches!(response, SyncResponse::PageUnavailable { next_height: Height(20), .. }),
             "{response:?}"
         );
+    }
+}
+
+#[test]
+fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut source = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let is_denied = |node: &mut Node, height| {
+        let request = SyncRequest::Page { height: Height(height), offset: 0 };
+        matches!(node.workers.serving.handle_request(request), SyncResponse::PageUnavailable { next_height, .. } if next_height.0 < height)
+    };
+    for (disk, is_restored) in
+        [(chain.build_disk(0), false), (build_restored_disk(&chain, &mut source, 0), true)]
+    {
+        let mut node = chain.boot_node(&disk);
+        assert!(is_denied(&mut node, 7), "a node without an archive has no import");
+        let (archive, progress) =
+            (TestArchive { heights: 0..=0, blocks: None }, node.workers.backfill.get_import_progress());
+        node.workers.serving.get_archived_pages().attach_archive(archive, progress.clone());
+        assert!(!is_denied(&mut node, 7));
+        node.workers.backfill.handle_job(BackfillJob::Scan).unwrap();
+        progress.finish_search(progress.start_search());
+        assert!(!is_denied(&mut node, 7), "the search has preceded the tiles or the restore");
+        fetch_tiles(&mut node, &mut source);
+        assert!(!is_denied(&mut node, 7), "no search has followed the tiles");
+        progress.finish_search(progress.start_search());
+        assert_eq!(is_denied(&mut node, 7), is_restored);
     }
 }
 
