@@ -5,7 +5,7 @@ import base64
 import itertools
 import json
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import NoReturn
 
 from websockets.asyncio.server import ServerConnection
@@ -144,7 +144,7 @@ await session.submitOperation(buildBid(1n));
 """
 
 
-def run_cases(figure_name: str, cases: list[Case], typescript_source: str = "") -> NoReturn:
+def run_cases(figure_name: str, cases: Sequence[Case], typescript_source: str = "") -> NoReturn:
     """The last line of `typescript_source` is a JSON object with `isWrong`."""
 
     async def run_case(network: Network, endpoint: str, account_index: int, case: Case) -> bool:
