@@ -71,7 +71,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: At max_state_entries, new orders, trade keys and accounts fail.
+          summary: New accounts fail from 87.5% of max_state_entries, and new orders and trade keys at 100%.
           runbook: docs/operations.md#full-state
       - alert: BlockTimeFarFromClock
         expr: abs(jonquil_block_time_offset_seconds) > 10 and irate(jonquil_synced_blocks_total[5m]) * 60 < 100
