@@ -113,6 +113,11 @@ impl RpcServer {
         self.feed.clone()
     }
 
+    /// Counts the calls and streams that wait for a block.
+    pub fn count_height_watchers(&self) -> usize {
+        self.service.tip.count_height_watchers()
+    }
+
     /// Closes the port, and each connection once its calls in progress are answered. Waits up to 5 s for that.
     pub async fn drain_connections(&self) {
         self.drain.drain_connections().await;

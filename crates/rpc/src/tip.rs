@@ -93,6 +93,10 @@ impl ChainTip {
         self.dispatched_height.subscribe()
     }
 
+    pub fn count_height_watchers(&self) -> usize {
+        self.dispatched_height.receiver_count()
+    }
+
     fn is_nonmember(&self) -> bool {
         self.has_validator_key && self.backend.get_validator_index().is_none()
     }

@@ -14,7 +14,6 @@ use jonquil_types::{
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
-use crate::negative_outcomes::build_client_without_timeouts;
 use crate::proxy::{RawConnection, start_proxy};
 use crate::submissions::build_sell_order;
 
@@ -36,8 +35,8 @@ async fn detect_forgery<T: std::fmt::Debug + PartialEq>(
     read: impl AsyncFn(Client) -> Result<T, ClientError>,
 ) -> VerificationError {
     let endpoints = [byzantine, honest.get_endpoint()];
-    let lie = read(build_client_without_timeouts(chain, &endpoints[..1])).await;
-    let expected = read(build_client_without_timeouts(chain, &endpoints[1..])).await.unwrap();
+    let lie = read(chain.build_client(&endpoints[..1])).await;
+    let expected = read(chain.build_client(&endpoints[1..])).await.unwrap();
     assert_eq!(read(chain.build_client(&endpoints)).await.unwrap(), expected);
     match lie {
         Err(ClientError::Verification { error, .. }) => error,

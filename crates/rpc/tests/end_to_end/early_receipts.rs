@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join;
 use jonquil_api::Base64;
 use jonquil_client::{Client, ClientConfig};
 use jonquil_rpc::{CommittedBlock, ExecutedBlock};
@@ -98,13 +99,14 @@ async fn certificate_precedes_the_commit_and_reads_wait_for_it() {
     send_transaction(&mut early, &transaction).await;
     let mut reader = RawConnection::connect_to(&node.get_endpoint()).await;
     let parameters = json!({"id": transaction.get_id()});
-    reader
-        .send_json(json!({"jsonrpc": "2.0", "id": 2, "method": "getTransaction", "params": parameters}))
-        .await;
-    tokio::time::sleep(Duration::from_millis(20)).await;
-    node.backend.store_block(&committed);
-    feed.publish_block(committed);
-    assert_eq!(reader.receive_json().await["result"]["status"], "confirmed");
+    let commit_later = async {
+        yield_until(|| node.server.count_height_watchers() == 1).await;
+        node.backend.store_block(&committed);
+        feed.publish_block(committed);
+    };
+    let (response, ()) =
+        run_with_stopped_clock(join(reader.call_method("getTransaction", parameters), commit_later)).await;
+    assert_eq!(response["result"]["status"], "confirmed");
     for connection in [&mut early, &mut plain] {
         let batch = receive_batch(connection).await;
         assert!(batch["transactions"][0]["index"] == 0 && batch["certifiedHeader"].is_string(), "{batch}");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, Outcome};
 use jonquil_types::{Height, NodePhase};
 use serde_json::Value;
@@ -99,10 +100,10 @@ async fn reads_never_go_back_in_height_across_failover() {
 
     let waiting_read = read_height(client.with_endpoint_order(&[1]).with_min_height(Height(3)));
     let commit_later = async {
-        tokio::time::sleep(Duration::from_millis(30)).await;
+        yield_until(|| current.server.count_height_watchers() == 1).await;
         chain.commit_block(Vec::new())
     };
-    assert_eq!(tokio::join!(waiting_read, commit_later), (Ok(Height(3)), Height(3)));
+    assert_eq!(run_with_stopped_clock(join(waiting_read, commit_later)).await, (Ok(Height(3)), Height(3)));
 }
 
 #[test]
@@ -119,20 +120,31 @@ fn invalid_endpoints_are_named() {
 async fn a_node_that_drops_some_submissions_is_avoided() {
     let chain = Chain::new(4);
     let (dropping, healthy) = (chain.start_node().await, chain.start_node().await);
-    chain.start_producing(Duration::from_millis(20));
+    chain.commit_block(Vec::new());
     let client = chain.build_client(&[dropping.get_endpoint(), healthy.get_endpoint()]);
     let count_submissions = || dropping.backend.submitted_ids.lock().len();
-    // The confirmations in between keep the node from being suspended as silent.
-    let (mut outcomes, deadline) = (Vec::new(), tokio::time::Instant::now() + Duration::from_secs(30));
-    let mut unused_count = 0;
-    while unused_count < 100 {
-        assert!(tokio::time::Instant::now() < deadline, "the client still submits to the dropping node");
-        let previous_count = count_submissions();
-        dropping.backend.behavior.lock().drops_submissions = outcomes.len() % 2 == 0;
-        outcomes.push(tokio::spawn(client.submit_transaction(chain.sign_transfer(1))));
-        tokio::time::sleep(Duration::from_millis(20)).await;
-        unused_count = if count_submissions() == previous_count { unused_count + 1 } else { 0 };
-    }
+    let (mut outcomes, mut unused_count) = (Vec::new(), 0);
+    run_with_stopped_clock(async {
+        while unused_count < 100 {
+            assert!(outcomes.len() < 1500, "the client still submits to the dropping node after 30 s");
+            let (previous_count, transaction) = (count_submissions(), chain.sign_transfer(1));
+            // The confirmations in between keep the node from being suspended as silent.
+            dropping.backend.behavior.lock().drops_submissions = outcomes.len() % 2 == 0;
+            let outcome = tokio::spawn(client.submit_transaction(transaction.clone()));
+            // This also ends the minimum interval between two calls.
+            tokio::time::advance(Duration::from_millis(20)).await;
+            let is_received = |node: &Node| node.backend.submitted_ids.lock().contains(&transaction.get_id());
+            yield_until(|| is_received(&dropping) || is_received(&healthy)).await;
+            chain.commit_block(Vec::new());
+            if chain.count_inclusions(&transaction) == 1 {
+                yield_until(|| outcome.is_finished()).await;
+            }
+            outcomes.push(outcome);
+            unused_count = if count_submissions() == previous_count { unused_count + 1 } else { 0 };
+        }
+    })
+    .await;
+    chain.start_producing(Duration::from_millis(20));
     for outcome in outcomes {
         expect_confirmed(outcome.await.unwrap());
     }

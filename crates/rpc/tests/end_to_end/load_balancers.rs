@@ -201,16 +201,24 @@ async fn rolling_restart_fails_no_read_submission_or_stream() {
     chain.commit_block(Vec::new());
     chain.start_producing(BLOCK_INTERVAL);
     let is_finished = AtomicBool::new(false);
+    let [read_count, payment_count, update_count] = [(); 3].map(|()| AtomicUsize::new(0));
+    // The first result of each task can be from before the last restart.
+    let wait_for_progress = async || {
+        for (count, increment) in [(&read_count, 8), (&payment_count, 2), (&update_count, 2)] {
+            let min_count = count.load(Relaxed) + increment;
+            wait_until(async || count.load(Relaxed) >= min_count).await;
+        }
+    };
     let restart_nodes = async {
         let mut nodes = Vec::from(nodes);
         for (index, is_graceful) in [(0, true), (1, true), (0, false), (1, false)] {
-            sleep(Duration::from_millis(200)).await;
+            wait_for_progress().await;
             let node = nodes.remove(index);
             if is_graceful {
                 node.server.drain_connections().await;
             }
             node.stop_server().await;
-            sleep(Duration::from_millis(200)).await;
+            wait_for_progress().await;
             nodes.insert(index, chain.start_node().await);
             balancer.backends.lock()[index] = nodes[index].get_endpoint();
         }
@@ -225,6 +233,7 @@ async fn rolling_restart_fails_no_read_submission_or_stream() {
                 .get_account(get_address(1))
                 .await
                 .unwrap();
+            read_count.fetch_add(1, Relaxed);
         }
     };
     let send_payments = async {
@@ -232,12 +241,14 @@ async fn rolling_restart_fails_no_read_submission_or_stream() {
             let transaction = chain.sign_transfer(1);
             expect_confirmed(client.submit_transaction(transaction.clone()).await);
             assert_eq!(chain.count_inclusions(&transaction), 1);
+            payment_count.fetch_add(1, Relaxed);
         }
     };
     let follow_blocks = async {
         let mut blocks = client.subscribe_blocks(Some(Height(1))).await.unwrap();
         for expected in (1..).map(Height).take_while(|_| !is_finished.load(Relaxed)) {
             assert_eq!(blocks.receive_update().await.unwrap().get_height(), expected);
+            update_count.fetch_add(1, Relaxed);
         }
     };
     tokio::join!(restart_nodes, join_all([(); 4].map(|()| read_accounts())), send_payments, follow_blocks);

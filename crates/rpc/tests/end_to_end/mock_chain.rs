@@ -164,6 +164,27 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(Duration::from_secs(30), poll).await.expect("the condition is true within 30 s");
 }
 
+/// Runs `future` on a clock that only `tokio::time::advance` moves, so that no timeout depends on the speed of other threads.
+pub async fn run_with_stopped_clock<T>(future: impl Future<Output = T>) -> T {
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    // A paused clock does not advance by itself while a blocking task runs.
+    let watchdog = tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(30)));
+    tokio::time::pause();
+    let output = tokio::select! {
+        output = future => output,
+        _ = watchdog => panic!("the future is still pending after 30 s"),
+    };
+    tokio::time::resume();
+    output
+}
+
+/// As `wait_until`, for a stopped clock.
+pub async fn yield_until(mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        tokio::task::yield_now().await;
+    }
+}
+
 impl Chain {
     /// Each chain has its own ID, because the clients of one chain share a certificate cache.
     pub fn new(validator_count: usize) -> Arc<Self> {
