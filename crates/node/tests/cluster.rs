@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use jonquil_api::ErrorKind;
-use jonquil_client::{Client, ClientConfig, ClientError, Outcome, TransactionSigner};
+use jonquil_client::{Client, ClientConfig, Outcome, TransactionSigner};
 use jonquil_engine::{Action, Engine, Event, ExecutionJob, HaltReason};
 use jonquil_exchange::{Allocation, Operation, Parameters, build_genesis_state};
 use jonquil_node::{Home, Node, NodeConfig, Protocol, load_home, write_home};
@@ -21,7 +20,6 @@ use tokio::runtime::Runtime;
 
 /// The timeout only bounds a failing test.
 const TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_STALL_GAP: Duration = Duration::from_secs(1);
 
 struct Cluster {
     homes: Vec<Home>,
@@ -50,7 +48,7 @@ impl Cluster {
         let allocation = Allocation { address: get_address(0), asset: 0, amount: 1_000_000 };
         let state = build_genesis_state(parameters, vec![allocation]).unwrap();
         write_genesis_state(&directory.path().join("genesis.state"), &state).unwrap();
-        let genesis = build_genesis(0, validator_count, Duration::from_millis(50), state.get_root());
+        let genesis = build_genesis(0, validator_count, Duration::from_millis(40), state.get_root());
 
         let mut config =
             NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
@@ -111,40 +109,11 @@ impl Cluster {
         })
     }
 
-    /// A payment may be refused only during a real stall, which a machine without free CPU time can cause.
     fn confirm_payments(&self, index: usize, count: usize) {
-        let mut payments: Vec<_> = (0..count).map(|_| sign_payment(self.client.get_chain_id())).collect();
-        let mut stall_count = 0;
-        while !payments.is_empty() {
-            let height = self.wait_for_status(index, |_| true).height;
-            let mut outcomes = self.submit_transactions(index, payments.clone()).into_iter();
-            payments.retain(|_| match outcomes.next().unwrap() {
-                Outcome::Confirmed(_) => false,
-                Outcome::Refused(ClientError::Rpc { error, .. }) if error.kind == ErrorKind::ChainStalled => {
-                    true
-                }
-                outcome => panic!("{outcome:?}"),
-            });
-            if !payments.is_empty() {
-                stall_count += 1;
-                assert!(
-                    stall_count <= 2,
-                    "node {index} refused a payment in {stall_count} consecutive stalls"
-                );
-                self.wait_for_end_of_stall(index, height);
-            }
+        let payments = (0..count).map(|_| sign_payment(self.client.get_chain_id())).collect();
+        for outcome in self.submit_transactions(index, payments) {
+            assert!(matches!(outcome, Outcome::Confirmed(_)), "{outcome:?}");
         }
-    }
-
-    /// Fails unless node `index` has a commit gap of `MIN_STALL_GAP` above `height`.
-    fn wait_for_end_of_stall(&self, index: usize, height: Height) {
-        let client = self.client.with_endpoint_order(&[index]);
-        self.wait_for_status(index, |status| {
-            let timelines = self.runtime.block_on(client.get_block_timelines(height)).unwrap_or_default();
-            let mut gaps =
-                timelines.array_windows().map(|[parent, child]| child.committed_at - parent.committed_at);
-            status.phase == NodePhase::Active && gaps.any(|gap| gap >= MIN_STALL_GAP)
-        });
     }
 
     fn read_payee_balance(&self, index: usize) -> u128 {
