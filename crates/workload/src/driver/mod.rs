@@ -297,3 +297,17 @@ fn build_progress_bar(options: &LoadOptions) -> ProgressBar {
     };
     progress.with_style(ProgressStyle::with_template(template).expect("both templates are valid"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_starts_at_start_at_unless_that_has_passed() {
+        let (now, delay) = (Timestamp::read_system_clock(), Duration::from_secs(3600));
+        let clock = RunClock::new(Some(now + delay), now).unwrap();
+        assert_eq!((clock.started_at, clock.read_elapsed_us()), (now + delay, 0));
+        assert!((delay / 2..=delay).contains(&clock.compute_delay(0)));
+        assert!(RunClock::new(Some(now - delay), now).unwrap_err().to_string().starts_with("--start-at was"));
+    }
+}
