@@ -24,9 +24,7 @@ use jonquil_types::{ChainId, Channel, Counters, Epoch, FrameOrder, ValidatorInde
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
-/// Limits the time to detect a failed session, and to reconnect.
-const PEER_EVENT_TIMEOUT: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST: ValidatorIndex = ValidatorIndex(0);
 const SECOND: ValidatorIndex = ValidatorIndex(1);
 const THIRD: ValidatorIndex = ValidatorIndex(2);
@@ -120,7 +118,7 @@ impl TestNode {
     }
 
     fn receive_event(&self) -> PeerEvent {
-        self.events.recv_timeout(PEER_EVENT_TIMEOUT).unwrap()
+        self.events.recv_timeout(TIMEOUT).unwrap()
     }
 
     fn get_counter(&self, name: &str) -> u64 {
@@ -343,6 +341,11 @@ fn exchange_frames(nodes: &[TestNode]) {
             assert_eq!(senders, list_peers(index));
         }
     }
+}
+
+#[test]
+fn mesh_with_the_default_configuration_exchanges_frames() {
+    exchange_frames(&start_mesh(3, |config| config.transport = TransportConfig::default()));
 }
 
 #[test]

@@ -77,8 +77,8 @@ fn backfill_with_trusted_height(node: &mut Node, peer: &mut Node, trusted_height
 fn scrub_log(node: &mut Node) -> u64 {
     // A pass over this log and its pause take 8 steps.
     let reports: Vec<_> =
-        (0..32).map(|_| node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap()).collect();
-    reports[31].missing_count
+        (0..8).map(|_| node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap()).collect();
+    reports[7].missing_count
 }
 
 /// Returns the path of a file of the segment with `sequence`.
