@@ -70,18 +70,22 @@ fn timely_proposers_keep_their_turns_despite_false_complaints() {
 
 #[test]
 fn false_short_ids_get_their_proposers_skipped_and_no_other() {
-    for seed in [0, 1] {
+    for (seed, interval_ms) in (0..3).flat_map(|seed| [(seed, 40), (seed, 80)]) {
         let arguments = MeasureArguments {
             validators: 16,
             placement: Placement::Random,
             rate: 400,
             seed,
-            block_interval: Duration::from_millis(80),
+            block_interval: Duration::from_millis(interval_ms),
             no_quarantine: false,
             ..build_arguments(Some(Behavior::FalseShortIds))
         };
         let report = measure_latency(&arguments).unwrap();
-        assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 5), "seed {seed}");
+        assert_eq!(
+            (report.skipped_honest_count, report.skipped_byzantine_count),
+            (0, 5),
+            "seed {seed}, {interval_ms} ms"
+        );
     }
 }
 
@@ -192,13 +196,15 @@ fn proposers_that_force_a_repair_of_each_block_are_skipped() {
 
 #[test]
 fn marginal_proposers_that_fill_a_region_are_skipped() {
-    let arguments = MeasureArguments {
-        placement: Placement::Regional,
-        seconds: 10,
-        warm_up_seconds: 8,
-        block_interval: Duration::from_millis(80),
-        ..build_arguments(Some(Behavior::MarginalProposal))
-    };
-    let report = measure_latency(&arguments).unwrap();
-    assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 2));
+    for interval_ms in [40, 80] {
+        let arguments = MeasureArguments {
+            placement: Placement::Regional,
+            seconds: 10,
+            warm_up_seconds: 8,
+            block_interval: Duration::from_millis(interval_ms),
+            ..build_arguments(Some(Behavior::MarginalProposal))
+        };
+        let report = measure_latency(&arguments).unwrap();
+        assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 2), "{interval_ms} ms");
+    }
 }
