@@ -17,19 +17,10 @@ fn measure_run(options: &str) -> LatencyReport {
 
 /// The whole propose timeout would make the gap at least 480 ms.
 #[test]
-fn frozen_proposer_costs_less_than_the_propose_timeout() {
-    let report = measure_run("--disturbance proposer-freeze");
-    // Each of the three frozen validators can have a second turn before its suspension takes effect.
-    assert!((3..=6).contains(&report.failed_round_count_after_warm_up), "{report:?}");
-    assert!(report.commit_gap_after_warm_up.max < 440, "{report:?}");
-}
-
-/// Known issue: a frozen validator gets further turns before its suspension takes effect.
-#[test]
-#[should_panic(expected = "three freezes")]
-fn frozen_proposer_costs_one_round() {
+fn frozen_proposer_costs_one_round_and_less_than_the_propose_timeout() {
     let report = measure_run("--disturbance proposer-freeze");
     assert_eq!(report.failed_round_count_after_warm_up, 3, "failed rounds for three freezes");
+    assert!(report.commit_gap_after_warm_up.max < 440, "{report:?}");
 }
 
 #[test]

@@ -2,11 +2,12 @@
 //! in time and no region holds many turns in a row. Validators with a bad record are skipped.
 //!
 //! Each block carries the records, updated from its parent's. The schedule of a height reads the records of the
-//! block one window below it, so the proposers of all heights in flight are known. Rounds are given as offsets
-//! from the first round of their height.
+//! block one window below it, so the proposers of all heights in flight are known. From rules version 6 it reads the
+//! suspensions of its parent, which change only if a round fails. Rounds are given as offsets from the first round of
+//! their height.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jonquil_types::{
@@ -89,7 +90,7 @@ pub struct Schedule {
 }
 
 /// Returns the most consecutive `turns` that Byzantine regions can hold: those of one run, or of adjacent regions
-/// with at most `fault_tolerance` members in total. A failed round moves no later turn, so it cannot add to them.
+/// with at most `fault_tolerance` members in total. A failed round moves no other validator's turn, so it cannot add to them.
 fn count_byzantine_turns(
     turns: &[(usize, usize)],
     regions: &[Vec<ValidatorIndex>],
@@ -190,6 +191,27 @@ impl Rotation {
         self.turns.iter().filter_map(|region| regions[*region].pop()).collect()
     }
 
+    /// Returns the height of the last failed round of `entry`, if an absence since then cannot show at `height` yet.
+    fn find_recent_failure(&self, height: Height, entry: &ReputationEntry) -> Option<Height> {
+        let Thresholds { absence_count, suspension_heights, .. } = self.thresholds;
+        // The certificate of a height is included a window later, and is read after another.
+        let recent_heights = height - (2 * self.height_window as u64 + u64::from(absence_count))..height;
+        // The count before the last failure has determined the suspension. At the limit, there are two such counts.
+        let max_count = entry.failure_count.checked_sub((entry.failure_count < MAX_FAILURE_COUNT).into())?;
+        (entry.failure_count - 1..=max_count)
+            .map(|count| entry.suspended_until - (suspension_heights << count))
+            .find(|failed_at| entry.suspended_until >= height && recent_heights.contains(failed_at))
+    }
+
+    /// Ranks the validators that are probably down at `height` above those that have failed earlier and vote again.
+    fn rank_outage(&self, height: Height, entry: &ReputationEntry) -> (Option<Height>, bool) {
+        let margin = if entry.suspended_until >= height { 0 } else { LONG_ABSENCE_MARGIN };
+        (
+            self.find_recent_failure(height, entry),
+            entry.absence_count >= self.thresholds.absence_count + margin,
+        )
+    }
+
     /// Returns whether each validator, by index, is among the at most `f` with the worst records.
     fn mark_skipped(&self, height: Height, reputation: &[ReputationEntry]) -> Vec<bool> {
         let get_penalty = |entry: &ReputationEntry| {
@@ -203,7 +225,9 @@ impl Rotation {
             u32::from(absence) + weight * u32::from(failures) + u32::from(has_complaints)
         };
         let mut entries: Vec<_> = reputation.iter().filter(|entry| get_penalty(entry) > 0).collect();
-        entries.sort_by_key(|entry| Reverse(get_penalty(entry)));
+        let rank_outage =
+            |entry| (self.rules_version >= RulesVersion::V6).then(|| self.rank_outage(height, entry));
+        entries.sort_by_key(|entry| Reverse((rank_outage(entry), get_penalty(entry))));
         let mut is_skipped = vec![false; self.turns.len()];
         for entry in entries.into_iter().take(self.fault_tolerance) {
             if let Some(slot) = is_skipped.get_mut(entry.validator.to_usize()) {
@@ -213,7 +237,8 @@ impl Rotation {
         is_skipped
     }
 
-    /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch.
+    /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch. After a
+    /// parent with rules version 6, it has passed through `replace_suspensions`.
     pub fn build_schedule(&self, height: Height, reputation: &[ReputationEntry]) -> Schedule {
         let (count, is_skipped) = (self.turns.len(), self.mark_skipped(height, reputation));
         let (order, turn) = (self.shuffle_order(height.0 / count as u64), (height.0 % count as u64) as usize);
@@ -286,6 +311,25 @@ impl Schedule {
         }
         self.order[(self.height.0.wrapping_add(round.0.into()) % self.order.len() as u64) as usize]
     }
+}
+
+/// Returns the entries of `reputation` that are suspended at `height`, without their absences and complaints.
+pub fn list_suspensions(reputation: &[ReputationEntry], height: Height) -> Vec<ReputationEntry> {
+    let entries = reputation.iter().filter(|entry| entry.suspended_until >= height);
+    entries.map(|entry| ReputationEntry { absence_count: 0, complaint_count: 0, ..*entry }).collect()
+}
+
+/// Returns the absences and complaints of `reputation` with the failures of `suspensions`, from `list_suspensions`.
+pub fn replace_suspensions(
+    reputation: &[ReputationEntry],
+    suspensions: &[ReputationEntry],
+) -> Vec<ReputationEntry> {
+    let mut entries = BTreeMap::from_iter(suspensions.iter().map(|entry| (entry.validator, *entry)));
+    for &ReputationEntry { validator, absence_count, complaint_count, .. } in reputation {
+        let entry = entries.entry(validator).or_insert(ReputationEntry { validator, ..Default::default() });
+        (entry.absence_count, entry.complaint_count) = (absence_count, complaint_count);
+    }
+    entries.into_values().collect()
 }
 
 /// Returns whether the proposer of a block with `reputation` complained about `validator`.

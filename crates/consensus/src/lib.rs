@@ -7,7 +7,10 @@ mod machine;
 mod region_route;
 mod tally;
 
-pub use election::{Rotation, Schedule, compute_penalty_rotations, has_complaint, update_reputation};
+pub use election::{
+    Rotation, Schedule, compute_penalty_rotations, has_complaint, list_suspensions, replace_suspensions,
+    update_reputation,
+};
 pub use machine::{BlockStatus, Input, Output, RoundMachine, Step};
 pub use region_route::MAX_ROUTED_REGION_COUNT;
 

@@ -1,7 +1,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, has_complaint, update_reputation};
+use jonquil_consensus::{
+    FIRST_PLAIN_ROUND, Rotation, Schedule, has_complaint, list_suspensions, replace_suspensions,
+    update_reputation,
+};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{
@@ -51,7 +54,9 @@ fn run_chain_with_complaints(
     let rotation = Rotation::new(validators, height_window);
     let mut reputations = VecDeque::from(vec![Vec::new(); height_window as usize]);
     let decide_height = |height: Height| {
-        let schedule = rotation.build_schedule(height, &reputations.pop_front().unwrap());
+        let suspensions = list_suspensions(reputations.back().unwrap(), height);
+        let schedule = rotation
+            .build_schedule(height, &replace_suspensions(&reputations.pop_front().unwrap(), &suspensions));
         let round =
             (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
         let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
@@ -214,6 +219,25 @@ fn last_member_of_a_region_does_not_inherit_its_turns() {
     let heights = run_chain(&build_validators(100), 1099, is_up, is_up);
     let turns = heights[99..].iter().filter(|(schedule, _)| schedule.get_proposer(Round(0)).0 == 24);
     assert!(turns.count() <= 30);
+}
+
+#[test]
+fn each_outage_fails_one_round_whatever_the_earlier_failures() {
+    // Validator 0 is down in the first twelve periods of 200 heights. Then the validators are down in turn.
+    let get_victim = |height: Height| ValidatorIndex((height.0 / 200).saturating_sub(11) as u16 % 4);
+    let is_up = |height: Height, validator| height.0 % 200 < 140 || validator != get_victim(height);
+    let heights = run_chain_with_complaints(
+        &build_validators(4),
+        MAX_HEIGHT_WINDOW,
+        20_000,
+        is_up,
+        is_up,
+        |_, _, _| false,
+    );
+    for (index, period) in heights.chunks(200).enumerate() {
+        let failed_round_count: u32 = period.iter().map(|(_, round)| round.0).sum();
+        assert!(failed_round_count <= 1, "{failed_round_count} failed rounds in period {index}");
+    }
 }
 
 #[test]

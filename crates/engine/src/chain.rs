@@ -1,6 +1,7 @@
 //! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
 //! chain does, with no reputation and no included certificate, because both name validators by index.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use jonquil_types::{
     Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Height, RegionRoute,
     ReputationEntry, Round, RulesVersion, SignedVote, Timestamp, ValidatorIndex, ValidatorSet,
 };
+
+use crate::schedule_window::ScheduleWindow;
 
 /// Largest accepted difference between a new block's time and the local clock, in the first round of a height.
 pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
@@ -21,7 +24,7 @@ const FIRST_WINDOW_VERSION: RulesVersion = RulesVersion::V4;
 pub(crate) struct Chain {
     validators: ValidatorSet,
     /// The rotation of the newest schedule.
-    rotation: Rotation,
+    rotation: Arc<Rotation>,
     /// The rules version and the route of the tip, from which `rotation` follows.
     rotation_inputs: (RulesVersion, Vec<u16>),
     genesis_id: BlockId,
@@ -32,7 +35,7 @@ pub(crate) struct Chain {
     /// The last window of committed blocks, ascending. Their certificates gain late precommits.
     recent_blocks: Vec<CertifiedBlock>,
     /// One for each height of the latest epoch's next window.
-    schedules: Vec<Schedule>,
+    schedules: ScheduleWindow,
 }
 
 fn get_block_time(block: Option<&Block>) -> Timestamp {
@@ -41,10 +44,10 @@ fn get_block_time(block: Option<&Block>) -> Timestamp {
 
 impl Chain {
     pub(crate) fn new(committee: &Committee, height_window: u64, recent_blocks: Vec<CertifiedBlock>) -> Self {
-        let rotation = Rotation::with_rules(&committee.validators, height_window, FIRST_WINDOW_VERSION, &[]);
+        let rotation =
+            Arc::new(Rotation::with_rules(&committee.validators, height_window, FIRST_WINDOW_VERSION, &[]));
         let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
-        let schedules =
-            (0..height_window).map(|offset| rotation.build_schedule(first_height + offset, &[])).collect();
+        let schedules = ScheduleWindow::new(&rotation, first_height, height_window);
         let quorum = committee.validators.get_quorum();
         let mut chain = Self {
             validators: committee.validators.clone(),
@@ -72,16 +75,10 @@ impl Chain {
             let inputs = (block.get_rules_version(), block.get_metadata().region_route.regions.clone());
             if self.rotation_inputs != inputs {
                 self.rotation =
-                    Rotation::with_rules(&self.validators, self.height_window, inputs.0, &inputs.1);
+                    Arc::new(Rotation::with_rules(&self.validators, self.height_window, inputs.0, &inputs.1));
                 self.rotation_inputs = inputs;
             }
-            self.schedules.remove(0);
-            self.schedules.push(
-                self.rotation.build_schedule(
-                    block.get_height() + self.height_window,
-                    &block.get_metadata().reputation,
-                ),
-            );
+            self.schedules.append_block(block, self.rotation.clone());
         }
         self.recent_blocks.push(certified);
         self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(self.height_window as usize));
@@ -110,12 +107,30 @@ impl Chain {
     }
 
     /// Returns `None` unless `height` is in the next window, and the chain has reached
-    /// the latest epoch.
+    /// the latest epoch. The schedule holds unless a round fails below `height`.
     pub(crate) fn get_schedule(&self, height: Height) -> Option<&Schedule> {
+        self.predict_schedule(height, Round(0))
+    }
+
+    /// Like `get_schedule`, if the block of the next height is built in `round`.
+    pub(crate) fn predict_schedule(&self, height: Height, round: Round) -> Option<&Schedule> {
+        let round_offset = round - self.get_first_round(self.get_tip()).0;
+        Some(self.schedules.predict_schedule(self.find_window_index(height)?, round_offset))
+    }
+
+    /// Returns the schedule of the child of `parent`, which is the tip or an undecided descendant of the tip.
+    pub(crate) fn get_child_schedule(&self, parent: Option<&Block>) -> Option<Cow<'_, Schedule>> {
+        let index = self.find_window_index(parent.map_or(Height(0), Block::get_height) + 1)?;
+        Some(match parent.filter(|_| index > 0) {
+            Some(parent) => self.schedules.get_child_schedule(index, parent),
+            None => Cow::Borrowed(self.get_next_schedule()),
+        })
+    }
+
+    fn find_window_index(&self, height: Height) -> Option<usize> {
         let next_height = Some(self.get_next_height()).filter(|next| *next >= self.first_height)?;
-        self.schedules
-            .get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
-            .filter(|schedule| schedule.get_height() == height)
+        let index = usize::try_from(height.0.checked_sub(next_height.0)?).ok()?;
+        (self.schedules.get_height(index) == Some(height)).then_some(index)
     }
 
     /// Yields each height of the next window with the proposer of its first round.
@@ -125,7 +140,7 @@ impl Chain {
     }
 
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
-        &self.schedules[0]
+        self.schedules.predict_schedule(0, Round(0))
     }
 
     pub(crate) fn get_certificate(&self, height: Height) -> Option<&Certificate> {
@@ -183,7 +198,7 @@ impl Chain {
         }
         let reputation = update_reputation(
             self.get_reputation(parent),
-            self.get_schedule(height)?,
+            &*self.get_child_schedule(parent)?,
             round - self.get_first_round(parent).0,
             certificate.as_ref(),
             has_complaint,

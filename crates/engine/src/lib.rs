@@ -25,6 +25,7 @@ mod peer_table;
 mod peers;
 mod pipeline;
 mod quarantine;
+mod schedule_window;
 mod signer;
 mod slot_grid;
 mod speeds;

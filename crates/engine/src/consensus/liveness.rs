@@ -77,7 +77,7 @@ pub(super) fn send_commit_to_next_proposer(
     Parts { context, pipeline, .. }: &mut Parts,
 ) {
     let (height, own_index) = (certificate.vote.height, context.get_own_index());
-    let Some(schedule) = pipeline.get_chain().get_schedule(height + 1) else {
+    let Some(schedule) = pipeline.get_chain().predict_schedule(height + 1, certificate.vote.round) else {
         return;
     };
     let proposer = schedule.get_proposer(Round(0));
@@ -261,8 +261,10 @@ impl Consensus {
             && !context.is_shedding
             && now + HEARTBEAT_INTERVAL >= self.current.parent_arrived_at + context.block_interval
             && self.get_round_offset() < FIRST_PLAIN_ROUND;
-        let schedules =
-            self.iter_heights().filter(|_| is_proposal_near).map_while(|it| chain.get_schedule(it.height));
+        let schedules = self
+            .iter_heights()
+            .filter(|_| is_proposal_near)
+            .map_while(|it| chain.predict_schedule(it.height, self.get_round()));
         let proposers = Vec::from_iter(schedules.map(|schedule| schedule.get_proposer(Round(0))));
         let is_fallback_proposer = || {
             let offsets = [self.get_round_offset(), self.get_round_offset() + 1];

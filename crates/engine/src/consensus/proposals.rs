@@ -64,8 +64,10 @@ impl Consensus {
             if self.register_proposal(signed, parts) {
                 parts.pipeline.admit_proposal(signed, parts.mempool, parts.context);
             } else if height > self.current.height && !self.proposals.contains(signed) {
-                // The others may have committed more, and failed a round there.
-                return self.future_messages.push_message(from, height, Message::Propagation(message));
+                // The others may have committed more, and failed a round there. Each commit can reveal its proposers.
+                let is_retry = signed.proposal.round > self.current.machine.get_first_round();
+                let due_height = if is_retry { self.current.height + 1 } else { height };
+                return self.future_messages.push_message(from, due_height, Message::Propagation(message));
             }
         }
         parts.pipeline.handle_propagation_message(from, message, parts.mempool, parts.context);
@@ -89,7 +91,7 @@ impl Consensus {
             && same_round.clone().all(|old| *old != signed.proposal)
             && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND - usize::from(is_early)
             && chain
-                .get_schedule(height)
+                .predict_schedule(height, round)
                 .is_some_and(|it| it.get_proposer(round - first_round.0) == signed.signer);
         if !is_admissible || parts.pipeline.is_state_stale() {
             return false;
@@ -114,13 +116,23 @@ impl Consensus {
         self.current.inputs.push_back(Input::Proposal { round, block_id, valid_round });
     }
 
-    /// At the start of a height, reports its early proposals whose parent won, and voids the others.
+    /// At the start of a height, reports its early proposals whose parent won, and voids the others. It also voids
+    /// the later proposals of validators that the new tip does not elect, so each round has proposals of one signer.
     pub(super) fn adopt_early_proposals(&mut self, parts: &mut Parts) {
         let (height, parent_id) = (self.current.height, parts.pipeline.get_chain().get_tip_id());
         let first_round = parts.pipeline.get_chain().get_first_round(parts.pipeline.get_chain().get_tip());
+        let is_elected = |signed: &SignedProposal| {
+            let schedule =
+                parts.pipeline.get_chain().predict_schedule(signed.proposal.height, signed.proposal.round);
+            schedule.is_some_and(|it| it.get_proposer(Round(0)) == signed.signer)
+        };
+        let unelected =
+            Vec::from_iter(self.proposals.iter().filter(|it| !is_elected(it)).map(|it| it.proposal));
         self.retain_proposals(
             |it| {
-                it.height > height || (it.height, it.round, it.parent_id) == (height, first_round, parent_id)
+                (it.height > height
+                    || (it.height, it.round, it.parent_id) == (height, first_round, parent_id))
+                    && !unelected.contains(it)
             },
             parts,
         );

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_consensus::{MAX_ROUTED_REGION_COUNT, Step};
+use jonquil_consensus::{MAX_ROUTED_REGION_COUNT, Schedule, Step};
 use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
@@ -136,16 +136,19 @@ impl Consensus {
         let retry_offset = round_offset + u32::from(last_height < self.current.height);
         let current_slots = [round_offset, retry_offset].map(|offset| (self.current.height, offset));
         next_slots.chain(current_slots).any(|(height, round_offset)| {
-            let schedule = pipeline.get_chain().get_schedule(height);
+            let schedule = pipeline.get_chain().predict_schedule(height, self.get_round());
             schedule.is_some_and(|it| it.get_proposer(round_offset) == context.get_own_index())
         })
     }
 
     fn is_open_slot(&self, slot: &ProposalSlot, parts: &Parts) -> bool {
-        let schedule = parts.pipeline.get_chain().get_schedule(slot.height);
-        schedule
-            .is_some_and(|schedule| schedule.get_proposer(slot.round_offset) == parts.context.get_own_index())
+        let chain = parts.pipeline.get_chain();
+        let is_elected =
+            |schedule: &Schedule| schedule.get_proposer(slot.round_offset) == parts.context.get_own_index();
+        // The prediction is cached, and `register_proposal` admits the proposal by it.
+        chain.predict_schedule(slot.height, slot.round).is_some_and(is_elected)
             && self.signer.can_propose(slot.height, slot.round, slot.parent_id)
+            && chain.get_child_schedule(slot.get_parent(parts.pipeline)).is_some_and(|it| is_elected(&it))
             && !parts.context.config.is_above_halt_height(slot.height)
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_consensus::{BlockStatus, Input};
 use jonquil_propagation::BlockKey;
-use jonquil_types::{Ballot, Block, BlockId, Certificate, Decision, Round, SignedVote, Vote};
+use jonquil_types::{Ballot, Block, BlockId, Certificate, Decision, Round, SignedProposal, SignedVote, Vote};
 
 use super::{Consensus, HeightState, Parts};
 use crate::pipeline::BlockPipeline;
@@ -89,12 +89,12 @@ impl Consensus {
         }
         let find_proposed_key = || {
             let position = (height, round, parent.get_id(), None);
-            let mut proposals = self.proposals.iter().map(|signed| signed.proposal);
-            let key = state.get_key(
-                proposals
-                    .find(|it| (it.height, it.round, it.parent_id, it.valid_round) == position)?
-                    .block_id,
-            );
+            let signed = self.proposals.iter().find(|SignedProposal { proposal: it, .. }| {
+                (it.height, it.round, it.parent_id, it.valid_round) == position
+            })?;
+            let key = state.get_key(signed.proposal.block_id);
+            // The signer was admitted by a prediction, but the header is checked against the parent.
+            pipeline.get_block(key).filter(|block| block.get_header().proposer == signed.signer)?;
             matches!(pipeline.get_status(key)?, BlockStatus::Valid { fresh_round, .. } if fresh_round == Some(round)).then_some(key)
         };
         let key = find_quorum(state, round).map(|(key, _)| key).or_else(find_proposed_key)?;

@@ -65,15 +65,13 @@ impl BlockPipeline {
             (BlockKey::from_block(block), BlockKey::from_parent_of(block), block.get_metadata());
         let candidate = self.candidates.get(&key).filter(|it| it.verdict == Verdict::Unchecked);
         let parent = self.get_block(parent_key).map(Arc::as_ref).or(self.chain.get_tip());
-        let schedule = self.chain.get_schedule(key.height);
-        let (Some(candidate), Some(schedule)) = (candidate, schedule) else {
-            return;
-        };
+        let Some(candidate) = candidate else { return };
+        let Some(schedule) = self.chain.get_child_schedule(parent) else { return };
         let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
         let is_fresh = self.chain.is_fresh_child(block, parent, arrival_time, context.proposal_disk_delay);
         let fresh_round = is_fresh.then_some(block.get_header().round);
         // A change is rare and costs at most one batch of signatures, so it needs no other thread.
-        let is_valid = self.chain.is_valid_child(block, parent, schedule)
+        let is_valid = self.chain.is_valid_child(block, parent, &schedule)
             && metadata.validator_change.as_ref().is_none_or(|signed| {
                 signed.verify_versioned_approvals(context.get_committee(), metadata.rules_version).is_ok()
             });

@@ -1,0 +1,28 @@
+# A frozen proposer got further turns
+
+**Found by:** A model that audited the test history. Two tests had been loosened when the default interval became 40 ms.
+
+**Symptom:** Three freezes failed five rounds with 16 validators. With four, five freezes failed 25 to 28.
+
+**Cause:** The schedule of a height read the record of the block one window below it, so a suspension began 12 heights after the failed round. With four validators that left three more turns.
+Also, the election skips at most `f` by their failure counts, so a validator that had failed often and had recovered displaced the one that was down now.
+
+**Fix:** From rules version 6, a schedule reads the suspensions of its parent. They change only when a round fails, which voids all heights in flight anyway. The skipped validators are
+ranked by the height of a failure that is too recent to show as an absence, then by being absent, and then as before.
+
+An early proposal can arrive before its parent. Its round tells how many rounds have failed at the next height, so it is admitted by the schedule that follows from that. A lagging node can predict wrongly.
+It therefore checks each block against the true parent, prevotes early only if the signer is the header's proposer, and checks its admitted proposals again at each commit.
+
+**What failed:** Ranking all recent failures equally, by their counts. A live validator once failed the retry, and the frozen one then got two more turns.
+
+| Run | Failed rounds before | After |
+|---|---|---|
+| Simulated, 16 validators, three freezes | 5 | 3 |
+| `proposer-freeze` on four real validators, five freezes | 25 to 28 | 5 and 6, with the [repair fix](bug-silent-holder-delays-repair.md) |
+
+**Test:** `frozen_proposer_costs_one_round_and_less_than_the_propose_timeout` and `each_outage_fails_one_round_whatever_the_earlier_failures`.
+
+**No fix exists for the first round.** `proposer_that_freezes_in_a_short_rotation_fails_no_round` requires that a validator which freezes during its own announcement fails no round at all. It now fails one, at its next turn, which can be
+the next height: rotations are shuffled. Only that turn's parent could move it in time, on the word of one proposer, and a Byzantine one could then pass the turn to its accomplices for good.
+
+**Cost:** The gossip is aligned to the earlier proposers until the retry commits. A Byzantine proposer that fails its round displaces another skipped validator for about two windows, and its own suspension doubles each time.
