@@ -139,9 +139,11 @@ impl FragmentSchedule {
             .then_some(first.peer)
     }
 
-    /// Whether other validators lack the content too, so that the cause is not this validator's gossip lag.
+    /// Whether the group lacks the content too, so that the cause is not this validator's gossip lag.
     fn is_shared_miss(&self) -> bool {
         self.attempts.len() >= 2 + usize::from(self.hedge_at.is_some())
+            // A small group has no two other members to ask.
+            || self.attempts.iter().any(|attempt| attempt.tier == Tier::Remote)
             || self.remote_deferred_until.is_some()
             || self.pass_count > 0
     }

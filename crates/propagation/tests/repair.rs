@@ -5,7 +5,7 @@ mod support;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_propagation::{PropagationConfig, PropagationMessage};
+use jonquil_propagation::{ESCALATION_DELAY, PropagationConfig, PropagationMessage};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round, verify_transactions};
@@ -329,4 +329,22 @@ fn only_the_last_committed_blocks_are_served() {
     network.require_block(2, block.get_id(), [0]);
     network.run_for_millis(1000);
     assert!(network.nodes[2].ready_blocks.is_empty());
+}
+
+#[test]
+fn silent_holder_delays_a_validator_without_group_members_by_one_round_trip_to_the_proposer() {
+    for silent in 1..4 {
+        let (mut network, block) = (Network::new(4), build_block(get_transactions(10)));
+        network.fill_mempools(get_transactions(10), |_, position| position != 0);
+        network.filter =
+            Box::new(
+                move |from, to, message| {
+                    if from == silent || to == silent { Vec::new() } else { deliver_message(message) }
+                },
+            );
+        network.propose_block(0, &block);
+        // The farthest region is 74 ms from the proposer.
+        network.run_for_millis(3 * 74 + ESCALATION_DELAY.as_millis() as u64 + 25);
+        network.assert_ready(&block, (1..4).filter(|node| *node != silent));
+    }
 }
