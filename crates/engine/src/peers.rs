@@ -200,10 +200,10 @@ impl Peers {
         peers.filter(|(is_reachable, peer)| **is_reachable && peer.progress.is_halted).count()
     }
 
-    /// Returns what the reachable validators claim as `Progress::write_duration_ms`.
-    pub(crate) fn iter_write_durations_ms(&self) -> impl Iterator<Item = u16> {
+    /// Returns what the reachable validators claim. The value for this validator is the default.
+    pub(crate) fn iter_reachable_progress(&self) -> impl Iterator<Item = &Progress> {
         let peers = self.get_reachable().iter().zip(&self.peers);
-        peers.filter(|(is_reachable, _)| **is_reachable).map(|(_, peer)| peer.progress.write_duration_ms)
+        peers.filter(|(is_reachable, _)| **is_reachable).map(|(_, peer)| &peer.progress)
     }
 
     /// `count` is at least the number of validators.

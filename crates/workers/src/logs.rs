@@ -8,6 +8,8 @@ use jonquil_types::{BlockRecord, SigningState};
 
 /// Bounds the delay of the first acknowledgement of a long queue.
 const MAX_BATCH_RECORDS: usize = 32;
+/// A queue with this many commits is a backlog.
+const MIN_BACKLOG_COMMITS: usize = 2;
 
 pub struct VoteLogWorker(pub(crate) VoteLog);
 
@@ -33,12 +35,16 @@ impl BlockLogWorker {
     /// Removes one batch of `(sequence, record)` pairs from the front of `queue` and writes it. Returns
     /// `Event::BlockLogSynced`, or `None` for an empty queue; the caller delivers it and calls again.
     ///
-    /// A batch ends before a body that follows a commit: the next prevote waits for that commit.
+    /// A batch ends before a body that follows a commit: the next prevote waits for that commit. It does not in a
+    /// backlog, whose bodies and commits alternate, so that each height would take an fsync.
     pub fn write_batch(&mut self, queue: &mut VecDeque<(u64, BlockRecord)>) -> StorageResult<Option<Event>> {
         let is_commit = |record: &BlockRecord| matches!(record, BlockRecord::Commit { .. });
         let (mut last_sequence, mut has_commit) = (None, false);
+        let mut queued_commit_count = queue.iter().filter(|(_, record)| is_commit(record)).count();
         for _ in 0..MAX_BATCH_RECORDS {
-            let Some((sequence, record)) = queue.pop_front_if(|(_, record)| !has_commit || is_commit(record))
+            let accepts_body = !has_commit || queued_commit_count >= MIN_BACKLOG_COMMITS;
+            let Some((sequence, record)) =
+                queue.pop_front_if(|(_, record)| accepts_body || is_commit(record))
             else {
                 break;
             };
@@ -50,6 +56,7 @@ impl BlockLogWorker {
             }
             self.log.append_record(&record)?;
             (last_sequence, has_commit) = (Some(sequence), is_commit(&record));
+            queued_commit_count -= usize::from(has_commit);
         }
         self.log.sync_records()?;
         Ok(last_sequence.map(Event::BlockLogSynced))

@@ -96,15 +96,20 @@ impl DiskProbe {
         block_log.max(vote_log).min(MAX_WRITE_DURATION).as_millis() as u16
     }
 
-    /// Every quorum includes one of the `f + 1` slowest validators, and one of those is honest.
+    /// A claim counts only if every quorum of the reachable validators has a member that is as slow, or every
+    /// quorum of those that are not halted. Byzantine validators therefore raise the value only while they are needed.
     fn update_expected_duration(&mut self, context: &mut Context) {
-        let (own_ms, validators) = (self.get_own_duration_ms(), &context.get_committee().validators);
-        let mut claims_ms =
-            Vec::from_iter(context.peers.iter_write_durations_ms().filter(|claim| *claim > own_ms));
-        claims_ms.sort_unstable();
-        let quorum_ms = claims_ms.into_iter().nth_back(validators.get_count() - validators.get_quorum());
+        let quorum = context.get_committee().validators.get_quorum();
+        let find_quorum_ms = |includes_halted: bool| {
+            let claims =
+                context.peers.iter_reachable_progress().filter(|it| includes_halted || !it.is_halted);
+            let mut claims_ms = Vec::from_iter(claims.map(|progress| progress.write_duration_ms));
+            claims_ms.sort_unstable();
+            claims_ms.get(quorum - 1).copied()
+        };
+        let quorum_ms = find_quorum_ms(true).max(find_quorum_ms(false)).unwrap_or(0);
         self.expected_duration =
-            Duration::from_millis(quorum_ms.unwrap_or(own_ms).into()).min(MAX_WRITE_DURATION);
+            Duration::from_millis(quorum_ms.max(self.get_own_duration_ms()).into()).min(MAX_WRITE_DURATION);
         context.proposal_disk_delay = self.expected_duration * PROPOSAL_WRITE_COUNT;
     }
 

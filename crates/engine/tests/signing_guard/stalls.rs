@@ -258,6 +258,25 @@ fn only_more_than_f_slow_disks_extend_the_stall_timeout_and_hung_ones_end_it() {
     }
 }
 
+#[test]
+fn one_slow_disk_extends_the_stall_timeout_if_each_available_quorum_includes_it() {
+    let slow = Progress { height: Height(2), write_duration_ms: 300, ..Progress::default() };
+    let fast = Progress { write_duration_ms: 0, ..slow };
+    let halted = Progress { is_halted: true, ..fast };
+    for (third, expected) in
+        [(Some(fast), NodePhase::Stalled), (None, NodePhase::Active), (Some(halted), NodePhase::Active)]
+    {
+        let mut node = start_at_longest_interval(Disk::for_new_key());
+        for _ in 0..4 * 13 {
+            node.advance_time(Duration::from_millis(250));
+            for (peer, progress) in PEERS.into_iter().zip([slow, fast].into_iter().chain(third)) {
+                node.deliver_message(peer, Message::Status(progress));
+            }
+        }
+        assert_eq!(node.engine.get_phase(), expected, "third peer: {third:?}");
+    }
+}
+
 /// Known issue: the stall timeout grows by several write durations, whatever the cause of the stall.
 #[test]
 #[should_panic(expected = "slow disks hide the stall")]

@@ -37,6 +37,18 @@ fn commit_is_acknowledged_before_a_later_body_is_written() {
 }
 
 #[test]
+fn backlog_of_alternating_bodies_and_commits_takes_two_batches() {
+    let chain = Chain::new(12, 3);
+    let records = (1..=12).map(|height| chain.get_block(height)).flat_map(|certified| {
+        [BlockRecord::Body(certified.block.clone()), BlockRecord::Commit { certified, output: None }]
+    });
+    let mut queue: VecDeque<_> = (1..).zip(records).collect();
+    let mut block_log = chain.boot_node(&SimulatedDisk::new()).workers.block_log;
+    assert!(matches!(block_log.write_batch(&mut queue).unwrap(), Some(Event::BlockLogSynced(22))));
+    assert!(matches!(block_log.write_batch(&mut queue).unwrap(), Some(Event::BlockLogSynced(24))));
+}
+
+#[test]
 fn only_a_matching_certificate_publishes_an_overlay() {
     let chain = Chain::new(2, 3);
     let mut node = chain.boot_node(&SimulatedDisk::new());
