@@ -18,6 +18,7 @@ ENVELOPE_LAYOUT = "<B32sQQQ"
 SPONSOR_TAG, DELEGATION_TAG = 254, 255
 MAX_WINDOW_MICROSECONDS = 120_000_000
 MAX_MEMO_BYTES = 4096
+MAX_FORMER_IDS = 221
 MAX_BATCH_ITEMS = 221
 IDENTITY_POINT = bytes([1]) + bytes(31)
 
@@ -128,7 +129,9 @@ def is_small_order(point: bytes) -> bool:
     return point == IDENTITY_POINT
 
 
-def check_operation(reader: Reader, allowed_names: set[str]) -> None:
+def check_operation(reader: Reader, allowed_names: set[str]) -> list[str]:
+    """Returns the name of the operation, or those of the items of a batch."""
+    item_names: list[str] = []
     index = reader.read_integer("B")
     require_valid(index < len(OPERATIONS), f"operation {index} is unknown")
     operation_name, fields = list(OPERATIONS.items())[index]
@@ -150,9 +153,10 @@ def check_operation(reader: Reader, allowed_names: set[str]) -> None:
                 item_count = reader.read_integer()
                 require_valid(1 <= item_count <= MAX_BATCH_ITEMS, f"a batch has {item_count} items")
                 for _ in range(item_count):
-                    check_operation(reader, ORDER_OPERATIONS)
+                    item_names += check_operation(reader, ORDER_OPERATIONS)
             case _:
                 reader.read_fields(INTEGER_LAYOUTS[kind])
+    return item_names or [operation_name]
 
 
 def split_sponsor(payload: bytes) -> tuple[bytes, bytes]:
@@ -165,10 +169,20 @@ def check_payload(payload: bytes) -> None:
     reader = Reader(payload)
     if payload.startswith(bytes([DELEGATION_TAG])):
         reader.read_fields("<B32sQ")
-        check_operation(reader, ORDER_OPERATIONS | {"batch"})
+        item_names = check_operation(reader, ORDER_OPERATIONS | {"batch"})
     else:
-        check_operation(reader, set(OPERATIONS))
-    require_valid(reader.read_integer() == len(reader.read()) <= MAX_MEMO_BYTES, "the memo length is invalid")
+        item_names = check_operation(reader, set(OPERATIONS))
+    memo_length = reader.read_integer()
+    require_valid(
+        len(reader.read(memo_length)) == memo_length <= MAX_MEMO_BYTES, "the memo length is invalid"
+    )
+    if count := reader.read(1):
+        require_valid(1 <= count[0] <= MAX_FORMER_IDS, f"the payload has {count[0]} former IDs")
+        for _ in range(count[0]):
+            item_index, *_ = reader.read_fields("<BHQQ")
+            name = item_names[item_index] if item_index < len(item_names) else None
+            require_valid(name in {"place", "replace", "cancel", "cancel_all"}, f"a former ID is for {name}")
+        reader.require_end()
 
 
 def verify_transaction(chain_id: bytes, transaction: bytes) -> None:

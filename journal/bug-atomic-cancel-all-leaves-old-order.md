@@ -11,3 +11,5 @@
 **Test:** `atomic_cancel_all_that_reaches_only_the_new_id_gets_a_leading_cancel`, and `typescript/test/unit/leading-cancels.test.js`.
 
 **Cost:** If another item aborts the batch, the old order is gone all the same. An open order can fill, which is worse.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above. An aborted batch now keeps the old order.

@@ -6,6 +6,6 @@
 
 **Cause:** A session takes the confirmation of an order for a reuse of its ID, and reads no receipt.
 
-**Status:** Open, and no fix was tried. It needs the receipt in the session, as the trailing cancel of a failed batch does.
+**Fix:** [Former IDs](former-ids.md) replace leading cancels. The chain ends the renaming, and only when that order succeeds.
 
-**Test:** `checks/known_issues/failed-order-drops-leading-cancel`.
+**Test:** `only_a_successful_order_ends_a_former_id`, the model of that design, and `checks/reproductions/failed-order-drops-leading-cancel`.

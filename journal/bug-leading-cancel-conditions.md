@@ -23,3 +23,5 @@ An order with the new ID that is refused only after the cancel was submitted sti
 
 **Wrong guess:** At first any signed skip above a renaming ruled out the position before it. The tester's fuzzer then left 2 orders open in 801 cancels: a later renaming was skipped first, and its leading cancel had taken the other
 position. Only a skip whose `after` is below that position counts.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above. It fixes the open cases and both costs.

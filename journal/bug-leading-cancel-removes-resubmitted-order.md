@@ -9,3 +9,5 @@
 **Fix:** The submission makes it a reuse again. Only its own confirmation then ends the renaming, because a later transaction may not name it.
 
 **Test:** `resubmitted_order_with_either_id_is_not_removed_by_a_leading_cancel`.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above.

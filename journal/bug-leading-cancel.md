@@ -19,3 +19,5 @@ A cancel of the old ID in an `all_or_nothing` batch does not count, because the 
 
 **Open:** If another process cancels order 1 and places its own orders 1 and 2, this session's cancel of 2 still removes both. Its calls are the same as if its own order 1 were open.
 `leading_cancel_spares_an_id_that_another_process_has_reused` is the expected-failure test. Another session or version 1 cannot know the old ID at all.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above. The reuse of the old ID by another process, and the cancel in another session, are fixed by it.

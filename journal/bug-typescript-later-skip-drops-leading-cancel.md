@@ -11,3 +11,5 @@
 **Test:** "the leading cancel precedes the renaming although a later payment was skipped first" in `typescript/test/unit/leading-cancels.test.js`.
 
 **Open:** Before this fix the tester's fuzzer left 3 orders open in 2,616 cancels. Two were not traced; each had a renaming that was refused and submitted again.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above. The two cases were never traced; a submission no longer affects what a cancel removes.

@@ -23,3 +23,5 @@ It is signed only once the caller's cancel is submitted, has its `expiresAt`, an
 
 - If a skip has passed the replacement between the signing and the submission of the caller's cancel, nothing names the leading cancel. It is sent first, but a faulty node can leave it out.
 - The session cannot see that another process has placed the old ID again, and then removes that order.
+
+**Superseded** by [former IDs](former-ids.md), whose model replaces the unit tests above. It fixes both remaining cases.

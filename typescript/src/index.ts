@@ -14,7 +14,15 @@ export { type Address, decodeAddress, encodeAddress, type Hash } from "./formats
 export type { BlockHeader } from "./formats/consensus.js";
 export type { Charges, FeeIncome, LevelChange, OrderEnd, PriceLevel, Trade } from "./formats/events.js";
 export { type Signer, SigningKey } from "./formats/keys.js";
-export type { Delegation, Operation, OrderOperation, Payload, Side, TimeInForce } from "./formats/payload.js";
+export type {
+  Delegation,
+  FormerId,
+  Operation,
+  OrderOperation,
+  Payload,
+  Side,
+  TimeInForce,
+} from "./formats/payload.js";
 export type { FailureReason, Fill, Receipt } from "./formats/receipt.js";
 export { Transaction } from "./formats/transaction.js";
 export type { Validator } from "./formats/validators.js";

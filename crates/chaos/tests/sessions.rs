@@ -50,7 +50,7 @@ fn sessions_survive_the_faults_of_clients_and_the_follower() {
         "sessions: forwarded skips",
         "sessions: early resolutions",
         "sessions: post-dated payments",
-        "sessions: leading cancels",
+        "sessions: former IDs",
         "sessions: trailing cancels",
         "sessions: final cancels",
     ];
@@ -125,7 +125,7 @@ fn order_between_two_clock_steps_gets_a_trailing_cancel() {
     let mut record_signing = |seconds: u64, operation| {
         let now = Timestamp(seconds * 1_000_000);
         valid_from = build_next_window(valid_from, now).valid_from;
-        (valid_from, orders.record_operation(0, valid_from, &operation, now))
+        (valid_from, orders.record_operation(0, valid_from, &operation, &[], now).list_cancels(None))
     };
     let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
     record_signing(1004, build_cancel(2));

@@ -6,11 +6,13 @@ pub mod receipt;
 mod trailing_cancels;
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
+use futures_util::FutureExt;
 use jonquil_client::units::{Amount, Units};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
@@ -24,7 +26,7 @@ use serde_json::json;
 use self::decoding::{DecodeArguments, decode_transaction, parse_transaction};
 use self::orders::{convert_items, convert_terms, read_items};
 use self::receipt::format_receipt;
-use self::trailing_cancels::{sign_trailing_cancels, submit_trailing_cancels};
+use self::trailing_cancels::{find_missed_orders, sign_trailing_cancels, submit_trailing_cancels};
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const TRANSFER_EXAMPLE: &str =
@@ -425,17 +427,33 @@ async fn run_operation(
         true => signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
         false => signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
     };
-    let trailing_cancels = sign_trailing_cancels(&session, &signer, reserved, &operation)?;
+    let missed = find_missed_orders(&session, &signer, reserved, &operation)?;
+    let trailing_cancels = sign_trailing_cancels(&signer, &missed, None, "")?;
+    // These are only printed, for a command that does not get the receipt.
+    let condition = " if this transaction succeeds or fails with order_not_found";
+    sign_trailing_cancels(&signer, &missed, Some(&Receipt::EMPTY_SUCCESS), condition)?;
     if options.sign_only {
         let encoded = encode_transaction(&transaction);
         return session.print_result(&json!({"id": transaction.get_id(), "transaction": encoded}), &encoded);
     }
+    let receipt = OnceLock::new();
+    let submit = |client: &Client, transaction| {
+        client.submit_transaction(transaction).inspect(|outcome| {
+            if let Outcome::Confirmed(confirmation) = outcome {
+                _ = receipt.set(confirmation.decode_receipt());
+            }
+        })
+    };
     // The caller's transaction is queued first, because the payer may be able to cover only one.
     let (result, trailing_result) = futures_util::future::join(
-        submit_transaction(&session, &units, transaction, Client::submit_transaction),
+        submit_transaction(&session, &units, transaction, submit),
         submit_trailing_cancels(&session, trailing_cancels),
     )
     .await;
+    if let Some(receipt) = receipt.into_inner().transpose()? {
+        submit_trailing_cancels(&session, sign_trailing_cancels(&signer, &missed, Some(&receipt), "")?)
+            .await?;
+    }
     trailing_result.and(result)
 }
 

@@ -121,6 +121,28 @@ fn valid_from_increases_across_commands_unless_that_would_delay_them() {
 }
 
 #[test]
+fn trailing_cancel_follows_a_renaming_only_if_that_has_not_kept_the_order() {
+    let Cluster { workspace, .. } = &start_cluster();
+    workspace.run_json("tx place --account 3 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
+    let mut paths =
+        std::fs::read_dir(workspace.get_path("state")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("orders".as_ref())).unwrap();
+    for (order_id, reason, expected_warning_count) in [(1, "balance", 1), (7, "open order", 2)] {
+        // An earlier command has signed the order with a clock that was 7 s ahead.
+        let valid_from = Timestamp::read_system_clock().0 + 2_000_000;
+        let orders = serde_json::json!([{"valid_from": valid_from, "market": 0, "order_id": order_id}]);
+        std::fs::write(&path, orders.to_string()).unwrap();
+        let output = workspace.run_command(&format!(
+            "tx replace --account 3 --market 0 --order-id {order_id} --new-order-id 2 --price 4000000000 --quantity 4000000000"
+        ));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(reason), "{message}");
+        assert_eq!(message.matches("clock was ahead").count(), expected_warning_count, "{message}");
+        assert_eq!(get_balance(workspace, "3")["held"], "1");
+    }
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let Cluster { workspace, localnet } = &start_cluster();
     let transfer = "tx transfer --account 500 --to 501 --amount 7";

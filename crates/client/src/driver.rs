@@ -99,10 +99,12 @@ impl Context {
         WaitGuard(self, route)
     }
 
+    /// `observer` gets the completion too.
     pub fn start_submission(
         self: &Arc<Self>,
         route: RouteId,
         transaction: Transaction,
+        observer: Option<oneshot::Sender<Completion>>,
     ) -> oneshot::Receiver<Completion> {
         let id = transaction.get_id();
         let event = match find_session(&transaction, self.registration.process_id) {
@@ -110,7 +112,7 @@ impl Context {
             None => Event::Submitted { route, transaction },
         };
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
-        state.waiters.entry(id).or_default().push(sender);
+        state.waiters.entry(id).or_default().extend(observer.into_iter().chain([sender]));
         self.apply_event(&mut state, event, None);
         receiver
     }

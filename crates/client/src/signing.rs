@@ -7,7 +7,7 @@ use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, Pay
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 use crate::record_signing;
-use crate::session::{POSITION_STEP, Session, registry};
+use crate::session::{Reservation, Session, compute_capacity, registry};
 
 pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
@@ -20,7 +20,7 @@ pub struct TransactionSigner {
     key: SigningKey,
     pub(crate) chain_id: ChainId,
     pub(crate) delegation: Option<Delegation>,
-    sponsor: Option<Address>,
+    pub(crate) sponsor: Option<Address>,
 }
 
 /// Signs in one explicit client session, which its clones share. Its transactions execute in the order of signing, and
@@ -71,8 +71,7 @@ pub fn reserve_window() -> ValidityWindow {
     // The clock is read after `LAST_VALID_FROM`, or a pause of this thread would look like a step back.
     _ = LAST_VALID_FROM.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |last_valid_from| {
         window = build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock());
-        // The position between two windows is for a leading cancel.
-        Some((window.valid_from + POSITION_STEP).0)
+        Some(window.valid_from.0)
     });
     window
 }
@@ -147,11 +146,22 @@ impl TransactionSigner {
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
         let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
-        let transaction = match registry::reserve_default_position(self, &payload, reserve_window) {
-            Some(reservation) => reservation?.sign_payload(&bytes)?,
-            None => self.sign_bytes(&bytes, draw_random_number(), reserve_window())?,
-        };
-        self.track_orders(&payload, transaction).inspect(record_signing)
+        match registry::reserve_default_position(self, &payload, reserve_window) {
+            Some(reservation) => self.sign_reserved(&payload, bytes, reservation?),
+            None => self.sign_in_window(payload.operation, memo, reserve_window()),
+        }
+    }
+
+    /// `bytes` encode `payload`.
+    fn sign_reserved(
+        &self,
+        payload: &Payload,
+        bytes: Vec<u8>,
+        reservation: Reservation,
+    ) -> Result<Transaction, SigningError> {
+        let (valid_from, capacity) = (reservation.window.valid_from, compute_capacity(bytes.len()));
+        self.sign_and_track(payload, bytes, valid_from, capacity, |bytes| reservation.sign_payload(bytes))
+            .inspect(record_signing)
     }
 
     /// Signs version 1, which is independent of all other transactions, with a random nonce.
@@ -162,7 +172,12 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
-        self.sign_payload(&payload, draw_random_number(), window).inspect(record_signing)
+        let (bytes, nonce) = (encode_payload(&payload)?, draw_random_number());
+        let capacity = compute_capacity(bytes.len());
+        self.sign_and_track(&payload, bytes, window.valid_from, capacity, |bytes| {
+            self.sign_bytes(bytes, nonce, window)
+        })
+        .inspect(record_signing)
     }
 
     /// Signs version 1. Until it expires, no other version 1 transaction with `nonce` executes after it.
@@ -172,7 +187,12 @@ impl TransactionSigner {
         nonce: u64,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        self.track_orders(payload, self.sign_bytes(&encode_payload(payload)?, nonce, window)?)
+        let bytes = encode_payload(payload)?;
+        // A repeated call must give the same bytes for an order, or the second would be `Expired` once the first has executed.
+        let capacity = if payload.operation.is_removal() { compute_capacity(bytes.len()) } else { 0 };
+        self.sign_and_track(payload, bytes, window.valid_from, capacity, |bytes| {
+            self.sign_bytes(bytes, nonce, window)
+        })
     }
 
     pub(crate) fn sign_bytes(
@@ -240,8 +260,7 @@ impl SessionSigner {
         let payload = self.signer.build_payload(operation, memo);
         let bytes = encode_payload(&payload)?;
         self.session.evict_old_slots(Timestamp::read_system_clock());
-        let transaction = self.session.reserve_position(&payload, select_window)?.sign_payload(&bytes)?;
-        self.signer.track_orders(&payload, transaction).inspect(record_signing)
+        self.signer.sign_reserved(&payload, bytes, self.session.reserve_position(&payload, select_window)?)
     }
 }
 

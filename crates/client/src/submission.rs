@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
-use crate::trailing_cancels::list_trailing_cancels;
+use crate::trailing_cancels::OrderTracking;
 use crate::unsent::{FirstSubmission, register_submission};
 use crate::{Client, ClientError, Confirmation, ErrorKind};
 
@@ -101,10 +101,12 @@ impl Client {
         let first_submission =
             register_submission(id, context.first_signing_number, || context.driver.is_unresolved(id))
                 .filter(|_| !is_resubmission);
-        let trailing_cancels = list_trailing_cancels(&transaction);
-        self.submit_trailing_cancels(&trailing_cancels);
+        let tracking = OrderTracking::find_for(self.get_chain_id(), &transaction);
+        let mut trailing_cancels = tracking.as_ref().map(|it| it.sign_first_cancels()).unwrap_or_default();
+        context.submit_trailing_cancels(self.route.id, &trailing_cancels);
+        let observer = tracking.clone().map(|tracking| self.spawn_tracking(tracking));
         let (client, completion) =
-            (self.clone(), self.context.start_submission(self.route.id, transaction.clone()));
+            (self.clone(), context.start_submission(self.route.id, transaction.clone(), observer));
         async move {
             let (resolution, trace) = completion.await.expect("the client outlives its submissions");
             // The rare paths are boxed, because they would otherwise set the size of every submission.
@@ -119,7 +121,10 @@ impl Client {
                     Box::pin(client.verify_outcome(&transaction, Some(successor_id))).await
                 }
             };
-            if !trailing_cancels.is_empty() && matches!(outcome, Outcome::Confirmed(_)) {
+            if let (Some(tracking), Outcome::Confirmed(confirmation)) = (tracking, &outcome) {
+                let further_cancels = tracking.record_confirmation(confirmation);
+                client.context.submit_trailing_cancels(client.route.id, &further_cancels);
+                trailing_cancels.extend(further_cancels);
                 Box::pin(client.wait_for_trailing_cancels(&trailing_cancels)).await;
             }
             (outcome, trace)

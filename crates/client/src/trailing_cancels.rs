@@ -1,22 +1,30 @@
-//! The recent orders of this process, and the trailing cancels that every submission of a cancel takes along.
+//! The recent orders and the renamings of this process, and the trailing cancels that follow a submitted cancel.
 //!
-//! Only the threads of callers take these locks, as with the registry of sessions.
+//! Only the threads of callers lock a shard, as with the registry of sessions. Other threads lock the renamings of a signer,
+//! so the child of a fork discards those.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::sync::{LazyLock, MutexGuard};
+use std::sync::{Arc, LazyLock, MutexGuard};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{Delegation, Payload};
-use jonquil_types::{Address, Timestamp, Transaction, TransactionId, hash_parts};
+use jonquil_exchange::{
+    Delegation, FormerId, Operation, Payload, Receipt, append_former_ids, decode_payload,
+};
+use jonquil_types::{Address, ChainId, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::routing::{Event, Router};
-use crate::session::{RecentOrders, SignedOrder};
+use crate::client::Context;
+use crate::driver::Completion;
+use crate::routing::{Event, Resolution, RouteId, Router};
+use crate::session::registry::has_open_client;
+use crate::session::{MissedOrders, RecentOrders, Renamings, SignedOrder, Signing};
 use crate::signing::get_reserved_time;
-use crate::{Client, SigningError, TransactionSigner, reserve_window};
+use crate::{Client, Confirmation, SigningError, TransactionSigner, reserve_window};
 
 const SHARD_COUNT: usize = 64;
 const ACCEPTANCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +37,30 @@ struct Shard {
     hasher: RandomState,
     orders: RecentOrders,
     /// The key is the `expires_at` and the ID of the caller's cancel.
-    cancels: BTreeMap<(Timestamp, TransactionId), Vec<Transaction>>,
+    cancels: BTreeMap<(Timestamp, TransactionId), Arc<TrailingCancels>>,
+    /// The process that `renamings` belong to.
+    process_id: u32,
+    /// The key is the signer ID.
+    renamings: HashMap<u64, Arc<Mutex<Renamings>>>,
+    /// The number of `renamings` at which the empty ones are removed.
+    pruning_count: usize,
+}
+
+struct TrailingCancels {
+    /// It has the sponsor and the delegation of the caller's cancel.
+    signer: TransactionSigner,
+    orders: MissedOrders,
+}
+
+/// What the submission of one transaction, and its receipt, mean for the orders of this process.
+pub(crate) struct OrderTracking {
+    transaction: Transaction,
+    cancels: Option<Arc<TrailingCancels>>,
+    renamings: Option<Arc<Mutex<Renamings>>>,
+}
+
+fn is_renaming(item: &Operation) -> bool {
+    matches!(item, Operation::Replace { order_id, new_order_id, .. } if order_id != new_order_id)
 }
 
 fn lock_shard(signer: Address) -> MutexGuard<'static, Shard> {
@@ -41,78 +72,174 @@ fn get_cancel_key(transaction: &Transaction) -> (Timestamp, TransactionId) {
 }
 
 impl Shard {
-    fn compute_signer_id(&self, signer: &TransactionSigner, delegation: Option<Delegation>) -> u64 {
-        self.hasher.hash_one((
-            signer.chain_id,
-            signer.get_address(),
-            delegation.map(|it| (it.account, it.grant_id)),
-        ))
+    fn compute_signer_id(&self, chain_id: ChainId, signer: Address, delegation: Option<Delegation>) -> u64 {
+        self.hasher.hash_one((chain_id, signer, delegation.map(|it| (it.account, it.grant_id))))
+    }
+
+    fn get_renamings(&mut self) -> &mut HashMap<u64, Arc<Mutex<Renamings>>> {
+        if !self.renamings.is_empty() && self.process_id != std::process::id() {
+            self.renamings.clear();
+        }
+        &mut self.renamings
+    }
+
+    /// Only a process with a client gets the receipts that end a renaming.
+    fn open_renamings(&mut self, signer_id: u64, operation: &Operation) -> Option<Arc<Mutex<Renamings>>> {
+        let known = self.get_renamings().get(&signer_id).cloned();
+        if known.is_some()
+            || !operation.get_items().iter().any(is_renaming)
+            || !has_open_client(std::process::id())
+        {
+            return known;
+        }
+        if self.renamings.len() >= self.pruning_count {
+            self.renamings.retain(|_, it| Arc::strong_count(it) > 1 || !it.lock().is_empty());
+            self.pruning_count = 2 * self.renamings.len();
+        }
+        self.process_id = std::process::id();
+        Some(self.renamings.entry(signer_id).or_default().clone())
     }
 
     fn record_transaction(
         &mut self,
         signer: &TransactionSigner,
         payload: &Payload,
+        former_ids: &[FormerId],
         transaction: &Transaction,
         now: Timestamp,
-    ) -> Result<(), SigningError> {
+    ) {
         while self.cancels.first_key_value().is_some_and(|((expires_at, _), _)| *expires_at <= now) {
             self.cancels.pop_first();
         }
-        let (signer_id, valid_from) =
-            (self.compute_signer_id(signer, payload.delegation), transaction.get_window().valid_from);
-        for (operation, window) in
-            self.orders.record_operation(signer_id, valid_from, &payload.operation, now)
-        {
-            let bytes =
-                Payload { sponsor: payload.sponsor, delegation: payload.delegation, ..operation.into() }
-                    .to_bytes();
-            // A repeated cancel gets the same transaction, which costs one fee.
-            let digest = hash_parts(&[&window.valid_from.0.to_le_bytes(), &bytes]);
-            let cancel = signer.sign_bytes(&bytes, u64::from_le_bytes(digest.0.as_chunks().0[0]), window)?;
-            tracing::warn!(id = %cancel.get_id(), "the clock stepped back; signed a cancel of the orders that are ahead");
-            self.cancels.entry(get_cancel_key(transaction)).or_default().push(cancel);
+        let signer_id = self.compute_signer_id(signer.chain_id, signer.get_address(), payload.delegation);
+        let valid_from = transaction.get_window().valid_from;
+        let orders = self.orders.record_operation(signer_id, valid_from, &payload.operation, former_ids, now);
+        if !orders.is_empty() {
+            let mut signer = signer.clone();
+            (signer.sponsor, signer.delegation) = (payload.sponsor, payload.delegation);
+            self.cancels.insert(get_cancel_key(transaction), Arc::new(TrailingCancels { signer, orders }));
         }
-        Ok(())
-    }
-
-    fn list_cancels(&self, transaction: &Transaction) -> Vec<Transaction> {
-        self.cancels.get(&get_cancel_key(transaction)).cloned().unwrap_or_default()
     }
 }
 
-pub(crate) fn list_trailing_cancels(transaction: &Transaction) -> Vec<Transaction> {
-    lock_shard(transaction.get_signer()).list_cancels(transaction)
+impl TrailingCancels {
+    fn sign_cancels(&self, receipt: Option<&Receipt>) -> Vec<Transaction> {
+        let sign_cancel = |(operation, window): (Operation, ValidityWindow)| {
+            let bytes = self.signer.build_payload(operation, &[]).to_bytes();
+            // A repeated cancel gets the same transaction, which costs one fee.
+            let digest = hash_parts(&[&window.valid_from.0.to_le_bytes(), &bytes]);
+            let nonce = u64::from_le_bytes(digest.0.as_chunks().0[0]);
+            let cancel = self.signer.sign_bytes(&bytes, nonce, window).ok()?;
+            tracing::warn!(id = %cancel.get_id(), "the clock stepped back; signed a cancel of the orders that are ahead");
+            Some(cancel)
+        };
+        self.orders.list_cancels(receipt).into_iter().filter_map(sign_cancel).collect()
+    }
+}
+
+impl OrderTracking {
+    /// Returns `None` if `transaction` has no trailing cancel, renaming or former ID.
+    pub fn find_for(chain_id: ChainId, transaction: &Transaction) -> Option<Arc<Self>> {
+        let mut shard = lock_shard(transaction.get_signer());
+        let cancels = shard.cancels.get(&get_cancel_key(transaction)).cloned();
+        let payload =
+            (!shard.get_renamings().is_empty()).then(|| decode_payload(transaction.get_payload()).ok());
+        let payload = payload
+            .flatten()
+            .filter(|it| !it.former_ids.is_empty() || it.operation.get_items().iter().any(is_renaming));
+        let signer_id =
+            payload.map(|it| shard.compute_signer_id(chain_id, transaction.get_signer(), it.delegation));
+        let renamings = signer_id.and_then(|signer_id| shard.renamings.get(&signer_id).cloned());
+        (cancels.is_some() || renamings.is_some())
+            .then(|| Arc::new(Self { transaction: transaction.clone(), cancels, renamings }))
+    }
+
+    /// Returns the trailing cancels that need no receipt.
+    pub fn sign_first_cancels(&self) -> Vec<Transaction> {
+        self.cancels.iter().flat_map(|cancels| cancels.sign_cancels(None)).collect()
+    }
+
+    /// Returns the further trailing cancels. A repeated call changes nothing, and returns the same.
+    pub fn record_confirmation(&self, confirmation: &Confirmation) -> Vec<Transaction> {
+        let (Ok(receipt), Ok(payload)) =
+            (confirmation.decode_receipt(), decode_payload(self.transaction.get_payload()))
+        else {
+            return Vec::new();
+        };
+        if let Some(renamings) = &self.renamings {
+            let valid_from = self.transaction.get_window().valid_from;
+            renamings.lock().record_receipt(valid_from, &payload.operation, &payload.former_ids, &receipt);
+        }
+        self.cancels.iter().flat_map(|cancels| cancels.sign_cancels(Some(&receipt))).collect()
+    }
 }
 
 impl TransactionSigner {
-    /// Records the orders of `transaction`, which has `payload`, and signs its trailing cancels. Every signing ends here.
-    pub(crate) fn track_orders(
+    /// Every signing ends here. `bytes` encode `payload`, and `sign_bytes` gets them with up to `capacity` former IDs.
+    pub(crate) fn sign_and_track(
         &self,
         payload: &Payload,
-        transaction: Transaction,
+        mut bytes: Vec<u8>,
+        valid_from: Timestamp,
+        capacity: usize,
+        sign_bytes: impl FnOnce(&[u8]) -> Result<Transaction, SigningError>,
     ) -> Result<Transaction, SigningError> {
+        let former_ids = self.list_former_ids(payload, valid_from, capacity);
+        append_former_ids(&mut bytes, &former_ids);
+        let transaction = sign_bytes(&bytes)?;
         let mut shard = lock_shard(self.get_address());
         let now = Timestamp::read_system_clock();
         shard.orders.record_time(get_reserved_time().max(now));
-        shard.record_transaction(self, payload, &transaction, now)?;
+        shard.record_transaction(self, payload, &former_ids, &transaction, now);
         Ok(transaction)
+    }
+
+    /// Also records the renamings of `payload`.
+    fn list_former_ids(&self, payload: &Payload, valid_from: Timestamp, capacity: usize) -> Vec<FormerId> {
+        let (mut shard, operation) = (lock_shard(self.get_address()), &payload.operation);
+        let signer_id = shard.compute_signer_id(self.chain_id, self.get_address(), payload.delegation);
+        let Some(renamings) = shard.open_renamings(signer_id, operation) else { return Vec::new() };
+        let now = Timestamp::read_system_clock();
+        let ahead_orders = &shard.orders.list_ahead_orders(signer_id, valid_from, now);
+        let is_post_dated = valid_from > now;
+        renamings.lock().record_signing(&Signing {
+            operation,
+            valid_from,
+            is_post_dated,
+            ahead_orders,
+            capacity,
+        })
     }
 
     /// Returns the orders that this process signed before a step back of the clock, and that a cancel with the current
     /// time does not void. A client follows such a cancel with a later one.
     pub fn list_post_dated_orders(&self) -> Vec<SignedOrder> {
         let mut shard = lock_shard(self.get_address());
-        let signer_id = shard.compute_signer_id(self, self.delegation);
+        let signer_id = shard.compute_signer_id(self.chain_id, self.get_address(), self.delegation);
         shard.orders.list_ahead_orders(signer_id, reserve_window().valid_from, Timestamp::read_system_clock())
     }
 }
 
-impl Client {
-    pub(crate) fn submit_trailing_cancels(&self, cancels: &[Transaction]) {
+impl Context {
+    pub(crate) fn submit_trailing_cancels(self: &Arc<Self>, route: RouteId, cancels: &[Transaction]) {
         for transaction in cancels.iter().cloned() {
-            self.context.handle_event(Event::TrailingCancelSubmitted { route: self.route.id, transaction });
+            self.handle_event(Event::TrailingCancelSubmitted { route, transaction });
         }
+    }
+}
+
+impl Client {
+    /// Returns a waiter for the submission of `tracking`, which gets the receipt even if the caller drops its future.
+    pub(crate) fn spawn_tracking(&self, tracking: Arc<OrderTracking>) -> oneshot::Sender<Completion> {
+        let ((sender, receiver), context, route) =
+            (oneshot::channel(), Arc::downgrade(&self.context), self.route.id);
+        tokio::spawn(async move {
+            if let Ok((Resolution::Confirmed(confirmation), _)) = receiver.await {
+                let cancels = tracking.record_confirmation(&confirmation);
+                context.upgrade().inspect(|context| context.submit_trailing_cancels(route, &cancels));
+            }
+        });
+        sender
     }
 
     /// A caller may exit once its cancel is confirmed, so a node should have `cancels` by then.
@@ -125,7 +252,7 @@ impl Client {
                 return tracing::warn!("no node has accepted the cancel of the orders that are ahead");
             }
             // They may have lacked the fee that the caller's cancel has freed.
-            self.submit_trailing_cancels(cancels);
+            self.context.submit_trailing_cancels(self.route.id, cancels);
             sleep(ACCEPTANCE_POLL_INTERVAL).await;
         }
     }
@@ -137,6 +264,7 @@ mod tests {
     use jonquil_types::testing::{build_genesis, derive_account_key};
 
     use super::*;
+    use crate::session::registry::ClientRegistration;
     use crate::{ClientConfig, build_default_window};
 
     #[test]
@@ -158,7 +286,7 @@ mod tests {
         signer.open_session().sign_in_window(build_order(2), b"", window).unwrap();
         let payload = Payload::from(build_order(1));
         let order = signer.sign_bytes(&payload.to_bytes(), 0, window).unwrap();
-        lock_shard(signer.get_address()).record_transaction(&signer, &payload, &order, fast_time).unwrap();
+        lock_shard(signer.get_address()).record_transaction(&signer, &payload, &[], &order, fast_time);
         assert_eq!(Vec::from_iter(signer.list_post_dated_orders().iter().map(|order| order.order_id)), [1]);
 
         let cancel_all = || Operation::CancelAll { market: None, from_order_id: 0 };
@@ -168,10 +296,49 @@ mod tests {
             signer.sign_in_window(cancel_all(), b"", reserve_window()),
             signer.sign_payload(&cancel_all().into(), 5, reserve_window()),
         ]
-        .map(|cancel| list_trailing_cancels(&cancel.unwrap()));
+        .map(|cancel| {
+            OrderTracking::find_for(signer.chain_id, &cancel.unwrap()).unwrap().sign_first_cancels()
+        });
         assert!(lists.iter().all(|list| list.len() == 1 && *list == lists[0]));
         let operation = Payload::from_bytes(lists[0][0].get_payload()).unwrap().operation;
         assert_eq!(operation.get_items(), [Operation::Cancel { market: 0, order_id: 1 }]);
         assert!(lists[0][0].get_window().valid_from > window.valid_from);
+    }
+
+    #[test]
+    fn every_way_to_sign_a_cancel_states_the_renamings_of_its_signer() {
+        let _client = ClientRegistration::new();
+        let signer = TransactionSigner::new(derive_account_key(77, 0), ChainId::default());
+        let trade_key =
+            signer.clone().with_delegation(Delegation { account: signer.get_address(), grant_id: 1 });
+        let build_renaming = |order_id| Operation::Replace {
+            market: 0,
+            order_id,
+            new_order_id: 2,
+            price: 1,
+            quantity: 1,
+            post_only: false,
+        };
+        let later_window = build_default_window(Timestamp::read_system_clock() + Duration::from_secs(60));
+        trade_key.sign_operation(build_renaming(3), b"").unwrap();
+        signer.sign_operation(build_renaming(1), b"").unwrap();
+        let list_former_ids = |transaction: Result<Transaction, SigningError>| {
+            let former_ids = decode_payload(transaction.unwrap().get_payload()).unwrap().former_ids;
+            Vec::from_iter(former_ids.iter().map(|former| former.order_id))
+        };
+        let cancel = || Operation::Cancel { market: 0, order_id: 2 };
+        signer.sign_in_window(build_renaming(4), b"", later_window).unwrap();
+        for transaction in [
+            signer.sign_operation(cancel(), b"memo"),
+            signer.open_session().sign_operation(cancel(), b""),
+            signer.sign_in_window(cancel(), b"", reserve_window()),
+            signer.sign_payload(&cancel().into(), 5, reserve_window()),
+        ] {
+            assert_eq!(list_former_ids(transaction), [1]);
+        }
+        assert_eq!(list_former_ids(signer.sign_in_window(cancel(), b"", later_window)), [1, 4]);
+        assert!(
+            list_former_ids(signer.sign_payload(&build_renaming(5).into(), 6, reserve_window())).is_empty()
+        );
     }
 }

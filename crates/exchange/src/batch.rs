@@ -51,6 +51,7 @@ impl TransactionContext<'_, '_, '_> {
     }
 
     fn execute_item(&mut self, items: &[Operation], index: usize) -> Result<Receipt, FailureReason> {
+        self.item_index = index;
         self.execute_operation(&items[index], &items[index + 1..])
     }
 

@@ -15,7 +15,7 @@ use crate::schema::{
     CANCEL_LOG_KEY, FULL_PAGE_TAG, HEAD_PAGE_TAG, InlineBytes, concatenate_parts, get_key_suffix,
 };
 use crate::tables::{HeadPageKey, append_value};
-use crate::{FailureReason, GrantId, MarketId, Operation, OrderId, Receipt};
+use crate::{FailureReason, FormerId, GrantId, MarketId, Operation, OrderId, Receipt};
 
 /// Above this count, the oldest full pages are deleted before they expire.
 pub const MAX_CANCEL_LOG_PAGES: u64 = if cfg!(test) { 8 } else { 1 << 19 };
@@ -227,17 +227,28 @@ impl Ledger<'_, '_> {
     }
 
     /// Appends the cancels, cancel-alls, replacements and schedule-cancels among `items` to the log of the current signer.
-    /// A schedule-cancel counts only with a success in `results`: otherwise it has replaced no deadline.
-    pub(crate) fn record_cancels(&mut self, items: &[Operation], results: &[Receipt]) {
+    /// A schedule-cancel counts only with a success in `results`: otherwise it has replaced no deadline. A former
+    /// ID of a cancel voids only the orders that it would remove.
+    pub(crate) fn record_cancels(
+        &mut self,
+        items: &[Operation],
+        former_ids: &[FormerId],
+        results: &[Receipt],
+    ) {
         let get_target = |(index, item): (usize, &Operation)| match item {
             Operation::ScheduleCancel { .. } if results.get(index) != Some(&Receipt::EMPTY_SUCCESS) => None,
             _ => item.get_target(),
         };
-        let mut targets = items.iter().enumerate().filter_map(get_target).peekable();
+        let valid_from = self.order_origin.valid_from;
+        let get_former_target = |&FormerId { item_index, market, order_id, signed_before }: &FormerId| {
+            let target = Operation::Cancel { market, order_id }.get_target()?;
+            items[usize::from(item_index)].is_removal().then_some((target, signed_before.min(valid_from)))
+        };
+        let targets = items.iter().enumerate().filter_map(get_target).map(|target| (target, valid_from));
+        let mut targets = targets.chain(former_ids.iter().filter_map(get_former_target)).peekable();
         if targets.peek().is_none() {
             return;
         }
-        let valid_from = self.order_origin.valid_from;
         if !self.has_version_5() && !self.can_have_account(self.account) {
             return self.raise_cancel_floor(valid_from);
         }
@@ -248,7 +259,7 @@ impl Ledger<'_, '_> {
         let key = &HeadPageKey(self.account, self.order_origin.grant_id);
         self.tables.head_pages.update_value(self.overlay, key, |page| {
             let page = page.get_or_insert_with(|| log.create_head_page(PageHeader::default()));
-            for target in targets {
+            for (target, valid_from) in targets {
                 let record = target.encode_record(valid_from);
                 if let Some(other) =
                     page.records.iter_mut().find(|other| other[..TARGET_BYTES] == record[..TARGET_BYTES])
@@ -356,7 +367,7 @@ mod tests {
         let mut ledger = Ledger::new(&mut overlay);
         for order_id in 1..=200 {
             ledger.order_origin.valid_from = Timestamp(order_id);
-            ledger.record_cancels(&[Operation::Cancel { market: 0, order_id }], &[]);
+            ledger.record_cancels(&[Operation::Cancel { market: 0, order_id }], &[], &[]);
         }
         ledger.expire_full_pages(Timestamp(200), usize::MAX);
         assert_eq!(ledger.cancel_log.count_pages(), MAX_CANCEL_LOG_PAGES + 1);

@@ -6,6 +6,7 @@ use borsh::BorshDeserialize;
 use jonquil_types::{Block, PayloadProfile, RulesVersion, Transaction};
 
 use crate::batch::{BATCH_OPERATION_TAG, MAX_BATCH_ITEMS, MAX_VERSION_4_BATCH_ITEMS};
+use crate::former_ids::count_former_ids;
 use crate::payload::read_prefixes;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::{BatchMode, Operation, PayloadView, TimeInForce, classify_payload, decode_payload};
@@ -34,7 +35,7 @@ fn compute_guaranteed_steps(stepping_item_count: usize) -> u32 {
     if stepping_item_count == 0 { 0 } else { MIN_GUARANTEED_STEPS.max(stepping_item_count as u32) }
 }
 
-/// Returns 1 for each operation or batch item of the untrusted `payload`, plus its guaranteed steps. It allocates
+/// Returns 1 for each operation, batch item or former ID of the untrusted `payload`, plus its guaranteed steps. It allocates
 /// nothing for a valid payload.
 pub fn compute_cost(payload: &[u8]) -> u32 {
     compute_versioned_cost(payload, RulesVersion::LATEST)
@@ -43,8 +44,9 @@ pub fn compute_cost(payload: &[u8]) -> u32 {
 /// Decodes a valid `payload` once.
 pub(crate) fn profile_payload(payload: &[u8]) -> PayloadProfile {
     match &decode_payload(payload) {
-        Ok(PayloadView { operation, .. }) => PayloadProfile {
-            cost: operation.get_items().len() as u32 + operation.count_guaranteed_steps(),
+        Ok(PayloadView { operation, former_ids, .. }) => PayloadProfile {
+            cost: (operation.get_items().len() + former_ids.len()) as u32
+                + operation.count_guaranteed_steps(),
             priority: operation.get_priority(),
             is_removal: operation.is_removal(),
         },
@@ -92,7 +94,9 @@ fn read_cost(mut bytes: &[u8], rules_version: RulesVersion) -> Option<u32> {
         (has_version_5 || item.get_min_rules_version() <= rules_version).then_some(())?;
         stepping_item_count += usize::from(item.can_take_steps());
     }
-    Some(item_count + compute_guaranteed_steps(stepping_item_count))
+    let suffix = u32::deserialize(&mut bytes).ok().and_then(|memo_length| bytes.get(memo_length as usize..));
+    let former_id_count = suffix.filter(|_| rules_version >= RulesVersion::V6).and_then(count_former_ids);
+    Some(item_count + former_id_count.unwrap_or(0) as u32 + compute_guaranteed_steps(stepping_item_count))
 }
 
 #[cfg(test)]

@@ -19,9 +19,9 @@ use crate::payload::needs_later_rules;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, OrderOrigin, STATE_LIMITS_KEY};
 use crate::{
-    AssetId, Charges, FailureReason, IGNORED_SETTINGS_TOPIC, Market, MarketId, Operation, OrderEndReason,
-    OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce, decode_payload,
-    iter_named_accounts,
+    AssetId, Charges, FailureReason, FormerId, IGNORED_SETTINGS_TOPIC, Market, MarketId, Operation,
+    OrderEndReason, OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt, StateLimits, TimeInForce,
+    decode_payload, iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -108,7 +108,9 @@ impl Exchange {
             requests.clear();
             requests.extend(batch.iter().map(Request::new));
             for (request, transaction) in requests.iter_mut().zip(batch) {
-                if needs_later_rules(transaction.get_payload(), ledger.rules_version) {
+                if needs_later_rules(transaction.get_payload(), ledger.rules_version)
+                    || !ledger.has_version_6() && !request.get_former_ids().is_empty()
+                {
                     request.payload = Err(FailureReason::MalformedPayload);
                 }
             }
@@ -194,6 +196,10 @@ impl<'a> Request<'a> {
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
     }
+
+    pub fn get_former_ids(&self) -> &[FormerId] {
+        self.payload.as_ref().map_or(&[], |payload| &payload.former_ids)
+    }
 }
 
 fn execute_request(
@@ -211,7 +217,8 @@ fn execute_request(
         is_fee_paid || (!ledger.is_version_1() && is_removal()),
         FailureReason::InsufficientFee,
     )?;
-    let PayloadView { delegation, operation, .. } = request.payload.as_ref().map_err(|reason| *reason)?;
+    let PayloadView { delegation, operation, former_ids, .. } =
+        request.payload.as_ref().map_err(|reason| *reason)?;
     if ledger.has_version_5() && parameters.fee == 0 {
         require_condition(ledger.can_have_history(owner, false), FailureReason::NoAccount)?;
     }
@@ -224,16 +231,17 @@ fn execute_request(
         voided_orders = ledger.find_voided_orders(operation.get_items());
     }
     if !is_fee_paid && ledger.has_version_6() {
-        let receipt = TransactionContext { ledger, parameters, owner, voided_orders }
-            .execute_unpaid_removal(operation)?;
-        ledger.record_cancels(operation.get_items(), receipt.get_results());
+        let receipt =
+            TransactionContext { ledger, parameters, owner, voided_orders, former_ids, item_index: 0 }
+                .execute_unpaid_removal(operation)?;
+        ledger.record_cancels(operation.get_items(), former_ids, receipt.get_results());
         return Ok(receipt);
     }
     if !is_fee_paid && ledger.has_version_5() {
         ledger.find_removed_key(operation).ok_or(FailureReason::InsufficientFee)?;
     }
-    let result =
-        TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation, &[]);
+    let result = TransactionContext { ledger, parameters, owner, voided_orders, former_ids, item_index: 0 }
+        .execute_operation(operation, &[]);
     ledger.flush_order_count();
     ledger.delete_unused_balances();
     if !is_fee_paid {
@@ -246,7 +254,11 @@ fn execute_request(
         ledger.pay_step_fees();
     }
     if !ledger.is_version_1() {
-        ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));
+        ledger.record_cancels(
+            operation.get_items(),
+            former_ids,
+            result.as_ref().map_or(&[], Receipt::get_results),
+        );
     }
     result
 }
@@ -257,6 +269,9 @@ pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
     /// The account that the transaction acts for.
     pub owner: Address,
     pub voided_orders: VoidedOrders,
+    pub former_ids: &'a [FormerId],
+    /// The index of the item that executes, or 0 outside a batch.
+    pub item_index: usize,
 }
 
 pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Result<(), FailureReason> {
@@ -307,6 +322,7 @@ impl TransactionContext<'_, '_, '_> {
                 let exceeded_limit =
                     if time_in_force.can_rest() { self.ledger.find_exceeded_limit() } else { None };
                 self.place_order(NewOrder { owner, order_id, level, quantity, time_in_force, exceeded_limit })
+                    .inspect(|_| self.end_former_ids())
             }
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old_order = self.get_open_order(market, order_id)?;
@@ -319,19 +335,26 @@ impl TransactionContext<'_, '_, '_> {
                     time_in_force,
                     exceeded_limit: None,
                 };
-                self.replace_order((order_id, old_order), order, post_only)
+                self.replace_order((order_id, old_order), order, post_only).inspect(|_| self.end_former_ids())
             }
             Operation::Cancel { market, order_id } => {
+                let has_former_order = self.cancel_former_orders(later_items) > 0;
                 let aliased = self.ledger.select_aliased_orders(Some(market), order_id, later_items);
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
-                require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
+                let is_found = has_former_order || named.is_some() || !aliased.is_empty();
+                require_condition(is_found, FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {
                     self.ledger.cancel_order(owner, order_id, order, OrderEndReason::Cancelled);
                 }
                 Ok(Receipt::EMPTY_SUCCESS)
             }
             Operation::CancelAll { market, from_order_id } => {
-                Ok(self.ledger.execute_cancel_all(market, from_order_id, later_items))
+                let former_count = self.cancel_former_orders(later_items);
+                let mut receipt = self.ledger.execute_cancel_all(market, from_order_id, later_items);
+                if let Receipt::CancelledAll { order_count, .. } = &mut receipt {
+                    *order_count += former_count;
+                }
+                Ok(receipt)
             }
             Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
             Operation::GrantKey { key } => self.ledger.grant_key(owner, key),

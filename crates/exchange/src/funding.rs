@@ -221,8 +221,11 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         // A payer with the fee needs its removal only once pending transactions have reserved its balance.
         let removed_key = operation.filter(|operation| operation.is_removal()).and_then(|operation| {
-            if can_execute && (balance < ledger.fee.into() || operation.can_miss_entry()) {
-                execute_removal_trial(state, account, ledger.order_origin, operation)
+            let former_ids = request.get_former_ids();
+            if can_execute
+                && (balance < ledger.fee.into() || operation.can_miss_entry() || !former_ids.is_empty())
+            {
+                execute_removal_trial(state, account, ledger.order_origin, operation, former_ids)
             } else {
                 ledger.find_removed_key(operation)
             }

@@ -61,7 +61,9 @@ impl Request<'_> {
             Some(FailureReason::UnauthorizedKey) => true,
             // Earlier rules give either receipt to an operation that they cannot decode, and a reader does not know the version.
             Some(FailureReason::MalformedPayload | FailureReason::InsufficientFee) => {
-                payload.sponsor.is_some() || payload.operation.get_min_rules_version() > RulesVersion::V1
+                payload.sponsor.is_some()
+                    || !payload.former_ids.is_empty()
+                    || payload.operation.get_min_rules_version() > RulesVersion::V1
             }
             _ => false,
         };

@@ -1,4 +1,5 @@
 //! The payload of a transaction: an optional sponsor, an optional delegation, one operation and a memo, in Borsh.
+//! [Former IDs](crate::FormerId) can follow.
 //!
 //! A new operation is a new variant at the end of [`Operation`]; existing encodings never change.
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::batch::{BATCH_OPERATION_TAG, MAX_VERSION_4_BATCH_ITEMS, read_batch_list};
+use crate::former_ids::{FormerId, read_former_ids};
 
 pub const MAX_MEMO_BYTES: usize = 4096;
 /// The first byte of a payload that starts with a [`Delegation`]. No operation has this index.
@@ -183,13 +185,14 @@ pub struct Payload {
     pub memo: Vec<u8>,
 }
 
-/// A [`Payload`] that borrows its memo.
+/// A [`Payload`] that borrows its memo, with the former IDs that follow it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PayloadView<'a> {
     pub sponsor: Option<Address>,
     pub delegation: Option<Delegation>,
     pub operation: Operation,
     pub memo: &'a [u8],
+    pub former_ids: Vec<FormerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -326,7 +329,7 @@ impl Payload {
 
     /// Decodes `bytes`, with the checks of [`check_payload`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PayloadError> {
-        let PayloadView { sponsor, delegation, operation, memo } = decode_payload(bytes)?;
+        let PayloadView { sponsor, delegation, operation, memo, .. } = decode_payload(bytes)?;
         Ok(Self { sponsor, delegation, operation, memo: memo.to_vec() })
     }
 }
@@ -352,13 +355,11 @@ pub(crate) fn read_prefixes(bytes: &mut &[u8]) -> io::Result<(Option<Address>, O
 fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
     let (sponsor, delegation) = read_prefixes(&mut bytes)?;
     let (operation, memo_length): (Operation, u32) = BorshDeserialize::deserialize(&mut bytes)?;
-    if memo_length as usize != bytes.len() {
-        return Err(io::Error::other(format!(
-            "the memo length is {memo_length}, but {} bytes follow",
-            bytes.len()
-        )));
-    }
-    Ok(PayloadView { sponsor, delegation, operation, memo: bytes })
+    let build_error =
+        || io::Error::other(format!("the memo length is {memo_length}, but {} bytes follow", bytes.len()));
+    let (memo, suffix) = bytes.split_at_checked(memo_length as usize).ok_or_else(build_error)?;
+    let former_ids = read_former_ids(suffix, &operation).ok_or_else(build_error)??;
+    Ok(PayloadView { sponsor, delegation, operation, memo, former_ids })
 }
 
 /// Whether the untrusted `bytes` start with anything that `rules_version` cannot decode, whatever follows it.

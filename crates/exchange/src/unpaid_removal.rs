@@ -8,7 +8,7 @@ use crate::budget::{MAX_UNFUNDED_CANCELS, WorkBudget};
 use crate::execution::TransactionContext;
 use crate::ledger::Ledger;
 use crate::schema::{Balance, InlineBytes, OrderOrigin, build_order_key};
-use crate::{FailureReason, Operation, QUOTE_ASSET, Receipt};
+use crate::{FailureReason, FormerId, Operation, QUOTE_ASSET, Receipt};
 
 impl TransactionContext<'_, '_, '_> {
     /// Applies from rules version 6 on. `operation` takes effect only if it removes an entry, and either what it releases
@@ -59,6 +59,7 @@ pub(crate) fn execute_removal_trial(
     account: Address,
     origin: OrderOrigin,
     operation: &Operation,
+    former_ids: &[FormerId],
 ) -> Option<InlineBytes> {
     let mut overlay = OverlayBuilder::new(state);
     let ledger = &mut Ledger::new(&mut overlay);
@@ -70,8 +71,14 @@ pub(crate) fn execute_removal_trial(
     if free >= parameters.fee.into() {
         ledger.change_balance(account, QUOTE_ASSET, Balance::default(), Balance { free, held: 0 });
     }
-    let mut context =
-        TransactionContext { ledger, parameters, owner: account, voided_orders: Default::default() };
+    let mut context = TransactionContext {
+        ledger,
+        parameters,
+        owner: account,
+        voided_orders: Default::default(),
+        former_ids,
+        item_index: 0,
+    };
     context.execute_unpaid_removal(operation).ok()?;
     let order_key = ledger.order_ends.first().map(|(_, end)| build_order_key(account, end.order_id));
     order_key.or_else(|| operation.build_revoked_key(account))

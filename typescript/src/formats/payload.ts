@@ -62,15 +62,28 @@ export interface OrderKey {
   orderId: bigint;
 }
 
+/** States that the ID of an item may stand for the order `orderId`, if that has a `validFrom` below `signedBefore`. */
+export interface FormerId extends OrderKey {
+  /** 0 outside a batch. */
+  itemIndex: number;
+  signedBefore: number;
+}
+
 export interface Payload {
   sponsor?: Address;
   delegation?: Delegation;
   operation: Operation;
   memo: Uint8Array;
+  /** The client adds them while a replacement with a new ID is unconfirmed. */
+  formerIds?: FormerId[];
 }
 
 const MAX_MEMO_BYTES = 4096;
 export const MAX_BATCH_ITEMS = 221;
+const MAX_FORMER_IDS = 221;
+const FORMER_ID_BYTES = 19;
+/** What the envelope of a session leaves of a transaction. */
+const MAX_PAYLOAD_BYTES = 8192 - 125;
 const SPONSOR_TAG = 254;
 const DELEGATION_TAG = 255;
 const ORDER_OPERATIONS = ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"];
@@ -109,11 +122,25 @@ const operationCoder: P.CoderType<Operation> = P.apply(
   { encode: (operation) => operation, decode: addDefaults },
 );
 
+/** A `signedBefore` above 2^53, which only another client can sign, loses precision. */
+const timeCoder = P.apply(P.U64LE, {
+  encode: (time) => Number(time),
+  decode: (time: number) => BigInt(time),
+});
+const formerIdsCoder = P.array(
+  P.U8,
+  defineStruct<FormerId>({ itemIndex: P.U8, ...orderFields, signedBefore: timeCoder }),
+);
+
 const payloadCoder = defineStruct<Payload>({
   sponsor: definePrefix(SPONSOR_TAG, addressCoder),
   delegation: definePrefix(DELEGATION_TAG, defineStruct({ account: addressCoder, grantId: P.U64LE })),
   operation: operationCoder,
   memo: bytesCoder,
+  formerIds: P.wrap<FormerId[] | undefined>({
+    encodeStream: (writer, value) => value && formerIdsCoder.encodeStream(writer, value),
+    decodeStream: (reader) => (reader.isEnd() ? undefined : formerIdsCoder.decodeStream(reader)),
+  }),
 });
 
 function definePrefix<T>(tag: number, inner: P.CoderType<T>): P.CoderType<T | undefined> {
@@ -164,6 +191,16 @@ export function isSameOrder(left: OrderKey, right: OrderKey): boolean {
   return left.market === right.market && left.orderId === right.orderId;
 }
 
+export function isRenaming(item: Operation): item is Operation & { op: "replace"; newOrderId: bigint } {
+  return item.op === "replace" && (item.newOrderId ?? item.orderId) !== item.orderId;
+}
+
+/** Returns how many former IDs fit into a transaction with a payload of `payloadSize` bytes. */
+export function computeCapacity(payloadSize: number): number {
+  const count = Math.floor((MAX_PAYLOAD_BYTES - payloadSize - 1) / FORMER_ID_BYTES);
+  return Math.max(0, Math.min(count, MAX_FORMER_IDS));
+}
+
 /** Returns the order that `item` can leave open. */
 export function findPlacedOrder(item: Operation): OrderKey | undefined {
   if (item.op === "place") return { market: item.market, orderId: item.orderId };
@@ -196,7 +233,7 @@ function findGrantee(operation: Operation): Address | undefined {
 }
 
 /** Applies the checks of a node's admission. */
-function checkPayload({ delegation, operation, memo }: Payload): void {
+function checkPayload({ delegation, operation, memo, formerIds }: Payload): void {
   if (memo.length > MAX_MEMO_BYTES) {
     throw new RangeError(`memo of ${memo.length} bytes exceeds the limit of ${MAX_MEMO_BYTES}`);
   }
@@ -207,6 +244,13 @@ function checkPayload({ delegation, operation, memo }: Payload): void {
   const otherItem = items.find(({ op }) => !ORDER_OPERATIONS.includes(op));
   if (otherItem && operation.op === "batch") throw new TypeError(`a batch cannot contain ${otherItem.op}`);
   if (otherItem && delegation) throw new TypeError(`a trade key cannot sign ${otherItem.op}`);
+  if (formerIds && (formerIds.length === 0 || formerIds.length > MAX_FORMER_IDS)) {
+    throw new RangeError(`expected 1 to ${MAX_FORMER_IDS} former IDs, found ${formerIds.length}`);
+  }
+  for (const { itemIndex } of formerIds ?? []) {
+    if (!["place", "replace", "cancel", "cancel_all"].includes(items[itemIndex]?.op ?? ""))
+      throw new TypeError(`a former ID has itemIndex ${itemIndex}, which is no place, replace or cancel`);
+  }
   const grantee = findGrantee(operation);
   if (grantee && hasSmallOrder(decodeAddress(grantee))) {
     throw new RangeError(`${grantee} is a small-order key, for which anyone can sign`);

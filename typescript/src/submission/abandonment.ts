@@ -5,7 +5,7 @@ import type { ValidityWindow } from "../formats/transaction.js";
 /** Each `blockTime` is that of a verified header, because the local clock does not show what can still execute. */
 export type AbandonmentReason =
   | { kind: "ended"; blockTime: number }
-  /** Its outcome is no confirmation, the floor has passed it, its signing has failed, or it leads an abandoned cancel. */
+  /** Its outcome is no confirmation, the floor has passed it, or its signing has failed. */
   | { kind: "failed" }
   /** A predecessor has expired, and this transaction would expire before a block has the skip. */
   | { kind: "margin"; blockTime: number; marginMicros: number }

@@ -18,7 +18,6 @@ const MAX_SUBMISSION_WAIT_MS = 3000;
 export function* iterateOverdueSlots(order: SessionOrder, now: number): Candidates {
   let [removalWaitMs, waitMs, deadline] = [0, 0, Infinity];
   for (const slot of order.listRetainedSlots().reverse()) {
-    if (slot.isLeadingCancel) continue;
     const { submission } = slot;
     const delaysRemoval = removalWaitMs > MAX_REMOVAL_WAIT_MS;
     if (!submission) {

@@ -1,111 +1,192 @@
 /**
- * The replacements of a session that change an order ID. The chain stores no alias for one that is skipped, so a cancel
- * of its new ID would leave the old order open.
+ * The replacements of one signer that change an order ID, until a verified receipt shows that the chain has had them. The
+ * chain stores no alias for one that never executes, so each transaction states the former IDs of the IDs that it cancels
+ * or takes, and the chain decides which orders those name. The Rust client has the same rules.
  */
 
 import {
   cancelsOrder,
+  type FormerId,
   findPlacedOrder,
+  isRenaming,
   isSameOrder,
   listItems,
   type Operation,
   type OrderKey,
 } from "../formats/payload.js";
-import type { SessionOrder, Slot } from "./session-order.js";
+import type { Receipt } from "../formats/receipt.js";
 
-export interface Renaming {
-  oldKey: OrderKey;
-  newKey: OrderKey;
-  order: SessionOrder;
-  slot: Slot;
-  /** The latest unresolved renaming that leads to `oldKey`. */
-  previous?: Renaming;
-  /** The later transactions that cancel `oldKey`. */
-  cancels: Slot[];
-  /** The later transactions that place an order with each key. */
-  oldKeyReuses: Slot[];
-  newKeyReuses: Slot[];
-  isEvicted?: boolean;
+/** Its key has the old ID. */
+interface Renaming extends OrderKey {
+  validFrom: number;
+  /** Its `validFrom`, unless the order was signed before a step back of the clock. */
+  signedBefore: number;
+  /** No transaction with a lower `validFrom` means its order. It is 0 unless the renaming is post-dated. */
+  appliesFrom: number;
+  /** Its own new ID, and those of the replacements that continue it. */
+  newIds: bigint[];
 }
 
-/** Beyond it, the oldest are forgotten. */
+/** A transaction that is being signed. */
+export interface Signing {
+  operation: Operation;
+  validFrom: number;
+  /** Whether `validFrom` is after the clock. */
+  isPostDated: boolean;
+  /** The orders that were signed before a step back of the clock, and have no lower `validFrom`. */
+  aheadOrders: (OrderKey & { validFrom: number })[];
+  /** The number of former IDs that it can have. */
+  capacity: number;
+}
+
+/** At twice this count, all but this many with the highest `validFrom` are forgotten. */
 const MAX_RENAMING_COUNT = 4096;
+/** Beyond it, a renaming loses its oldest new ID. */
+const MAX_NEW_ID_COUNT = 64;
+/** A transaction with such a reason has executed no item. */
+const TRANSACTION_FAILURES = ["insufficient_fee", "malformed_payload", "unauthorized_key", "no_account"];
 
-/** Whether no order can still have `oldKey` for lack of this renaming. */
-export function isResolved({ slot, cancels, isEvicted }: Renaming): boolean {
-  return Boolean(isEvicted || slot.isConfirmed || cancels.some((cancel) => cancel.isConfirmed));
-}
+/** The renamings that have each market and order ID. */
+class RenamingIndex {
+  readonly #sets = new Map<string, Set<Renaming>>();
 
-/** An abandoned order has given its key to no other order, unless it is confirmed after all. */
-export function isReused(reuses: Slot[]): boolean {
-  return reuses.some((slot) => slot.isConfirmed || !slot.isAbandoned);
+  listRenamings(market: number, orderId: bigint): Renaming[] {
+    return [...(this.#sets.get(`${market} ${orderId}`) ?? [])];
+  }
+
+  addRenaming(orderId: bigint, renaming: Renaming): void {
+    const key = `${renaming.market} ${orderId}`;
+    this.#sets.set(key, (this.#sets.get(key) ?? new Set()).add(renaming));
+  }
+
+  removeRenaming(orderId: bigint, renaming: Renaming): void {
+    const key = `${renaming.market} ${orderId}`;
+    const set = this.#sets.get(key);
+    if (set?.delete(renaming) && set.size === 0) this.#sets.delete(key);
+  }
 }
 
 export class Renamings {
-  /** In signing order. */
-  #renamings: Renaming[] = [];
+  readonly #renamings = new Set<Renaming>();
+  readonly #oldIds = new RenamingIndex();
+  readonly #newIds = new RenamingIndex();
 
-  /** Records a transaction that is being signed. Returns the earlier renamings that lead to an ID that it cancels. */
-  recordSigning(order: SessionOrder, slot: Slot, operation: Operation): Renaming[] {
-    this.#removeResolved();
-    const reached = new Set<Renaming>();
-    const canAbort = operation.op === "batch" && operation.mode === "all_or_nothing";
-    for (const item of listItems(operation)) {
-      const key = findPlacedOrder(item);
-      if (!key) {
-        // A cancel that misses its order aborts such a batch, whereas a cancel-all succeeds.
-        if (!canAbort || item.op === "cancel_all") this.#recordCancel(slot, item, reached, canAbort);
-      } else if (item.op !== "replace") this.#recordReuse(slot, key);
-      else if (key.orderId !== item.orderId) {
-        const oldKey = { market: item.market, orderId: item.orderId };
-        const previous = this.#renamings.findLast(
-          (it) => !isReused(it.newKeyReuses) && isSameOrder(it.newKey, oldKey),
-        );
-        this.#recordReuse(slot, key);
-        this.#renamings.push({
-          oldKey,
-          newKey: key,
-          order,
-          slot,
-          previous,
-          cancels: [],
-          oldKeyReuses: [],
-          newKeyReuses: [],
-        });
+  get isEmpty(): boolean {
+    return this.#renamings.size === 0;
+  }
+
+  /** Records the renamings of a transaction, and returns the former IDs to sign with it. */
+  recordSigning(signing: Signing): FormerId[] {
+    const items = listItems(signing.operation);
+    const statements = items.flatMap((item, itemIndex) =>
+      this.#recordItem(item, signing).map((renaming) => ({ renaming, item, itemIndex })),
+    );
+    // An order has the old ID of the first renaming that has not executed. That is an old one after an outage, and a new
+    // one if the receipts go to another process.
+    statements.sort(
+      ({ renaming: left, itemIndex: leftIndex }, { renaming: right, itemIndex: rightIndex }) =>
+        left.signedBefore - right.signedBefore ||
+        leftIndex - rightIndex ||
+        left.market - right.market ||
+        Number(left.orderId - right.orderId),
+    );
+    const excess = Math.max(0, statements.length - signing.capacity);
+    for (const { renaming, item } of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
+      const placed = findPlacedOrder(item);
+      if (placed) this.#removeNewId(renaming, placed.orderId);
+    }
+    this.#evictRenamings();
+    return statements.map(({ renaming: { market, orderId, signedBefore }, itemIndex }) => ({
+      itemIndex,
+      market,
+      orderId,
+      signedBefore,
+    }));
+  }
+
+  /** Forgets what the chain has had with a transaction. `receipt` must be verified. */
+  recordReceipt(validFrom: number, operation: Operation, formerIds: FormerId[], receipt: Receipt): void {
+    const results = receipt.result === "batch" ? receipt.results : [receipt];
+    const ended = formerIds.flatMap(({ itemIndex, market, orderId, signedBefore }) => {
+      const result = results[itemIndex];
+      if (!result || "reason" in result) return [];
+      return this.#oldIds.listRenamings(market, orderId).filter((it) => it.signedBefore === signedBefore);
+    });
+    // A replacement that fails leaves an alias. An order that was signed ahead can still execute, and gets none then.
+    if (receipt.result !== "failure" || !TRANSACTION_FAILURES.includes(receipt.reason)) {
+      for (const { market, orderId } of listItems(operation).filter(isRenaming)) {
+        const renamings = this.#oldIds.listRenamings(market, orderId);
+        ended.push(...renamings.filter((it) => it.validFrom === validFrom && it.signedBefore === validFrom));
       }
     }
-    return [...reached].filter((renaming) => renaming.slot !== slot);
+    for (const renaming of ended) this.#removeRenaming(renaming);
   }
 
-  #recordCancel(slot: Slot, item: Operation, reached: Set<Renaming>, canAbort: boolean): void {
-    for (const renaming of this.#renamings) {
-      if (canAbort && cancelsOrder(item, renaming.oldKey)) continue;
-      if (cancelsOrder(item, renaming.oldKey))
-        renaming.cancels = [...renaming.cancels.filter((cancel) => !cancel.isAbandoned), slot];
-      if (isReused(renaming.newKeyReuses) || !cancelsOrder(item, renaming.newKey)) continue;
-      for (let link: Renaming | undefined = renaming; link && !reached.has(link); link = link.previous)
-        reached.add(link);
+  /** Returns the renamings that `item` must state. */
+  #recordItem(item: Operation, signing: Signing): Renaming[] {
+    if (item.op === "cancel") return this.#findRenamings(item.market, item.orderId, signing);
+    if (item.op === "place") return this.#takeId(item.market, item.orderId, signing);
+    if (isRenaming(item)) {
+      const ended = this.#takeId(item.market, item.newOrderId, signing);
+      this.#insertRenaming(item, item.newOrderId, signing);
+      // Its success leaves no order with that ID.
+      return ended.filter(({ orderId }) => orderId !== item.orderId);
+    }
+    if (item.op !== "cancel_all") return [];
+    return [...this.#renamings].filter(
+      (renaming) =>
+        !cancelsOrder(item, renaming) &&
+        renaming.appliesFrom <= signing.validFrom &&
+        renaming.newIds.some((orderId) => cancelsOrder(item, { market: renaming.market, orderId })),
+    );
+  }
+
+  #findRenamings(market: number, newId: bigint, { validFrom }: Signing): Renaming[] {
+    return this.#newIds.listRenamings(market, newId).filter(({ appliesFrom }) => appliesFrom <= validFrom);
+  }
+
+  /** Returns the renamings that end if an order gets `newId`. One that has been continued with a later ID only loses this one. */
+  #takeId(market: number, newId: bigint, signing: Signing): Renaming[] {
+    for (const renaming of this.#findRenamings(market, newId, signing)) {
+      if (renaming.newIds.at(-1) !== newId) this.#removeNewId(renaming, newId);
+    }
+    return this.#findRenamings(market, newId, signing);
+  }
+
+  #insertRenaming({ market, orderId }: OrderKey, newId: bigint, signing: Signing): void {
+    const { validFrom, isPostDated, aheadOrders } = signing;
+    const ahead = aheadOrders.filter((order) => isSameOrder(order, { market, orderId }));
+    const own = this.#oldIds.listRenamings(market, orderId).find((it) => it.validFrom === validFrom) ?? {
+      market,
+      orderId,
+      validFrom,
+      signedBefore: ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), validFrom),
+      appliesFrom: isPostDated ? validFrom : 0,
+      newIds: [],
+    };
+    this.#renamings.add(own);
+    this.#oldIds.addRenaming(orderId, own);
+    for (const renaming of [...this.#findRenamings(market, orderId, signing), own]) {
+      renaming.newIds = [...renaming.newIds.filter((id) => id !== newId), newId];
+      this.#newIds.addRenaming(newId, renaming);
+      for (const id of renaming.newIds.slice(0, -MAX_NEW_ID_COUNT)) this.#removeNewId(renaming, id);
     }
   }
 
-  /** From now on `key` may name another order. */
-  #recordReuse(slot: Slot, key: OrderKey): void {
-    const addReuse = (reuses: Slot[]) =>
-      reuses.some((it) => it.isConfirmed) ? reuses : [...reuses.filter((it) => !it.isAbandoned), slot];
-    for (const renaming of this.#renamings) {
-      if (isSameOrder(renaming.oldKey, key)) renaming.oldKeyReuses = addReuse(renaming.oldKeyReuses);
-      if (isSameOrder(renaming.newKey, key)) renaming.newKeyReuses = addReuse(renaming.newKeyReuses);
-    }
+  #removeNewId(renaming: Renaming, newId: bigint): void {
+    renaming.newIds = renaming.newIds.filter((id) => id !== newId);
+    this.#newIds.removeRenaming(newId, renaming);
   }
 
-  #removeResolved(): void {
-    for (const evicted of this.#renamings.splice(0, this.#renamings.length - MAX_RENAMING_COUNT))
-      evicted.isEvicted = true;
-    // A resolved one still leads from its new ID to an unresolved predecessor.
-    this.#renamings = this.#renamings.filter((renaming) => {
-      while (renaming.previous && isResolved(renaming.previous))
-        renaming.previous = renaming.previous.previous;
-      return renaming.previous !== undefined || !isResolved(renaming);
-    });
+  #removeRenaming(renaming: Renaming): void {
+    this.#renamings.delete(renaming);
+    this.#oldIds.removeRenaming(renaming.orderId, renaming);
+    for (const newId of renaming.newIds) this.#newIds.removeRenaming(newId, renaming);
+  }
+
+  #evictRenamings(): void {
+    if (this.#renamings.size < 2 * MAX_RENAMING_COUNT) return;
+    const newestFirst = [...this.#renamings].sort((left, right) => right.validFrom - left.validFrom);
+    for (const renaming of newestFirst.slice(MAX_RENAMING_COUNT)) this.#removeRenaming(renaming);
   }
 }

@@ -80,7 +80,6 @@ export class SendQueue {
     slot.submission = delivery;
     if (slot.expiresAt <= latestTime) this.#abandonSlot(slot, { kind: "ended", blockTime: latestTime });
     if (slot.isAbandoned) void this.scanner.addSubmission(delivery);
-    else slot.leadingCancels?.retainCancels();
     void delivery.outcome.then(({ status }) => {
       if (status === "confirmed") this.#recordConfirmation(slot, delivery);
       else {
@@ -111,9 +110,8 @@ export class SendQueue {
   collectSends(): Send[] {
     const [now, time] = [performance.now(), readClock()];
     this.#abandonBlockers(now);
-    for (const slot of [...this.order.slots]) {
+    for (const slot of this.order.slots) {
       if (!slot.submission) continue;
-      if (isRetained(slot)) slot.leadingCancels?.updateCancels(this.reader.verifier.latestTime);
       slot.submission.successorId ??= this.order.findSuccessorId(slot);
       // In a stall no header ends the window, and only the scanner gives an outcome.
       if (time >= slot.expiresAt) void this.scanner.addSubmission(slot.submission);
@@ -274,8 +272,7 @@ export class SendQueue {
     if (!order.signSkip || this.#working.size === 0) return;
     const marginMicros = computeMargin(this.#expiryCount++);
     for (const slot of order.listRetainedSlots()) {
-      if (!slot.isLeadingCancel && !this.#abandonSlot(slot, { kind: "margin", blockTime, marginMicros }))
-        break;
+      if (!this.#abandonSlot(slot, { kind: "margin", blockTime, marginMicros })) break;
     }
   }
 
@@ -296,8 +293,6 @@ export class SendQueue {
     };
     if (!canAbandon(reason, state)) return false;
     slot.isAbandoned = true;
-    for (const cancel of slot.leadingCancels?.slots.filter(isRetained) ?? [])
-      this.#abandonSlot(cancel, { kind: "failed" });
     if (!submission || submission.isSettled) return true;
     const isRefused = ["refused", "blocking"].includes(reason.kind) && submission.unansweredCount === 0;
     if (isRefused && submission.error && !submission.mayHaveSpread)

@@ -8,7 +8,6 @@ import { isRemoval } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { findPartitionPoint } from "../utilities.js";
 import type { Delivery } from "./delivery.js";
-import type { LeadingCancels } from "./leading-cancels.js";
 import { SIGNING_RETRY_DELAY_MS } from "./signing.js";
 
 export type SkipSigner = (window: ValidityWindow, after: number | undefined) => Promise<Transaction>;
@@ -22,8 +21,6 @@ export interface Slot extends ValidityWindow {
   predecessor?: Slot;
   submission?: Delivery;
   skip?: Skip;
-  leadingCancels?: LeadingCancels;
-  isLeadingCancel?: boolean;
 }
 
 interface Skip {
@@ -43,8 +40,6 @@ export class SessionOrder {
   slots: Slot[] = [];
   /** The last confirmed transaction. */
   #floor?: Transaction;
-  /** The signed skips, of which those at or below the floor are dropped at the next one. */
-  #skipRanges: { after: number; validFrom: number }[] = [];
   /** Only the client that opened the session has it. */
   signSkip?: SkipSigner;
 
@@ -61,20 +56,6 @@ export class SessionOrder {
     const slot = { ...window, isRemoval, predecessor, isAbandoned: false };
     this.slots.push(slot);
     return slot;
-  }
-
-  /** Returns `undefined` if another transaction has the position, or the floor has passed it. */
-  insertLeadingSlot(window: ValidityWindow): Slot | undefined {
-    const index = findPartitionPoint(this.slots, (slot) => slot.validFrom < window.validFrom);
-    if (window.validFrom <= this.floor || this.slots[index]?.validFrom === window.validFrom) return undefined;
-    const slot = { ...window, isRemoval: true, isLeadingCancel: true, isAbandoned: false };
-    this.slots.splice(index, 0, slot);
-    return slot;
-  }
-
-  /** Whether a signed skip would pass a transaction at `position` without waiting for it. */
-  isPassedBySkip(position: number): boolean {
-    return this.#skipRanges.some(({ after, validFrom }) => after < position && position < validFrom);
   }
 
   /** Returns the slot of `transaction`, which is retained again if it was abandoned. */
@@ -140,8 +121,6 @@ export class SessionOrder {
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;
-      this.#skipRanges = this.#skipRanges.filter((range) => range.validFrom > this.floor);
-      this.#skipRanges.push({ after: after ?? 0, validFrom });
       this.signSkip({ validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) }, after)
         .then(
           (transaction) => [transaction],
@@ -163,7 +142,7 @@ export class SessionOrder {
     this.slots = this.slots.filter((slot) => {
       const canExecute = blockTime < slot.expiresAt && !this.findSuccessorId(slot);
       if (canExecute || slot.submission?.isSettled === false) return true;
-      Object.assign(slot, { predecessor: undefined, leadingCancels: undefined });
+      slot.predecessor = undefined;
       return false;
     });
   }

@@ -1,9 +1,7 @@
 import type { Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
-import { encodePayload, isRemoval, type Operation } from "../formats/payload.js";
+import { isRemoval, type Operation } from "../formats/payload.js";
 import { signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import { LeadingCancels } from "./leading-cancels.js";
-import { Renamings } from "./renamings.js";
 import {
   type AccountOptions,
   drawRandomU64,
@@ -18,7 +16,6 @@ import type { Submitter } from "./submitter.js";
 export class Session {
   #sessionId = drawRandomU64();
   #previous = { validFrom: 0, isPostDated: false };
-  readonly #renamings = new Renamings();
 
   /** Use `Client.openSession`. */
   constructor(
@@ -30,10 +27,15 @@ export class Session {
 
   /** Two calls make two transactions, which both execute. To retry, submit the same one again, to the same client. */
   async signOperation(operation: Operation, options: SigningOptions = {}): Promise<Transaction> {
-    const { window, payloadBytes, cancelSigners } = prepareTransaction(this.signer, this.chainId, operation, {
-      ...this.accountOptions,
-      ...options,
-    });
+    const { window, payloadBytes, listCancelSigners } = prepareTransaction(
+      this.signer,
+      this.chainId,
+      operation,
+      {
+        ...this.accountOptions,
+        ...options,
+      },
+    );
     const sessionId = this.#advancePosition(window.validFrom, options.validFrom !== undefined);
     const signBytes = (bytes: Uint8Array, signedWindow: ValidityWindow, after: number | undefined) =>
       signPayload(this.signer, this.chainId, { sessionId, after }, signedWindow, bytes);
@@ -41,23 +43,10 @@ export class Session {
     const { order } = queue;
     order.signSkip ??= (skipWindow, after) => signBytes(new Uint8Array(), skipWindow, after);
     const slot = order.reserveSlot(window, isRemoval(operation));
-    const renamings = this.#renamings.recordSigning(order, slot, operation);
-    if (renamings.length > 0) {
-      slot.leadingCancels = new LeadingCancels(order, slot, renamings, {
-        signOperation: (leading, cancel) =>
-          signBytes(
-            encodePayload({ ...this.accountOptions, operation: cancel, memo: new Uint8Array() }),
-            leading,
-            leading.predecessor?.validFrom,
-          ),
-        submitTransaction: (transaction) => void this.submitter.submitTransaction(transaction),
-        reportSigningFailure: (leading) => queue.reportSigningFailure(leading),
-      });
-    }
     try {
       const transaction = await signBytes(payloadBytes, window, slot.predecessor?.validFrom);
       slot.id = transaction.id;
-      return recordSigning(transaction, cancelSigners);
+      return recordSigning(transaction, listCancelSigners);
     } catch (error) {
       queue.reportSigningFailure(slot);
       throw error;

@@ -4,10 +4,28 @@ import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import * as P from "micro-packed";
 import type { Address, Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
-import { type Delegation, encodePayload, type Operation } from "../formats/payload.js";
+import {
+  computeCapacity,
+  type Delegation,
+  encodePayload,
+  isRemoval,
+  isRenaming,
+  listItems,
+  type Operation,
+  type Payload,
+} from "../formats/payload.js";
+import type { Receipt } from "../formats/receipt.js";
 import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { checkInteger, readClock, rejectUnknownOptions, setBounded, sleepFor } from "../utilities.js";
-import { recordOrders, type TrailingCancelSigner } from "./trailing-cancels.js";
+import type { Confirmation } from "../verification/confirmation.js";
+import { Renamings } from "./renamings.js";
+import {
+  type CancelSignerList,
+  listAheadOrders,
+  prepareTrailingCancels,
+  recordOrders,
+  type TrailingCancelSigner,
+} from "./trailing-cancels.js";
 
 export interface AccountOptions {
   /** Signs as a trade key of another account. */
@@ -27,8 +45,6 @@ export interface SigningOptions {
 
 const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 const DEFAULT_LIFETIME_MS = 25_000;
-/** Leaves a position for a leading cancel. */
-const POSITION_DISTANCE_US = 2;
 /** The delay after the first failure of a signing that the client requests. It doubles, because each call can prompt a wallet's user. */
 export const SIGNING_RETRY_DELAY_MS = 200;
 const MAX_SIGNING_ATTEMPT_COUNT = 3;
@@ -37,8 +53,48 @@ const MAX_SIGNING_ATTEMPT_COUNT = 3;
 let lastValidFrom = 0;
 const unsubmittedTransactions = new WeakSet<Transaction>();
 /** The key is the ID of the caller's cancel. */
-const trailingCancels = new Map<Hash, TrailingCancelSigner[]>();
+const trailingCancels = new Map<Hash, CancelSignerList>();
 const MAX_TRAILED_CANCEL_COUNT = 4096;
+/** The key is the signer ID. It is set by the first client, because only a client gets the receipts that end a renaming. */
+let renamingsBySigner: Map<string, Renamings> | undefined;
+
+export function enableRenamings(): void {
+  renamingsBySigner ??= new Map();
+}
+
+function buildSignerId(chainId: Hash, signer: Address, delegation?: Delegation): string {
+  return `${chainId} ${signer} ${delegation?.account} ${delegation?.grantId}`.toLowerCase();
+}
+
+function openRenamings(signerId: string, operation: Operation): Renamings | undefined {
+  if (listItems(operation).some(isRenaming) && !renamingsBySigner?.has(signerId))
+    renamingsBySigner?.set(signerId, new Renamings());
+  return renamingsBySigner?.get(signerId);
+}
+
+/** Returns `undefined` for a receipt of a later format, which the caller learns when it reads that. */
+function decodeReceipt(confirmation: Confirmation): Receipt | undefined {
+  try {
+    return confirmation.receipt;
+  } catch {
+    return undefined;
+  }
+}
+
+export function recordConfirmation(
+  chainId: Hash,
+  transaction: Transaction,
+  confirmation: Confirmation,
+): void {
+  const payload = renamingsBySigner?.size ? transaction.payload : undefined;
+  if (!payload) return;
+  const signerId = buildSignerId(chainId, transaction.signer, payload.delegation);
+  const renamings = renamingsBySigner?.get(signerId);
+  const receipt = renamings && decodeReceipt(confirmation);
+  if (receipt)
+    renamings.recordReceipt(transaction.validFrom, payload.operation, payload.formerIds ?? [], receipt);
+  if (renamings?.isEmpty) renamingsBySigner?.delete(signerId);
+}
 
 export function drawRandomU64(): bigint {
   return P.U64LE.decode(randomBytes(8));
@@ -47,14 +103,11 @@ export function drawRandomU64(): bigint {
 /** `validFrom` increases strictly, unless the clock has stepped back so far that a transaction would be delayed. */
 function reserveValidFrom(): number {
   const now = readClock();
-  lastValidFrom = Math.max(
-    now - CLOCK_SKEW_ALLOWANCE_US,
-    lastValidFrom > now ? 0 : lastValidFrom + POSITION_DISTANCE_US,
-  );
+  lastValidFrom = Math.max(now - CLOCK_SKEW_ALLOWANCE_US, lastValidFrom > now ? 0 : lastValidFrom + 1);
   return lastValidFrom;
 }
 
-/** Validates everything that will be signed, and records its orders. */
+/** Validates everything that will be signed, and records its orders. Without `takesFormerIds`, a repeated call gives the same payload. */
 export function prepareTransaction(
   signer: Signer,
   chainId: Hash,
@@ -67,25 +120,37 @@ export function prepareTransaction(
     validFrom,
     ...otherOptions
   }: AccountOptions & SigningOptions,
-): { window: ValidityWindow; payloadBytes: Uint8Array; cancelSigners: TrailingCancelSigner[] } {
+  takesFormerIds = true,
+): { window: ValidityWindow; payloadBytes: Uint8Array; listCancelSigners?: CancelSignerList } {
   rejectUnknownOptions(otherOptions);
   const allowanceUs = validFrom === undefined ? CLOCK_SKEW_ALLOWANCE_US : 0;
   const maxLifetimeMs = (MAX_WINDOW_US - allowanceUs) / 1000;
   if (!(lifetimeMs > 0 && lifetimeMs <= maxLifetimeMs)) {
     throw new RangeError(`lifetimeMs must be above 0 and at most ${maxLifetimeMs}, found ${lifetimeMs}`);
   }
-  const payloadBytes = encodePayload({
+  const payload: Payload = {
     sponsor,
     delegation,
     operation,
     memo: typeof memo === "string" ? utf8ToBytes(memo) : memo,
-  });
+  };
+  const payloadBytes = encodePayload(payload);
   const start = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
+  const signerId = buildSignerId(chainId, signer.address, delegation);
+  const aheadOrders = validFrom === undefined ? listAheadOrders(signerId, start) : [];
+  if (validFrom === undefined) recordOrders(signerId, operation, start);
+  const formerIds = openRenamings(signerId, operation)?.recordSigning({
+    operation,
+    validFrom: start,
+    isPostDated: start > readClock(),
+    aheadOrders,
+    capacity: takesFormerIds ? computeCapacity(payloadBytes.length) : 0,
+  });
+  if (formerIds?.length) payload.formerIds = formerIds;
   return {
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
-    payloadBytes,
-    cancelSigners:
-      validFrom === undefined ? recordOrders(signer, chainId, { operation, delegation, sponsor }, start) : [],
+    payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
+    listCancelSigners: prepareTrailingCancels(signer, chainId, payload, aheadOrders),
   };
 }
 
@@ -99,13 +164,22 @@ export async function retrySigning(signCancel: () => Promise<Transaction>): Prom
   return undefined;
 }
 
-export function listTrailingCancelSigners({ id }: Transaction): TrailingCancelSigner[] {
-  return trailingCancels.get(id) ?? [];
+/** See `CancelSignerList`. */
+export function listTrailingCancelSigners(
+  { id }: Transaction,
+  confirmation?: Confirmation,
+): TrailingCancelSigner[] {
+  const receipt = confirmation && decodeReceipt(confirmation);
+  return confirmation && !receipt ? [] : (trailingCancels.get(id)?.(receipt) ?? []);
 }
 
-export function recordSigning(transaction: Transaction, cancelSigners: TrailingCancelSigner[]): Transaction {
-  if (cancelSigners.length > 0)
-    setBounded(trailingCancels, transaction.id, cancelSigners, MAX_TRAILED_CANCEL_COUNT);
+export function hasTrailingCancels({ id }: Transaction): boolean {
+  return trailingCancels.has(id);
+}
+
+export function recordSigning(transaction: Transaction, listCancelSigners?: CancelSignerList): Transaction {
+  if (listCancelSigners)
+    setBounded(trailingCancels, transaction.id, listCancelSigners, MAX_TRAILED_CANCEL_COUNT);
   unsubmittedTransactions.add(transaction);
   return transaction;
 }
@@ -120,8 +194,23 @@ export async function signUnordered(
   signer: Signer,
   chainId: Hash,
   operation: Operation,
-  { nonce = drawRandomU64(), ...options }: AccountOptions & SigningOptions & { nonce?: bigint } = {},
+  { nonce, ...options }: AccountOptions & SigningOptions & { nonce?: bigint } = {},
 ): Promise<Transaction> {
-  const { window, payloadBytes, cancelSigners } = prepareTransaction(signer, chainId, operation, options);
-  return recordSigning(await signPayload(signer, chainId, { nonce }, window, payloadBytes), cancelSigners);
+  // An order with other bytes for the same nonce would be `expired` once the first has executed.
+  const takesFormerIds = nonce === undefined || isRemoval(operation);
+  const { window, payloadBytes, listCancelSigners } = prepareTransaction(
+    signer,
+    chainId,
+    operation,
+    options,
+    takesFormerIds,
+  );
+  const transaction = await signPayload(
+    signer,
+    chainId,
+    { nonce: nonce ?? drawRandomU64() },
+    window,
+    payloadBytes,
+  );
+  return recordSigning(transaction, listCancelSigners);
 }

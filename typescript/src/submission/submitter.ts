@@ -16,11 +16,18 @@ import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { MAX_MESSAGE_BYTES } from "../transport/message-size.js";
 import { sleepFor, splitIntoChunks } from "../utilities.js";
-import { type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
+import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
 import type { Delivery } from "./delivery.js";
 import { ExpiryScanner } from "./expiry.js";
 import { type Send, SendQueue } from "./send-queue.js";
-import { claimFirstSubmission, listTrailingCancelSigners, retrySigning } from "./signing.js";
+import {
+  claimFirstSubmission,
+  enableRenamings,
+  hasTrailingCancels,
+  listTrailingCancelSigners,
+  recordConfirmation,
+  retrySigning,
+} from "./signing.js";
 import { type Outcome, Submission } from "./submission.js";
 import type { TrailingCancelSigner } from "./trailing-cancels.js";
 
@@ -61,26 +68,32 @@ export class Submitter {
   constructor(reader: Reader) {
     this.#reader = reader;
     this.#scanner = new ExpiryScanner(reader);
+    enableRenamings();
   }
 
   submitTransaction(transaction: Transaction): Promise<Outcome> {
     const { outcome } = this.#addDelivery(transaction);
-    const cancelSigners = listTrailingCancelSigners(transaction);
-    return cancelSigners.length > 0 ? this.#submitTrailingCancels(cancelSigners, outcome) : outcome;
+    return hasTrailingCancels(transaction) ? this.#submitTrailingCancels(transaction, outcome) : outcome;
   }
 
   /** A caller may exit once its cancel is confirmed, so a node should have the trailing cancels by then. */
-  async #submitTrailingCancels(
-    signers: TrailingCancelSigner[],
-    pendingOutcome: Promise<Outcome>,
-  ): Promise<Outcome> {
+  async #submitTrailingCancels(transaction: Transaction, pendingOutcome: Promise<Outcome>): Promise<Outcome> {
     const deliveries = new Map<TrailingCancelSigner, Delivery | undefined>();
-    for (const signer of signers)
-      void retrySigning(signer).then((cancel) => deliveries.set(signer, cancel && this.#addDelivery(cancel)));
+    let signerCount = 0;
+    const submitCancels = (confirmation?: Confirmation) => {
+      for (const signer of listTrailingCancelSigners(transaction, confirmation)) {
+        signerCount++;
+        void retrySigning(signer).then((cancel) =>
+          deliveries.set(signer, cancel && this.#addDelivery(cancel)),
+        );
+      }
+    };
+    submitCancels();
     const isPending = () =>
-      deliveries.size < signers.length ||
+      deliveries.size < signerCount ||
       [...deliveries.values()].some((it) => it && !it.isAccepted && !it.isSettled);
     const outcome = await pendingOutcome;
+    if (outcome.status === "confirmed") submitCancels(outcome);
     const deadline = performance.now() + 2 * this.#reader.settings.requestTimeoutMs;
     while (outcome.status === "confirmed" && isPending() && performance.now() < deadline)
       await sleepFor(TIMEOUT_RESOLUTION_MS);
@@ -95,7 +108,10 @@ export class Submitter {
       const queue = sessionId === undefined ? this.#getQueue(id) : this.getSessionQueue(signer, sessionId);
       submission = queue.addTransaction(transaction, mayHaveSpread);
       this.#submissions.set(id, submission);
-      void submission.outcome.then(() => this.#submissions.delete(id));
+      void submission.outcome.then((outcome) => {
+        this.#submissions.delete(id);
+        if (outcome.status === "confirmed") recordConfirmation(this.#reader.chainId, transaction, outcome);
+      });
       this.#scheduleFlush();
     }
     return submission;

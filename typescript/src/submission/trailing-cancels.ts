@@ -13,6 +13,8 @@ import {
   cancelsOrder,
   encodePayload,
   findPlacedOrder,
+  isRemoval,
+  isRenaming,
   isSameOrder,
   listItems,
   MAX_BATCH_ITEMS,
@@ -20,6 +22,7 @@ import {
   type OrderKey,
   type Payload,
 } from "../formats/payload.js";
+import type { Receipt } from "../formats/receipt.js";
 import { MAX_WINDOW_US, signPayload, type Transaction } from "../formats/transaction.js";
 import { findPartitionPoint, splitIntoChunks } from "../utilities.js";
 
@@ -30,6 +33,11 @@ interface SignedOrder extends OrderKey {
 }
 
 export type TrailingCancelSigner = () => Promise<Transaction>;
+/**
+ * Without a `receipt`, returns the cancels to submit with the caller's transaction. With one, returns those of its
+ * renamings and of an `all_or_nothing` batch, which keep the order if they fail.
+ */
+export type CancelSignerList = (receipt?: Receipt) => TrailingCancelSigner[];
 
 /** No node accepts a transaction that is post-dated by more, with the allowance for the skew of clocks. */
 const RETENTION_US = MAX_WINDOW_US + 5_000_000;
@@ -41,27 +49,79 @@ const MIN_REMOVAL_COUNT = 1024;
 /** The orders of all signers of the process whose `validFrom` followed the clock, by ascending `validFrom`. */
 const recentOrders: SignedOrder[] = [];
 
-/** Call it for each signing whose `validFrom` follows the clock. Returns a function for each of its trailing cancels. */
-export function recordOrders(
-  signer: Signer,
-  chainId: Hash,
-  { operation, delegation, sponsor }: Omit<Payload, "memo">,
-  validFrom: number,
-): TrailingCancelSigner[] {
-  const signerId = `${chainId} ${signer.address} ${delegation?.account} ${delegation?.grantId}`.toLowerCase();
-  const items = listItems(operation);
-  const findIndex = (time: number) => findPartitionPoint(recentOrders, (order) => order.validFrom < time);
-  const index = findIndex(validFrom);
-  const missed = recentOrders
-    .slice(index, findIndex(validFrom + RETENTION_US))
-    .filter((order) => order.signerId === signerId && items.some((item) => removesOrder(item, order)));
-  const placed = items.flatMap((item) => findPlacedOrder(item) ?? []);
-  recentOrders.splice(index, 0, ...placed.map((key) => ({ ...key, signerId, validFrom })));
+function findIndex(validFrom: number): number {
+  return findPartitionPoint(recentOrders, (order) => order.validFrom < validFrom);
+}
+
+/** Returns the orders of `signerId` that a cancel with `validFrom`, which follows the clock, cannot void. */
+export function listAheadOrders(signerId: string, validFrom: number): SignedOrder[] {
+  const orders = recentOrders.slice(findIndex(validFrom), findIndex(validFrom + RETENTION_US));
+  return orders.filter((order) => order.signerId === signerId);
+}
+
+/** Call it for each signing whose `validFrom` follows the clock. */
+export function recordOrders(signerId: string, operation: Operation, validFrom: number): void {
+  const placed = listItems(operation).flatMap((item) => findPlacedOrder(item) ?? []);
+  recentOrders.splice(findIndex(validFrom), 0, ...placed.map((key) => ({ ...key, signerId, validFrom })));
   const outdatedCount = Math.max(findIndex(validFrom - RETENTION_US), recentOrders.length - MAX_ORDER_COUNT);
   if (outdatedCount >= MIN_REMOVAL_COUNT) recentOrders.splice(0, outdatedCount);
+}
 
-  const start = (missed.at(-1)?.validFrom ?? 0) + 1;
-  const keys = new Map(missed.map((order) => [`${order.market} ${order.orderId}`, order]));
+/** Returns `undefined` if `payload` cancels and renames none of `aheadOrders`. */
+export function prepareTrailingCancels(
+  signer: Signer,
+  chainId: Hash,
+  payload: Payload,
+  aheadOrders: SignedOrder[],
+): CancelSignerList | undefined {
+  const { operation, formerIds = [] } = payload;
+  const canAbort = operation.op === "batch" && operation.mode === "all_or_nothing";
+  const namesOrder = (item: Operation, index: number, order: SignedOrder) =>
+    isRenaming(item)
+      ? isSameOrder(item, order)
+      : cancelsOrder(item, order) ||
+        (isRemoval(item) &&
+          formerIds.some(
+            (former) =>
+              former.itemIndex === index &&
+              isSameOrder(former, order) &&
+              order.validFrom < former.signedBefore,
+          ));
+  const missed = aheadOrders.flatMap((order) =>
+    listItems(operation).flatMap((item, index) =>
+      namesOrder(item, index, order) ? { order, index, isConditional: canAbort || !isRemoval(item) } : [],
+    ),
+  );
+  if (missed.length === 0) return undefined;
+  return (receipt) => {
+    const due = missed.filter(({ index, isConditional }) =>
+      receipt ? isConditional && reportsNoOrder(receipt, index) : !isConditional,
+    );
+    return buildCancelSigners(
+      signer,
+      chainId,
+      payload,
+      due.map(({ order }) => order),
+    );
+  };
+}
+
+/** Whether `receipt` tells the caller that no order has the ID of the item at `index` any more. */
+function reportsNoOrder(receipt: Receipt, index: number): boolean {
+  if (receipt.result === "batch_aborted" && receipt.itemIndex !== index) return false;
+  const result = receipt.result === "batch" ? receipt.results[index] : receipt;
+  return result !== undefined && (!("reason" in result) || result.reason === "order_not_found");
+}
+
+/** `orders` have ascending `validFrom`. */
+function buildCancelSigners(
+  signer: Signer,
+  chainId: Hash,
+  { sponsor, delegation }: Payload,
+  orders: SignedOrder[],
+): TrailingCancelSigner[] {
+  const start = (orders.at(-1)?.validFrom ?? 0) + 1;
+  const keys = new Map(orders.map((order) => [`${order.market} ${order.orderId}`, order]));
   return splitIntoChunks([...keys.values()], MAX_BATCH_ITEMS).map((chunk) => () => {
     const bytes = encodePayload({
       sponsor,
@@ -73,9 +133,4 @@ export function recordOrders(
     const nonce = P.U64LE.decode(hashBytes(concatBytes(P.U64LE.encode(BigInt(start)), bytes)).subarray(0, 8));
     return signPayload(signer, chainId, { nonce }, { validFrom: start, expiresAt: start + WINDOW_US }, bytes);
   });
-}
-
-function removesOrder(item: Operation, key: OrderKey): boolean {
-  if (item.op !== "replace") return cancelsOrder(item, key);
-  return isSameOrder(item, key) && (item.newOrderId ?? item.orderId) !== item.orderId;
 }

@@ -129,12 +129,16 @@ function verifyTransaction(confirmation: Confirmation, encoded: string | undefin
 }
 
 /** Whether a trade key's transaction belongs to the key's own history instead of its account's. */
-function isDelegationRejected({ sponsor, operation }: Payload, reason: FailureReason | undefined): boolean {
+function isDelegationRejected(
+  { sponsor, operation, formerIds }: Payload,
+  reason: FailureReason | undefined,
+): boolean {
   if (reason !== "malformed_payload" && reason !== "insufficient_fee") return reason === "unauthorized_key";
   // Earlier rules give either reason to a payload that they cannot decode, and a header does not state its rules.
   const items = listItems(operation);
   return (
     sponsor !== undefined ||
+    formerIds !== undefined ||
     items.length > MAX_VERSION_1_BATCH_ITEMS ||
     items.some(
       (item) =>

@@ -46,7 +46,7 @@ pub enum Defect {
     WaitsForUnsubmitted,
     /// After a step back of the clock, no cancel follows the post-dated orders.
     NoTrailingCancel,
-    /// Each replacement changes the order ID.
+    /// Each replacement changes the order ID, and no transaction states a former ID.
     RenamedOrders,
     /// The fee check removes an unpaid transaction, and keeps its successors.
     FeeCheckIgnoresSessions,

@@ -6,15 +6,14 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use jonquil_client::session::OrderLog;
-use jonquil_client::{DEFAULT_LIFETIME, Outcome, TransactionSigner};
-use jonquil_exchange::Operation;
+use jonquil_client::session::{MissedOrders, OrderLog};
+use jonquil_client::{Outcome, TransactionSigner};
+use jonquil_exchange::{Operation, Receipt};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Timestamp, Transaction, ValidityWindow, write_json_file};
+use jonquil_types::{Timestamp, Transaction, write_json_file};
 
 use super::encode_transaction;
 use crate::session::{ReservedWindow, Session};
@@ -36,35 +35,41 @@ fn record_orders(path: &Path, valid_from: Timestamp, operation: &Operation) -> R
     Ok(stored)
 }
 
-/// Records the orders of `operation`, and returns and reports the trailing cancels that it needs. It runs under the
+/// Records the orders of `operation`, and returns those that it misses. It runs under the
 /// lock of `reserved`, so an order with a later `valid_from` is not that of a concurrent command.
-pub fn sign_trailing_cancels(
+pub fn find_missed_orders(
     session: &Session,
     signer: &TransactionSigner,
     reserved: ReservedWindow,
     operation: &Operation,
-) -> Result<Vec<Transaction>> {
+) -> Result<MissedOrders> {
     let valid_from = reserved.window.valid_from;
     let path = session.get_state_path(&format!("{}.{}.orders", signer.get_address(), signer.get_account()));
     let mut log = record_orders(&path, valid_from, operation)
         .with_context(|| format!("state file {}", path.display()))?;
     // No node accepts an order or a cancel that is further ahead.
-    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
-    log.take_cancels(Timestamp::read_system_clock() + MAX_VALIDITY_WINDOW, &cancel_all);
-    let Some(last_order) = log.list_orders(valid_from).pop() else { return Ok(Vec::new()) };
-    let start = last_order.valid_from + Duration::from_micros(1);
-    let window = ValidityWindow { valid_from: start, expires_at: start + DEFAULT_LIFETIME };
-    let sign_cancel = |cancel| {
+    log.remove_orders(Timestamp::read_system_clock() + MAX_VALIDITY_WINDOW);
+    Ok(log.find_missed_orders(valid_from, operation, &[]))
+}
+
+/// Returns and reports the trailing cancels of [`MissedOrders::list_cancels`]. `condition` says when they are needed.
+pub fn sign_trailing_cancels(
+    signer: &TransactionSigner,
+    missed: &MissedOrders,
+    receipt: Option<&Receipt>,
+    condition: &str,
+) -> Result<Vec<Transaction>> {
+    let sign_cancel = |(cancel, window)| {
         let transaction = signer.open_session().sign_in_window(cancel, &[], window)?;
         eprintln!(
-            "warning: orders were signed while the clock was ahead. They need a further cancel, which becomes valid \
-             in {} s; unless this command confirms it, continue with: jonquil tx submit {}",
-            (start - Timestamp::read_system_clock()).as_secs(),
+            "warning: orders were signed while the clock was ahead. They need a further cancel{condition}, which becomes \
+             valid in {} s; unless this command confirms it, continue with: jonquil tx submit {}",
+            (transaction.get_window().valid_from - Timestamp::read_system_clock()).as_secs(),
             encode_transaction(&transaction)
         );
         Ok(transaction)
     };
-    log.take_cancels(valid_from, operation).into_iter().map(sign_cancel).collect()
+    missed.list_cancels(receipt).into_iter().map(sign_cancel).collect()
 }
 
 /// Succeeds when each of `cancels` has removed or voided its orders.

@@ -35,9 +35,7 @@ impl State {
         let successors = self.retained.range((Excluded(first_time), Unbounded));
         let expiring = successors.take_while(|(_, slot)| slot.expires_at < block_time + margin);
         for time in Vec::from_iter(expiring.map(|(time, _)| *time)) {
-            if !self.leading_cancels.contains_key(&time) {
-                self.abandon_slot(time, Reason::Margin { block_time, margin });
-            }
+            self.abandon_slot(time, Reason::Margin { block_time, margin });
         }
     }
 }
@@ -95,7 +93,7 @@ mod tests {
                 .sign_payload(&payload, build_default_window(start + Duration::from_secs(seconds)))
                 .unwrap()
         });
-        session.record_submission(&transactions[0], true, false);
+        session.record_submission(&transactions[0], true);
         session.evict_old_slots(start + Duration::from_secs(300));
         let state = session.0.state.lock();
         let is_retained = transactions.map(|it| state.retained.get(&it.get_window().valid_from).is_some());

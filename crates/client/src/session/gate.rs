@@ -30,8 +30,6 @@ pub(crate) enum Reason {
         block_time: Timestamp,
         deadline: Timestamp,
     },
-    /// A leading cancel, once every cancel of the caller that needs it is abandoned.
-    OwnerAbandoned,
     /// `verdict_count` distinct endpoints of `endpoint_count` have said that no successor can follow this unpaid removal.
     Blocking {
         verdict_count: usize,
@@ -64,7 +62,6 @@ impl Reason {
             Self::Refused => !(is_accepted || is_removal && has_submitted_successor),
             Self::Unaccepted => !is_removal && !is_accepted,
             Self::Omitted { block_time, deadline } => !is_removal && deadline <= block_time,
-            Self::OwnerAbandoned => is_removal,
             Self::Blocking { verdict_count, endpoint_count, max_refusal_count } => {
                 is_removal && verdict_count >= max_refusal_count.min(endpoint_count).max(1)
             }

@@ -15,14 +15,14 @@ pub(crate) mod registry;
 mod renamings;
 mod submissions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, Operation, Payload, append_former_ids};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
@@ -30,9 +30,9 @@ use jonquil_types::{
 
 use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
-pub use self::order_log::{OrderLog, SignedOrder};
+pub use self::order_log::{MissedOrders, OrderLog, SignedOrder};
 pub use self::recent_orders::RecentOrders;
-use self::renamings::{CancelStage, LeadingCancel, Renamings};
+pub use self::renamings::{Renamings, Signing, compute_capacity};
 pub(crate) use self::submissions::RefusalDecision;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
@@ -87,9 +87,6 @@ struct State {
     last_copied: Timestamp,
     /// The `valid_from` of each abandoned order above the floor that a node may have.
     abandoned_orders: BTreeSet<Timestamp>,
-    renamings: Renamings,
-    /// The retained [leading cancels](renamings), by `valid_from`. The first send of a successor signs them.
-    leading_cancels: BTreeMap<Timestamp, LeadingCancel>,
 }
 
 struct Slot {
@@ -115,7 +112,7 @@ enum Verdict {
 pub(crate) struct Reservation {
     session: Session,
     after: Option<Timestamp>,
-    window: ValidityWindow,
+    pub window: ValidityWindow,
     previous_valid_from: Timestamp,
 }
 
@@ -151,7 +148,7 @@ impl State {
 
     fn has_submitted_successor(&self, valid_from: Timestamp) -> bool {
         let mut successors = self.retained.range((Excluded(valid_from), Unbounded));
-        successors.any(|(time, slot)| slot.transaction.is_some() && !self.leading_cancels.contains_key(time))
+        successors.any(|(_, slot)| slot.transaction.is_some())
     }
 
     fn insert_slot(&mut self, valid_from: Timestamp, slot: Slot) {
@@ -166,11 +163,6 @@ impl State {
     }
 
     fn append_slot(&mut self, window: ValidityWindow, payload: Option<&Payload>) {
-        if let Some(payload) = payload {
-            self.renamings.record_orders(payload, window);
-            self.renamings.record_cancels(payload, window, CancelStage::Signed, None);
-            self.insert_leading_cancels();
-        }
         self.insert_slot(window.valid_from, Slot::new(window.expires_at, payload));
         self.last_valid_from = self.last_valid_from.max(window.valid_from);
         self.last_expires_at = self.last_expires_at.max(window.expires_at);
@@ -193,42 +185,10 @@ impl State {
         let slot = self.retained.remove(&valid_from).expect("the slot is retained");
         self.abandonment_count += 1;
         self.last_abandoned = self.last_abandoned.max(valid_from);
-        self.leading_cancels.remove(&valid_from);
-        let orphans = self.leading_cancels.iter_mut().filter_map(|(time, cancel)| {
-            (cancel.owners.remove(&valid_from) && cancel.owners.is_empty()).then_some(*time)
-        });
-        for time in Vec::from_iter(orphans) {
-            self.abandon_slot(time, Reason::OwnerAbandoned);
-        }
         if slot.router_count > 0 && slot.has_order() {
             self.abandoned_orders.insert(valid_from);
         }
-        self.renamings.record_abandonment(valid_from);
-        self.insert_leading_cancels();
         true
-    }
-
-    fn insert_leading_cancels(&mut self) {
-        for (time, cancel) in self.renamings.take_leading_cancels(self.get_floor()) {
-            self.insert_leading_cancel(time, cancel);
-        }
-    }
-
-    /// Does nothing if the floor has passed `valid_from`, or if explicit windows have left that position not free.
-    fn insert_leading_cancel(&mut self, valid_from: Timestamp, cancel: LeadingCancel) {
-        if let Some(earlier) = self.leading_cancels.get_mut(&valid_from) {
-            earlier.owners.extend(cancel.owners);
-            let new_keys = Vec::from_iter(cancel.keys.into_iter().filter(|key| !earlier.keys.contains(key)));
-            earlier.keys.extend(new_keys);
-            if let Some(slot) = self.retained.get_mut(&valid_from).filter(|slot| slot.transaction.is_none()) {
-                slot.expires_at =
-                    slot.expires_at.max(cancel.expires_at.min(valid_from + MAX_VALIDITY_WINDOW));
-            }
-        } else if valid_from > self.get_floor() && self.retained.get(&valid_from).is_none() {
-            let expires_at = cancel.expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
-            self.insert_slot(valid_from, Slot { is_removal: true, ..Slot::new(expires_at, None) });
-            self.leading_cancels.insert(valid_from, cancel);
-        }
     }
 
     fn forget_abandoned_orders(&mut self, last_valid_from: Timestamp) {
@@ -281,7 +241,18 @@ impl Session {
         payload: &Payload,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        let bytes = encode_payload(payload)?;
+        self.sign_with_former_ids(payload, &[], window)
+    }
+
+    /// [`Self::sign_payload`] with the result of [`Renamings::record_signing`].
+    pub fn sign_with_former_ids(
+        &self,
+        payload: &Payload,
+        former_ids: &[FormerId],
+        window: ValidityWindow,
+    ) -> Result<Transaction, SigningError> {
+        let mut bytes = encode_payload(payload)?;
+        append_former_ids(&mut bytes, former_ids);
         self.reserve_position(payload, || window)?.sign_payload(&bytes)
     }
 
@@ -312,12 +283,7 @@ impl Session {
         (self.0.sign_transaction)(SessionPosition { session_id: self.0.session_id, after }, window, payload)
     }
 
-    fn inherit_renamings(&self, previous: &Self, valid_from: Timestamp) {
-        let renamings = previous.0.state.lock().renamings.copy_abandoned(valid_from);
-        self.0.state.lock().renamings = renamings;
-    }
-
-    /// Whether a new session would behave as this one does, except for its renamings: no transaction of it can still execute or need a skip.
+    /// Whether a new session would behave as this one does: no transaction of it can still execute or need a skip.
     fn is_finished(&self, now: Timestamp) -> bool {
         let state = self.0.state.lock();
         let is_confirmed =

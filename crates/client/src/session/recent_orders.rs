@@ -1,13 +1,11 @@
 //! Finds the orders that a cancel misses because the clock has stepped back between their signings.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation};
-use jonquil_types::{Timestamp, ValidityWindow};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, Operation};
+use jonquil_types::Timestamp;
 
-use super::order_log::{OrderLog, RETENTION, SignedOrder};
-use crate::signing::DEFAULT_WINDOW_LENGTH;
+use super::order_log::{MissedOrders, OrderLog, RETENTION, SignedOrder};
 
 /// 5 MB. Beyond it, the oldest orders are forgotten.
 const MAX_ORDER_COUNT: usize = 1 << 17;
@@ -52,15 +50,16 @@ impl RecentOrders {
         while self.orders.pop_front_if(|item| now - item.0 > RETENTION).is_some() {}
     }
 
-    /// Call it for each signing. Returns the *trailing cancels* to submit with it: a cancel voids only orders with a lower
-    /// `valid_from`, so one for orders that are ahead must follow them. `signer_id` names a key with its delegation.
+    /// Call it for each signing. A cancel voids only orders with a lower `valid_from`, so a further one must follow the
+    /// returned orders. `signer_id` names a key with its delegation.
     pub fn record_operation(
         &mut self,
         signer_id: u64,
         valid_from: Timestamp,
         operation: &Operation,
+        former_ids: &[FormerId],
         now: Timestamp,
-    ) -> Vec<(Operation, ValidityWindow)> {
+    ) -> MissedOrders {
         self.advance_clock(now);
         // After a small step back, `valid_from` still follows the earlier reading.
         let follows_earlier_time = valid_from <= now && now < self.latest_time;
@@ -69,12 +68,8 @@ impl RecentOrders {
             SignedOrder::iter_orders(valid_from, operation).map(|order| (signed_at, signer_id, order)),
         );
         // The orders stay, because this cancel may never be submitted.
-        let Some(log) = self.ahead_orders.get(&signer_id) else { return Vec::new() };
-        let mut cancelled = log.select_cancelled(valid_from, operation);
-        let Some(last_order) = cancelled.list_orders(valid_from).pop() else { return Vec::new() };
-        let start = last_order.valid_from + Duration::from_micros(1);
-        let window = ValidityWindow { valid_from: start, expires_at: start + DEFAULT_WINDOW_LENGTH };
-        cancelled.take_cancels(valid_from, operation).into_iter().map(|cancel| (cancel, window)).collect()
+        let log = self.ahead_orders.get(&signer_id);
+        log.map(|log| log.find_missed_orders(valid_from, operation, former_ids)).unwrap_or_default()
     }
 
     /// Returns the orders of `signer_id` that are ahead, and that a cancel with `valid_from` cannot void.

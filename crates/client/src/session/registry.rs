@@ -46,10 +46,6 @@ impl Shard {
     }
 
     fn prune_sessions(&mut self, now: Timestamp) {
-        // The next cancel of its signer may need a leading cancel.
-        let defaults = self.default_sessions.values().filter_map(Weak::upgrade);
-        let _with_renamings =
-            Vec::from_iter(defaults.filter(|session| !session.state.lock().renamings.is_empty()));
         self.sessions.retain(|_, session| Arc::strong_count(&session.0) > 1 || !session.is_finished(now));
         self.default_sessions.retain(|_, session| session.strong_count() > 0);
         self.pruning_count = MIN_PRUNING_COUNT.max(2 * self.sessions.len());
@@ -109,6 +105,11 @@ impl Drop for ClientRegistration {
     }
 }
 
+/// Without one, no submission tells this process the outcome of what it signs.
+pub(crate) fn has_open_client(process_id: u32) -> bool {
+    count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) > 0
+}
+
 /// Returns the next position of the default session of `signer`, or `None` in a process without a client, where nothing
 /// would tell the session which of its transactions to abandon.
 pub(crate) fn reserve_default_position(
@@ -117,16 +118,15 @@ pub(crate) fn reserve_default_position(
     reserve_window: impl FnOnce() -> ValidityWindow,
 ) -> Option<Result<Reservation, SigningError>> {
     let (process_id, address) = (std::process::id(), signer.get_address());
-    if count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) == 0 {
+    if !has_open_client(process_id) {
         return None;
     }
     let mut shard = lock_shard(address, process_id);
     let (session, window) = (shard.find_default_session(signer), reserve_window());
     let session = match session {
         Some(session) if session.can_continue(window.valid_from) => session,
-        previous => {
+        _ => {
             let session = signer.create_session();
-            previous.inspect(|previous| session.inherit_renamings(previous, window.valid_from));
             shard.default_sessions.insert(get_signer_key(signer), Arc::downgrade(&session.0));
             shard.insert_session(address, session)
         }
@@ -147,7 +147,7 @@ pub(crate) fn find_session(transaction: &Transaction, process_id: u32) -> Option
 
 /// [`record_signing`] for a version 2 transaction whose position the caller has chosen. Adopt the transactions of a session
 /// in their order, each before its submission, and let none name a predecessor that has expired by then.
-/// `sign_transaction` signs skips and leading cancels. Those need a free microsecond before a `valid_from`.
+/// `sign_transaction` signs skips.
 pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignFunction) {
     record_signing(transaction);
     let Some(position) = transaction.get_session_position() else { return };
@@ -180,30 +180,6 @@ mod tests {
         let payload = Payload::from(Operation::Cancel { market: 0, order_id: 1 });
         let transaction = session.sign_payload(&payload, build_default_window(now)).unwrap();
         (shard.insert_session(signer, session), transaction)
-    }
-
-    #[test]
-    fn default_session_keeps_an_abandoned_renaming_when_it_is_pruned_or_replaced() {
-        let (_client, key) = (ClientRegistration::new(), jonquil_types::testing::derive_account_key(77, 0));
-        let (signer, start) =
-            (TransactionSigner::new(key, ChainId::default()), Timestamp::read_system_clock());
-        let reserve_position = |operation: Operation, seconds| {
-            let window = build_default_window(start + Duration::from_secs(seconds));
-            reserve_default_position(&signer, &operation.into(), || window).unwrap().unwrap()
-        };
-        let renaming = Operation::Replace {
-            market: 0,
-            order_id: 1,
-            new_order_id: 2,
-            price: 1,
-            quantity: 1,
-            post_only: false,
-        };
-        let session_id = reserve_position(renaming, 0).session.get_session_id();
-        lock_shard(signer.get_address(), std::process::id()).prune_sessions(start + Duration::from_secs(31));
-        let cancel = reserve_position(Operation::Cancel { market: 0, order_id: 2 }, 32);
-        assert_ne!(cancel.session.get_session_id(), session_id);
-        assert_eq!(cancel.after, Some(cancel.window.valid_from - Duration::from_micros(1)));
     }
 
     #[test]

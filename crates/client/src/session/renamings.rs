@@ -1,312 +1,216 @@
-//! The replacements of a session that change an order ID and may not have executed. The chain stores no alias for one that
-//! is skipped, so a cancel of its new ID would leave the old order open.
+//! The replacements of one signer that change an order ID, until a verified receipt shows that the chain has had them.
 //!
-//! The session therefore inserts a *leading cancel* of the old ID, which the chain executes before the caller's cancel:
-//! directly before that cancel, or directly before the renaming, whose skip then names it. The latter is valid at once, so it
-//! needs a cancel that is submitted and not post-dated. A leading cancel has the `expires_at` of the caller's, and is
-//! abandoned with it. An `all_or_nothing` batch gets one only for a cancel-all.
+//! The chain stores no alias for a replacement that never executes. So each transaction states the [former IDs](FormerId) of
+//! the IDs that it cancels or takes, and the chain decides which orders those name. Refusals, skips and submissions therefore
+//! play no part here. `vectors/renamings.json` has test cases, and `journal/former-ids.md` the design.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MarketId, Operation, OrderId, Payload};
-use jonquil_types::{Timestamp, ValidityWindow};
+use jonquil_exchange::{
+    FORMER_ID_BYTES, FailureReason, FormerId, MAX_FORMER_IDS, MarketId, Operation, OrderId, Receipt,
+};
+use jonquil_types::limits::MAX_TRANSACTION_BYTES;
+use jonquil_types::{SESSION_ENVELOPE_BYTES, Timestamp};
 
-use super::POSITION_STEP;
+use super::order_log::cancels_order;
+use super::{POSITION_STEP, SignedOrder};
 
-/// Beyond it, the oldest are forgotten.
+/// At twice this count, all but this many with the highest `valid_from` are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
+/// Beyond it, a renaming loses its oldest new ID.
+const MAX_NEW_ID_COUNT: usize = 64;
 
-pub(super) type OrderKey = (MarketId, OrderId);
+/// The market and the old ID of a renaming, and its `valid_from`.
+type Key = (MarketId, OrderId, Timestamp);
 
-/// In signing order.
 #[derive(Default)]
-pub(super) struct Renamings(VecDeque<Renaming>);
+pub struct Renamings {
+    renamings: BTreeMap<Key, Renaming>,
+    /// The renamings that have each new ID.
+    index: BTreeMap<(MarketId, OrderId), BTreeSet<Key>>,
+}
 
 struct Renaming {
-    old_key: OrderKey,
-    new_key: OrderKey,
-    window: ValidityWindow,
-    /// The session may have passed it, or the renaming that it continues.
-    is_abandoned: bool,
-    /// It has executed, and stays only as long as the renaming that it continues.
-    is_continuation: bool,
-    /// A signed skip passes the position before it, and so would pass a leading cancel there.
-    is_skipped: bool,
-    /// The retained cancels that reach `new_key`, directly or through later renamings.
-    cancels: Vec<CallerCancel>,
-    /// The `valid_from` of each retained cancel of `old_key`.
-    old_key_cancels: Vec<Timestamp>,
-    /// The later orders with either key.
-    reuses: Vec<Reuse>,
+    /// Its `valid_from`, unless the order was signed before a step back of the clock.
+    signed_before: Timestamp,
+    /// No transaction with a lower `valid_from` means its order. It is 0 unless the renaming is post-dated.
+    applies_from: Timestamp,
+    /// Its own new ID, and those of the replacements that continue it.
+    new_ids: VecDeque<OrderId>,
 }
 
-struct Reuse {
-    key: OrderKey,
-    valid_from: Timestamp,
-    is_abandoned: bool,
-    /// It stays set after a new submission, because a transaction that was signed meanwhile does not name the order.
-    was_abandoned: bool,
+/// A transaction that is being signed.
+pub struct Signing<'a> {
+    pub operation: &'a Operation,
+    pub valid_from: Timestamp,
+    /// Whether `valid_from` is after the clock.
+    pub is_post_dated: bool,
+    /// The result of [`super::RecentOrders::list_ahead_orders`].
+    pub ahead_orders: &'a [SignedOrder],
+    /// The number of former IDs that it can have.
+    pub capacity: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CancelStage {
-    Signed,
-    PostDated,
-    /// It is submitted and not post-dated.
-    Current,
-}
-
-struct CallerCancel {
-    window: ValidityWindow,
-    /// It has the sponsor and the delegation, and no items.
-    template: Payload,
-    stage: CancelStage,
-    /// Whether it has, or can have, `after` at the position directly before it.
-    names_previous_position: bool,
-    /// It has a leading cancel for this renaming, or needs none.
-    is_covered: bool,
-}
-
-pub(super) struct LeadingCancel {
-    template: Payload,
-    pub keys: Vec<OrderKey>,
-    pub expires_at: Timestamp,
-    /// The `valid_from` of each retained cancel of the caller that needs it.
-    pub owners: BTreeSet<Timestamp>,
-}
-
-impl LeadingCancel {
-    pub fn build_payload(&self) -> Payload {
-        build_cancel(&self.template, &self.keys)
-    }
-}
-
-fn cancels_order(item: &Operation, key: OrderKey) -> bool {
-    match *item {
-        Operation::Cancel { market, order_id } => key == (market, order_id),
-        Operation::CancelAll { market, from_order_id } => {
-            market.is_none_or(|market| market == key.0) && key.1 >= from_order_id
-        }
-        _ => false,
-    }
-}
-
-/// Returns a batch with the sponsor and the delegation of `template`.
-fn build_cancel(template: &Payload, keys: &[OrderKey]) -> Payload {
-    let items = keys.iter().map(|&(market, order_id)| Operation::Cancel { market, order_id });
-    let operation =
-        Operation::Batch { mode: BatchMode::PerItem, items: items.take(MAX_BATCH_ITEMS).collect() };
-    Payload { sponsor: template.sponsor, delegation: template.delegation, ..operation.into() }
-}
-
-impl Renaming {
-    fn new(old_key: OrderKey, new_key: OrderKey, window: ValidityWindow) -> Self {
-        let (is_abandoned, is_continuation, cancels, old_key_cancels, reuses) = Default::default();
-        Self {
-            old_key,
-            new_key,
-            window,
-            is_abandoned,
-            is_continuation,
-            is_skipped: false,
-            cancels,
-            old_key_cancels,
-            reuses,
-        }
-    }
-
-    /// Whether the confirmation at `floor` has removed its order, or has given one of its IDs to another.
-    fn is_obsolete(&self, floor: Timestamp) -> bool {
-        let mut cancels = self.cancels.iter().map(|it| &it.window.valid_from).chain(&self.old_key_cancels);
-        cancels.any(|time| *time <= floor)
-            || self
-                .reuses
-                .iter()
-                .any(|it| it.valid_from == floor || it.valid_from < floor && !it.was_abandoned)
-    }
-
-    fn is_reused(&self, key: OrderKey, valid_from: Timestamp) -> bool {
-        self.reuses.iter().any(|it| it.key == key && it.valid_from < valid_from && !it.is_abandoned)
-    }
-
-    /// Returns the `valid_from` of the leading cancel for `cancel`, or `None` while it must have none.
-    fn select_position(&self, cancel: &CallerCancel, floor: Timestamp) -> Option<Timestamp> {
-        let (position, valid_from) = (self.window.valid_from, cancel.window.valid_from);
-        let is_current = cancel.stage == CancelStage::Current;
-        let successor = if self.is_reused(self.old_key, valid_from) {
-            is_current.then_some(position)
-        } else if cancel.names_previous_position {
-            Some(valid_from)
-        } else if is_current && !self.is_skipped && floor < position {
-            Some(position)
-        } else {
-            (cancel.stage != CancelStage::Signed).then_some(valid_from)
-        };
-        successor.map(|time| time - POSITION_STEP)
-    }
+/// Returns how many former IDs fit into a transaction with a payload of `payload_size` bytes.
+pub fn compute_capacity(payload_size: usize) -> usize {
+    let free_bytes = MAX_TRANSACTION_BYTES.saturating_sub(SESSION_ENVELOPE_BYTES + payload_size + 1);
+    MAX_FORMER_IDS.min(free_bytes / FORMER_ID_BYTES)
 }
 
 impl Renamings {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.renamings.is_empty()
     }
 
-    /// Returns what a session that replaces this one at `valid_from` must know.
-    pub fn copy_abandoned(&self, valid_from: Timestamp) -> Self {
-        let window = ValidityWindow { valid_from: Timestamp(0), expires_at: Timestamp(0) };
-        let is_needed = |it: &&Renaming| {
-            (it.is_abandoned || it.window.expires_at <= valid_from)
-                && it.reuses.iter().all(|reuse| reuse.is_abandoned)
-        };
-        let copy_renaming = |it: &Renaming| Renaming {
-            is_abandoned: true,
-            is_continuation: it.is_continuation,
-            ..Renaming::new(it.old_key, it.new_key, window)
-        };
-        Self(self.0.iter().filter(is_needed).map(copy_renaming).collect())
-    }
-
-    /// Records the placements and renamings of a transaction that is being signed.
-    pub fn record_orders(&mut self, payload: &Payload, window: ValidityWindow) {
-        for item in payload.operation.get_items() {
-            match *item {
-                Operation::Place { market, order_id, .. } => {
-                    self.record_reuse((market, order_id), window.valid_from)
-                }
+    /// Records the renamings of a transaction, and returns the former IDs to sign with it.
+    pub fn record_signing(&mut self, signing: &Signing<'_>) -> Vec<FormerId> {
+        let items = signing.operation.get_items();
+        let mut statements = Vec::new();
+        for (item_index, item) in (0..=u8::MAX).zip(items) {
+            let keys = match *item {
+                Operation::Cancel { market, order_id } => self.find_renamings(market, order_id, signing),
+                Operation::CancelAll { .. } => self.find_missed_renamings(item, signing),
+                Operation::Place { market, order_id, .. } => self.take_id(market, order_id, signing),
                 Operation::Replace { market, order_id, new_order_id, .. } if order_id != new_order_id => {
-                    self.record_reuse((market, new_order_id), window.valid_from);
-                    self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_RENAMING_COUNT));
-                    self.0.push_back(Renaming::new((market, order_id), (market, new_order_id), window));
+                    let mut keys = self.take_id(market, new_order_id, signing);
+                    // Its success leaves no order with that ID.
+                    keys.retain(|key| key.1 != order_id);
+                    self.insert_renaming(market, order_id, new_order_id, signing);
+                    keys
                 }
-                _ => {}
+                _ => continue,
+            };
+            let build_statement = |key @ (market, order_id, _): Key| {
+                (
+                    key,
+                    FormerId {
+                        item_index,
+                        market,
+                        order_id,
+                        signed_before: self.renamings[&key].signed_before,
+                    },
+                )
+            };
+            statements.extend(keys.into_iter().map(build_statement));
+        }
+        // An order has the old ID of the first renaming that has not executed. That is an old one after an outage, and a
+        // new one if the receipts go to another process.
+        statements.sort_by_key(|(_, former)| former.signed_before);
+        let excess = statements.len().saturating_sub(signing.capacity);
+        let start = (statements.len() - excess).div_ceil(2);
+        for (key, former) in statements.drain(start..start + excess) {
+            if let Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } =
+                items[usize::from(former.item_index)]
+            {
+                self.remove_new_id(key, order_id);
             }
         }
+        self.evict_renamings();
+        statements.into_iter().map(|(_, former)| former).collect()
     }
 
-    fn record_reuse(&mut self, key: OrderKey, valid_from: Timestamp) {
-        for renaming in self.0.iter_mut().filter(|it| key == it.old_key || key == it.new_key) {
-            renaming.reuses.push(Reuse { key, valid_from, is_abandoned: false, was_abandoned: false });
-        }
-    }
-
-    /// Records the cancels of a retained transaction, at its signing and at each submission.
-    pub fn record_cancels(
+    /// Forgets what the chain has had with a transaction. `receipt` must be verified.
+    pub fn record_receipt(
         &mut self,
-        payload: &Payload,
-        window: ValidityWindow,
-        stage: CancelStage,
-        after: Option<Timestamp>,
+        valid_from: Timestamp,
+        operation: &Operation,
+        former_ids: &[FormerId],
+        receipt: &Receipt,
     ) {
-        let (items, valid_from) = (payload.operation.get_items(), window.valid_from);
-        let can_abort = matches!(payload.operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. });
-        // A cancel that misses its order aborts such a batch, whereas a cancel-all succeeds.
-        let needs_alias = |item: &Operation| {
-            matches!(item, Operation::CancelAll { .. })
-                || !can_abort && matches!(item, Operation::Cancel { .. })
+        let has_succeeded = |index: usize| {
+            receipt.get_results().get(index).is_some_and(|result| result.get_failure_reason().is_none())
         };
-        if !items.iter().any(needs_alias) {
-            return;
+        let mut keys = Vec::new();
+        for former in former_ids.iter().filter(|former| has_succeeded(former.item_index.into())) {
+            let range = (former.market, former.order_id, Timestamp(0))
+                ..=(former.market, former.order_id, former.signed_before);
+            let stated =
+                self.renamings.range(range).filter(|(_, it)| it.signed_before == former.signed_before);
+            keys.extend(stated.map(|(key, _)| *key));
         }
-        let is_cancelled = |first_index: usize, key| {
-            items[first_index..].iter().any(|item| needs_alias(item) && cancels_order(item, key))
+        // A replacement that fails leaves an alias, unless its transaction fails before any item.
+        let has_executed = !matches!(
+            receipt,
+            Receipt::Failure {
+                reason: FailureReason::InsufficientFee
+                    | FailureReason::MalformedPayload
+                    | FailureReason::UnauthorizedKey
+                    | FailureReason::NoAccount
+            }
+        );
+        for item in operation.get_items().iter().filter(|_| has_executed) {
+            if let Operation::Replace { market, order_id, .. } = *item {
+                // An order that was signed ahead can still execute, and gets no alias then.
+                let is_current =
+                    |key: &Key| self.renamings.get(key).is_some_and(|it| it.signed_before == valid_from);
+                keys.extend(Some((market, order_id, valid_from)).filter(is_current));
+            }
+        }
+        keys.into_iter().for_each(|key| self.remove_renaming(key));
+    }
+
+    fn find_renamings(&self, market: MarketId, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
+        let keys = self.index.get(&(market, new_id)).into_iter().flatten().copied();
+        keys.filter(|key| self.renamings[key].applies_from <= signing.valid_from).collect()
+    }
+
+    /// Returns the renamings of which `cancel_all` matches a new ID, but not the old one.
+    fn find_missed_renamings(&self, cancel_all: &Operation, signing: &Signing<'_>) -> Vec<Key> {
+        let is_missed = |&(&(market, old_id, _), renaming): &(&Key, &Renaming)| {
+            !cancels_order(cancel_all, market, old_id)
+                && renaming.applies_from <= signing.valid_from
+                && renaming.new_ids.iter().any(|new_id| cancels_order(cancel_all, market, *new_id))
         };
-        let mut earlier_keys = Vec::new();
-        for (index, item) in items.iter().enumerate().rev() {
-            if let Operation::Replace { market, order_id, new_order_id, .. } = *item
-                && (is_cancelled(index, (market, new_order_id))
-                    || earlier_keys.contains(&(market, new_order_id)))
-            {
-                earlier_keys.push((market, order_id));
-            }
-        }
-        for renaming in self.0.iter_mut().rev().filter(|it| it.window.valid_from < valid_from) {
-            let cancels_old_key = items.iter().any(|item| cancels_order(item, renaming.old_key));
-            if cancels_old_key && can_abort {
-                continue;
-            }
-            if cancels_old_key && !renaming.old_key_cancels.contains(&valid_from) {
-                renaming.old_key_cancels.push(valid_from);
-            }
-            if renaming.is_reused(renaming.new_key, valid_from)
-                || !is_cancelled(0, renaming.new_key) && !earlier_keys.contains(&renaming.new_key)
-            {
-                continue;
-            }
-            earlier_keys.push(renaming.old_key);
-            // No transaction names one whose window has ended.
-            renaming.is_abandoned |= renaming.window.expires_at <= valid_from;
-            let previous = renaming.cancels.extract_if(.., |it| it.window == window).last();
-            renaming.cancels.push(CallerCancel {
-                window,
-                template: build_cancel(payload, &[]),
-                stage,
-                names_previous_position: renaming.is_abandoned
-                    && (stage == CancelStage::Signed || after == Some(valid_from - POSITION_STEP)),
-                is_covered: cancels_old_key && !renaming.is_reused(renaming.old_key, valid_from)
-                    || previous.is_some_and(|it| it.is_covered),
-            });
+        self.renamings.iter().filter(is_missed).map(|(key, _)| *key).collect()
+    }
+
+    /// Returns the renamings that end if an order gets `new_id`. One that has been continued with a later ID only loses this one.
+    fn take_id(&mut self, market: MarketId, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
+        let keys = self.find_renamings(market, new_id, signing).into_iter();
+        let (ended, continued): (Vec<_>, _) =
+            keys.partition(|key| self.renamings[key].new_ids.back() == Some(&new_id));
+        continued.into_iter().for_each(|key| self.remove_new_id(key, new_id));
+        ended
+    }
+
+    fn insert_renaming(&mut self, market: MarketId, old_id: OrderId, new_id: OrderId, signing: &Signing<'_>) {
+        let (mut keys, valid_from) = (self.find_renamings(market, old_id, signing), signing.valid_from);
+        let ahead = signing.ahead_orders.iter().filter(|it| (it.market, it.order_id) == (market, old_id));
+        keys.push((market, old_id, valid_from));
+        self.renamings.entry((market, old_id, valid_from)).or_insert(Renaming {
+            signed_before: ahead.map(|order| order.valid_from + POSITION_STEP).fold(valid_from, Ord::max),
+            applies_from: if signing.is_post_dated { valid_from } else { Timestamp(0) },
+            new_ids: VecDeque::new(),
+        });
+        for key in keys {
+            let new_ids = &mut self.renamings.get_mut(&key).expect("the renaming is recorded").new_ids;
+            new_ids.retain(|id| *id != new_id);
+            new_ids.push_back(new_id);
+            let oldest_id = new_ids.front().copied().filter(|_| new_ids.len() > MAX_NEW_ID_COUNT);
+            self.index.entry((market, new_id)).or_default().insert(key);
+            oldest_id.into_iter().for_each(|id| self.remove_new_id(key, id));
         }
     }
 
-    /// An abandoned order that is submitted again may take its ID after all.
-    pub fn record_submission(&mut self, valid_from: Timestamp) {
-        let reuses = self.0.iter_mut().flat_map(|renaming| &mut renaming.reuses);
-        reuses.filter(|it| it.valid_from == valid_from).for_each(|it| it.is_abandoned = false);
-    }
-
-    pub fn record_skip(&mut self, after: Option<Timestamp>, valid_from: Timestamp) {
-        for renaming in self.0.iter_mut().filter(|it| it.window.valid_from <= valid_from) {
-            renaming.is_skipped |= after < Some(renaming.window.valid_from - POSITION_STEP);
+    fn remove_new_id(&mut self, key: Key, new_id: OrderId) {
+        if let Some(renaming) = self.renamings.get_mut(&key) {
+            renaming.new_ids.retain(|id| *id != new_id);
+        }
+        if self.index.get_mut(&(key.0, new_id)).is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
+            self.index.remove(&(key.0, new_id));
         }
     }
 
-    pub fn record_abandonment(&mut self, valid_from: Timestamp) {
-        for renaming in &mut self.0 {
-            renaming.cancels.retain(|it| it.window.valid_from != valid_from);
-            renaming.old_key_cancels.retain(|time| *time != valid_from);
-            for reuse in renaming.reuses.iter_mut().filter(|it| it.valid_from == valid_from) {
-                (reuse.is_abandoned, reuse.was_abandoned) = (true, true);
-            }
-            // It stays so if it is submitted again, because not every successor names it.
-            renaming.is_abandoned |= renaming.window.valid_from == valid_from;
-        }
+    fn remove_renaming(&mut self, key: Key) {
+        let new_ids = self.renamings.remove(&key).map(|renaming| renaming.new_ids);
+        new_ids.into_iter().flatten().for_each(|new_id| self.remove_new_id(key, new_id));
     }
 
-    /// Returns the leading cancels that have become necessary, each with its `valid_from`.
-    pub fn take_leading_cancels(&mut self, floor: Timestamp) -> Vec<(Timestamp, LeadingCancel)> {
-        let mut leading_cancels = Vec::new();
-        for renaming in self.0.iter_mut().filter(|it| it.is_abandoned) {
-            for index in 0..renaming.cancels.len() {
-                let cancel = &renaming.cancels[index];
-                let Some(time) = renaming.select_position(cancel, floor).filter(|_| !cancel.is_covered)
-                else {
-                    continue;
-                };
-                let (template, ValidityWindow { valid_from, expires_at }) =
-                    (cancel.template.clone(), cancel.window);
-                let keys = vec![renaming.old_key];
-                leading_cancels
-                    .push((time, LeadingCancel { template, keys, expires_at, owners: [valid_from].into() }));
-                renaming.cancels[index].is_covered = true;
-            }
-        }
-        leading_cancels
-    }
-
-    /// The transaction at `valid_from` has executed, and so has each retained one before it whose window had not ended.
-    pub fn record_confirmation(&mut self, valid_from: Timestamp) {
-        let mut index = 0;
-        while let Some(renaming) = self.0.get(index).filter(|it| it.window.valid_from <= valid_from) {
-            let has_executed = renaming.is_continuation
-                || renaming.window.valid_from == valid_from
-                || !renaming.is_abandoned && valid_from < renaming.window.expires_at;
-            let follows_abandoned = || self.0.range(..index).any(|it| it.new_key == renaming.old_key);
-            if renaming.is_obsolete(valid_from) || has_executed && !follows_abandoned() {
-                self.0.remove(index);
-            } else {
-                (self.0[index].is_abandoned, self.0[index].is_continuation) = (true, has_executed);
-                index += 1;
-            }
+    fn evict_renamings(&mut self) {
+        if self.renamings.len() >= 2 * MAX_RENAMING_COUNT {
+            let mut keys = Vec::from_iter(self.renamings.keys().copied());
+            keys.sort_by_key(|(_, _, valid_from)| std::cmp::Reverse(*valid_from));
+            keys.into_iter().skip(MAX_RENAMING_COUNT).for_each(|key| self.remove_renaming(key));
         }
     }
 }

@@ -8,8 +8,7 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 
 use super::gate::Reason;
-use super::renamings::CancelStage;
-use super::{POSITION_STEP, Session, Slot, State, Verdict};
+use super::{Session, Slot, State, Verdict};
 
 /// Accepted predecessors that one send carries for other routes and clients. Gossip has probably spread them.
 const MAX_ACCEPTED_COPY_COUNT: usize = 8;
@@ -70,26 +69,13 @@ impl State {
 }
 
 impl Session {
-    pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool, is_post_dated: bool) {
+    pub(crate) fn record_submission(&self, transaction: &Transaction, is_removal: bool) {
         let mut state = self.0.state.lock();
         state.last_submitted =
             transaction.get_window().valid_from.min(state.last_valid_from).max(state.last_submitted);
         if let Some(slot) = state.retain_transaction(transaction) {
             slot.is_removal = is_removal;
             slot.router_count += 1;
-            if !state.renamings.is_empty()
-                && let Ok(payload) = Payload::from_bytes(transaction.get_payload())
-            {
-                let stage = if is_post_dated { CancelStage::PostDated } else { CancelStage::Current };
-                state.renamings.record_submission(transaction.get_window().valid_from);
-                state.renamings.record_cancels(
-                    &payload,
-                    transaction.get_window(),
-                    stage,
-                    transaction.get_after(),
-                );
-                state.insert_leading_cancels();
-            }
         }
     }
 
@@ -99,8 +85,7 @@ impl Session {
         }
     }
 
-    /// Returns whether the transaction at `valid_from` was retained without an acceptance. An abandoned one stays so, because
-    /// it may be a leading cancel that has lost its owner.
+    /// Returns whether the transaction at `valid_from` was retained without an acceptance. An abandoned one stays so.
     pub(crate) fn record_copy_acceptance(&self, valid_from: Timestamp) -> bool {
         let accept_slot =
             |slot: &mut Slot| std::mem::replace(&mut slot.verdict, Verdict::Accepted) != Verdict::Accepted;
@@ -126,38 +111,8 @@ impl Session {
         state.floor = state.floor.max(Some((valid_from, transaction.get_id())));
         while let Some(&first) = state.retained.first_key().filter(|first| **first <= valid_from) {
             state.retained.remove(&first);
-            state.leading_cancels.remove(&first);
         }
         state.forget_abandoned_orders(valid_from);
-        state.renamings.record_confirmation(valid_from);
-    }
-
-    /// Returns the `valid_from` of each cancel that directly follows a leading cancel which no send has carried yet.
-    pub(crate) fn list_unsent_owners(&self) -> Vec<Timestamp> {
-        let state = self.0.state.lock();
-        let is_unsigned =
-            |time: &&Timestamp| state.retained.get(time).is_some_and(|it| it.transaction.is_none());
-        state.leading_cancels.keys().filter(is_unsigned).map(|time| *time + POSITION_STEP).collect()
-    }
-
-    /// Makes the retained leading cancels available to [`Self::copy_transactions`], and returns whether there are any.
-    pub(crate) fn sign_leading_cancels(&self) -> bool {
-        let state = &mut *self.0.state.lock();
-        for (&valid_from, cancel) in &state.leading_cancels {
-            let after = state.find_predecessor(valid_from);
-            let has_owner = cancel
-                .owners
-                .iter()
-                .any(|time| state.retained.get(time).is_some_and(|it| it.transaction.is_some()));
-            if let Some(slot) =
-                state.retained.get_mut(&valid_from).filter(|it| has_owner && it.transaction.is_none())
-            {
-                let window = ValidityWindow { valid_from, expires_at: slot.expires_at };
-                slot.transaction =
-                    self.sign_at_position(after, window, &cancel.build_payload().to_bytes()).ok();
-            }
-        }
-        !state.leading_cancels.is_empty()
     }
 
     /// Abandons a transaction that nodes have called invalid. Returns false if another router has its acceptance, or if it is
@@ -264,7 +219,6 @@ impl Session {
         transaction.get_after().is_some_and(|after| {
             let state = self.0.state.lock();
             state.retained.get(&after).is_some_and(|slot| slot.transaction.is_none())
-                && !state.leading_cancels.contains_key(&after)
         })
     }
 
@@ -278,10 +232,7 @@ impl Session {
     /// itself names the previous retained transaction, which a proposer could otherwise invalidate with it.
     pub(crate) fn sign_skip(&self, transaction: &Transaction) -> Option<Transaction> {
         let valid_from = transaction.get_after()?;
-        let mut state = self.0.state.lock();
-        let after = state.find_skip_predecessor(transaction)?;
-        state.renamings.record_skip(after, valid_from);
-        drop(state);
+        let after = self.0.state.lock().find_skip_predecessor(transaction)?;
         let expires_at = transaction.get_window().expires_at.min(valid_from + MAX_VALIDITY_WINDOW);
         self.sign_at_position(after, ValidityWindow { valid_from, expires_at }, &[]).ok()
     }

@@ -2,7 +2,6 @@
 
 mod block_time;
 mod cancels;
-mod renamings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -504,7 +503,10 @@ fn order_stays_ahead_when_the_clock_steps_forward_and_back_again() {
     let counts = [(build_order(0, 1), 7000), (PAYMENT, 100), (PAYMENT, 7200), (CANCEL, 300)].map(
         |(operation, time)| {
             let now = build_now(time).wall;
-            orders.record_operation(0, build_default_window(now).valid_from, &operation, now).len()
+            orders
+                .record_operation(0, build_default_window(now).valid_from, &operation, &[], now)
+                .list_cancels(None)
+                .len()
         },
     );
     assert_eq!(counts, [0, 0, 0, 1]);
@@ -642,9 +644,10 @@ fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_
     let (mut fixture, mut orders) = (Fixture::new(&[0]), RecentOrders::default());
     for (market, order_id) in [(0, 1), (1, 2), (0, 3)] {
         let (order, window) = (build_order(market, order_id), fixture.build_window(40_000));
-        assert_eq!(
-            orders.record_operation(0, window.valid_from, &order, build_now(fixture.time + 40_000).wall),
-            []
+        assert!(
+            orders
+                .record_operation(0, window.valid_from, &order, &[], build_now(fixture.time + 40_000).wall)
+                .is_empty()
         );
         fixture.submit_in_window(order, window);
         fixture.accept_call();
@@ -657,8 +660,9 @@ fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_
     assert_eq!((fixture.submit_operation(cancel.clone()).as_str(), fixture.get_predecessor(3)), ("3", None));
     fixture.accept_call();
 
-    assert_eq!(orders.record_operation(1, valid_from, &cancel, now), []);
-    let [(operation, window)] = orders.record_operation(0, valid_from, &cancel, now).try_into().unwrap();
+    assert!(orders.record_operation(1, valid_from, &cancel, &[], now).is_empty());
+    let [(operation, window)] =
+        orders.record_operation(0, valid_from, &cancel, &[], now).list_cancels(None).try_into().unwrap();
     assert_eq!(operation.get_items(), [1, 3].map(|order_id| Operation::Cancel { market: 0, order_id }));
     assert!(window.valid_from > fixture.transactions[2].get_window().valid_from);
     let transaction = create_session(SIGNER, 2).sign_payload(&operation.into(), window).unwrap();
@@ -807,56 +811,8 @@ fn cancel_is_never_refused_for_a_missing_predecessor() {
     assert!(fixture.resolutions.is_empty());
 }
 
-fn build_renaming(order_id: u64, new_order_id: u64) -> Operation {
-    Operation::Replace { market: 0, order_id, new_order_id, price: 1, quantity: 1, post_only: false }
-}
-
 fn build_cancel(order_id: u64) -> Operation {
     Operation::Cancel { market: 0, order_id }
-}
-
-fn list_items(transaction: &Transaction) -> Vec<Operation> {
-    Payload::from_bytes(transaction.get_payload()).unwrap().operation.get_items().to_vec()
-}
-
-#[test]
-fn cancel_of_a_new_id_names_one_of_the_old_id_if_the_renaming_was_abandoned() {
-    let cancel_all = |from_order_id| Operation::CancelAll { market: None, from_order_id };
-    for (second_operation, cancel, expected_ids) in [
-        (PAYMENT, build_cancel(3), vec![1, 2]),
-        (PAYMENT, cancel_all(2), vec![1]),
-        (PAYMENT, cancel_all(0), vec![]),
-        (build_order(0, 1), build_cancel(3), vec![]),
-    ] {
-        let mut fixture = Fixture::new(&[0]);
-        fixture.submit_operation(build_renaming(1, 2));
-        fixture.refuse_call(&[InvalidTransaction]);
-        for (index, operation) in (1..).zip([second_operation, build_renaming(2, 3)]) {
-            assert_eq!(fixture.submit_operation(operation), index.to_string());
-            fixture.accept_call();
-            fixture.confirm_transaction(index);
-        }
-        assert_eq!(fixture.submit_operation(cancel), if expected_ids.is_empty() { "3" } else { "4 3" });
-        let items = fixture.get_predecessor(3).map(|index| list_items(&fixture.transactions[index]));
-        assert_eq!(items.unwrap_or_default(), Vec::from_iter(expected_ids.into_iter().map(build_cancel)));
-    }
-}
-
-#[test]
-fn skip_of_an_unpaid_renaming_names_a_cancel_of_the_old_id_if_the_new_id_is_cancelled() {
-    let mut fixture = Fixture::new(&[0]);
-    for (index, operation) in [build_renaming(1, 2), build_cancel(2)].into_iter().enumerate() {
-        assert_eq!(fixture.submit_operation(operation), index.to_string());
-        fixture.accept_call();
-    }
-    fixture.handle_event(DISCONNECTION);
-    let sends =
-        fixture.answer_call(&[build_refusal(InvalidTransaction), Reply::Pending { was_pending: true }]);
-    assert_eq!(sends, "2 skip(0>2) 1");
-    assert_eq!(list_items(&fixture.transactions[2]), [build_cancel(1)]);
-    // The old order has ended, so its cancel cannot pay either.
-    let sends = fixture.refuse_call(&[InvalidTransaction, PredecessorMissing, PredecessorMissing]);
-    assert_eq!(sends, "skip(0) 1");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod changes;
 mod execution;
 mod history;
 mod proofs;
+mod renamings;
 mod signing;
 
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! A program with one account that pays invoices and trades. It restarts, presigns, post-dates and has its clock
 //! changed. Its balance stays near zero, so that transactions become unpaid in mid-session.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_exchange::{AccountQuery, Exchange, Operation, OrderId, Payload, Query, Side, TimeInForce};
@@ -40,6 +41,11 @@ pub(super) struct Application {
     /// The last number of an invoice or an order.
     last_number: u64,
     open_order_ids: Vec<OrderId>,
+    /// The replacements with a new ID since the last restart, each with the old ID.
+    renamings: Vec<(Transaction, OrderId)>,
+    /// The highest `valid_from` with which each order was placed or replaced, and the same as of the last restart.
+    order_times: BTreeMap<OrderId, Timestamp>,
+    inherited_order_times: BTreeMap<OrderId, Timestamp>,
     /// To be submitted later, each with whether it was submitted before.
     stored: Vec<(Transaction, bool)>,
     next_funding_at: MonotonicTime,
@@ -107,6 +113,9 @@ impl Application {
             clock_offset_ms: 0,
             last_number: 0,
             open_order_ids: Vec::new(),
+            renamings: Vec::new(),
+            order_times: BTreeMap::new(),
+            inherited_order_times: BTreeMap::new(),
             stored: Vec::new(),
             next_funding_at: MonotonicTime(0),
             final_cancel: FinalCancel::NotSubmitted,
@@ -162,6 +171,12 @@ impl Application {
         }
         if context.draw_event(Duration::from_secs(6)) {
             context.write_trace(format_args!("the application of {} restarts", self.address));
+            for (renaming, order_id) in self.renamings.drain(..) {
+                if context.checker.get_inclusion_height(renaming.get_id()).is_none() {
+                    context.history.record_lost_renaming(self.address, order_id);
+                }
+            }
+            self.inherited_order_times = self.order_times.clone();
             self.process.restart_process(context);
         }
         if context.draw_event(Duration::from_secs(3)) {
@@ -246,6 +261,19 @@ impl Application {
         context: &mut Context<'_>,
     ) -> Transaction {
         let transaction = self.process.sign_payload(payload, lifetime, context);
+        if let Operation::Place { order_id, .. } | Operation::Replace { order_id, .. } = payload.operation {
+            let (key, valid_from) = (order_id / ORDER_ID_STRIDE, transaction.get_window().valid_from);
+            let time = self.order_times.entry(key).or_default();
+            *time = valid_from.max(*time);
+            if matches!(payload.operation, Operation::Replace { new_order_id, .. } if new_order_id != order_id)
+            {
+                self.renamings.push((transaction.clone(), order_id));
+                // This process does not know that the previous one has signed the order ahead.
+                if self.inherited_order_times.get(&key) >= Some(&valid_from) {
+                    context.history.record_lost_renaming(self.address, order_id);
+                }
+            }
+        }
         context.history.require_retention(&transaction);
         self.process.submit_transaction(transaction.clone(), false, context);
         transaction
@@ -258,9 +286,6 @@ impl Application {
         let payload = match (context.rng.random_range(0..8), self.open_order_ids.last_mut()) {
             (0..2, Some(order_id)) => {
                 let is_renaming = context.rng.random_ratio(1, 3);
-                if is_renaming {
-                    context.history.record_renaming(self.address, *order_id);
-                }
                 let new_order_id =
                     *order_id + u64::from(is_renaming || context.defect == Some(Defect::RenamedOrders));
                 let order_id = std::mem::replace(order_id, new_order_id);

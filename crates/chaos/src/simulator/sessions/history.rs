@@ -36,8 +36,8 @@ pub(super) struct History {
     placements: BTreeMap<(Address, OrderId), Timestamp>,
     /// The highest `valid_from` of an executed cancel of each order.
     cancels: BTreeMap<(Address, OrderId), Timestamp>,
-    /// A restart loses the old IDs of these orders, so they may stay open.
-    renamed_orders: BTreeSet<(Address, OrderId)>,
+    /// A restart has lost an old ID of these orders, so they may stay open.
+    forgotten_orders: BTreeSet<(Address, OrderId)>,
 }
 
 pub(super) fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
@@ -53,8 +53,8 @@ impl History {
         self.byzantine_receipts.contains(&id)
     }
 
-    pub fn record_renaming(&mut self, address: Address, order_id: OrderId) {
-        self.renamed_orders.insert((address, order_id / ORDER_ID_STRIDE));
+    pub fn record_lost_renaming(&mut self, address: Address, order_id: OrderId) {
+        self.forgotten_orders.insert((address, order_id / ORDER_ID_STRIDE));
     }
 
     /// A refusal covers only the submissions before it.
@@ -193,7 +193,7 @@ impl Context<'_> {
         for order_id in self.list_open_order_ids(address) {
             let key = (address, order_id / ORDER_ID_STRIDE);
             let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key)
-                && !self.history.renamed_orders.contains(&key);
+                && !self.history.forgotten_orders.contains(&key);
             require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
         }
         Ok(())

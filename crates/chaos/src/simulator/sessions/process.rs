@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use jonquil_client::build_next_window;
 use jonquil_client::routing::{Event, Resolution};
-use jonquil_client::session::{RecentOrders, Session};
-use jonquil_exchange::Payload;
+use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Session, Signing};
+use jonquil_exchange::{MAX_FORMER_IDS, Payload, Receipt, decode_payload};
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
     ValidityWindow,
@@ -54,6 +54,9 @@ pub(super) struct Process {
     default_session: Option<Session>,
     last_valid_from: Timestamp,
     recent_orders: RecentOrders,
+    renamings: Renamings,
+    /// For the trailing cancels that need a receipt, by the ID of that transaction.
+    missed_orders: BTreeMap<TransactionId, MissedOrders>,
     /// The key is the ID of the application's cancel.
     pub trailing_cancels: BTreeMap<TransactionId, Vec<Transaction>>,
     /// The application has stored these bytes, so they survive a restart.
@@ -96,6 +99,8 @@ impl Process {
             default_session,
             last_valid_from,
             recent_orders: RecentOrders::default(),
+            renamings: Renamings::default(),
+            missed_orders: BTreeMap::new(),
             trailing_cancels: BTreeMap::new(),
             unresolved,
             scans,
@@ -122,7 +127,7 @@ impl Process {
         self.library.restart_process(self.config.build_library());
         self.library.wall = wall;
         (self.sessions, self.default_session, self.last_valid_from) = Default::default();
-        (self.recent_orders, self.trailing_cancels) = Default::default();
+        (self.recent_orders, self.renamings, self.missed_orders, self.trailing_cancels) = Default::default();
         for submission in std::mem::take(&mut self.unresolved).into_values() {
             self.submit_transaction(submission.transaction, true, context);
         }
@@ -148,30 +153,47 @@ impl Process {
         context: &mut Context<'_>,
     ) -> Transaction {
         let valid_from = build_next_window(self.last_valid_from, self.library.wall).valid_from;
-        // The position between two windows is for a leading cancel.
-        self.last_valid_from = valid_from + Duration::from_micros(1);
+        self.last_valid_from = valid_from;
         let session = match self.default_session.take() {
             Some(session) if session.can_continue(valid_from) => session,
             _ => self.open_session(context),
         };
         self.sessions.insert(session.get_session_id(), session.clone());
         let window = ValidityWindow { valid_from, expires_at: self.library.wall + lifetime };
+        let (operation, now) = (&payload.operation, self.library.wall);
+        let former_ids = self.renamings.record_signing(&Signing {
+            operation,
+            valid_from,
+            is_post_dated: false,
+            ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
+            capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
+        });
+        former_ids.iter().for_each(|_| context.count_effect("former IDs"));
         let transaction =
-            self.default_session.insert(session).sign_payload(payload, window).expect("the windows ascend");
-        let cancels =
-            self.recent_orders.record_operation(0, valid_from, &payload.operation, self.library.wall);
-        for (operation, window) in
-            cancels.into_iter().filter(|_| context.defect != Some(Defect::NoTrailingCancel))
-        {
-            let (ProcessConfig { key, chain_id, .. }, bytes) =
-                (&self.config, Payload::from(operation).to_bytes());
-            let cancel = Transaction::sign_payload(key, *chain_id, context.rng.random(), window, &bytes);
-            self.trailing_cancels
-                .entry(transaction.get_id())
-                .or_default()
-                .push(cancel.expect("the window is valid"));
+            self.default_session.insert(session).sign_with_former_ids(payload, &former_ids, window);
+        let transaction = transaction.expect("the windows ascend");
+        let missed = self.recent_orders.record_operation(0, valid_from, operation, &former_ids, now);
+        if !missed.is_empty() && context.defect != Some(Defect::NoTrailingCancel) {
+            let cancels = self.sign_trailing_cancels(&missed, None, context);
+            self.trailing_cancels.insert(transaction.get_id(), cancels);
+            self.missed_orders.insert(transaction.get_id(), missed);
         }
         transaction
+    }
+
+    fn sign_trailing_cancels(
+        &self,
+        missed: &MissedOrders,
+        receipt: Option<&Receipt>,
+        context: &mut Context<'_>,
+    ) -> Vec<Transaction> {
+        let ProcessConfig { key, chain_id, .. } = &self.config;
+        let sign_cancel = |(operation, window)| {
+            let bytes = Payload::from(operation).to_bytes();
+            Transaction::sign_payload(key, *chain_id, context.rng.random(), window, &bytes)
+                .expect("the window is valid")
+        };
+        missed.list_cancels(receipt).into_iter().map(sign_cancel).collect()
     }
 
     pub fn submit_transaction(
@@ -241,8 +263,9 @@ impl Process {
         endpoints: &[Option<Endpoint>],
         context: &mut Context<'_>,
     ) -> Checked<Vec<(Transaction, Outcome)>> {
+        let signature_count = self.signing_log.lock().transactions.len();
         let resolutions = self.library.run_step(endpoints, context)?;
-        self.signing_log.lock().check_new_signatures(context)?;
+        self.signing_log.lock().check_library_signatures(signature_count)?;
         let (mut unresolved, mut scans) = (take(&mut self.unresolved), take(&mut self.scans));
         for submission in unresolved.values_mut().chain(&mut scans) {
             submission.was_within_margin |= self.is_within_margin(&submission.transaction);
@@ -302,7 +325,33 @@ impl Process {
         outcomes
             .iter()
             .try_for_each(|(transaction, outcome)| context.check_outcome(transaction.get_id(), *outcome))?;
+        for (transaction, outcome) in &outcomes {
+            if let Outcome::Confirmed(height) = outcome {
+                self.record_receipt(transaction, *height, context);
+            }
+        }
         Ok(outcomes)
+    }
+
+    fn record_receipt(&mut self, transaction: &Transaction, height: Height, context: &mut Context<'_>) {
+        let reference = context.checker.get_block(height).expect("the checker has the confirming block");
+        let mut items =
+            reference.block.get_transactions().iter().zip(reference.output.receipts.iter_receipts());
+        let (_, bytes) = items.find(|(it, _)| *it == transaction).expect("the outcome is checked");
+        let receipt = Receipt::from_bytes(bytes).expect("the exchange has encoded the receipt");
+        let payload =
+            decode_payload(transaction.get_payload()).expect("the application signs valid payloads");
+        self.renamings.record_receipt(
+            transaction.get_window().valid_from,
+            &payload.operation,
+            &payload.former_ids,
+            &receipt,
+        );
+        let missed = self.missed_orders.remove(&transaction.get_id()).unwrap_or_default();
+        for transaction in self.sign_trailing_cancels(&missed, Some(&receipt), context) {
+            let route = self.library.routes[0];
+            self.library.handle_event(Event::TrailingCancelSubmitted { route, transaction }, context);
+        }
     }
 }
 

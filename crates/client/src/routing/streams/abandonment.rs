@@ -59,11 +59,7 @@ impl<C> Streams<C> {
         if !self.streams.contains_key(&entry.get_stream_key()) {
             session.apply_block_time(self.block_time.latest, false);
         }
-        session.record_submission(
-            &entry.transaction,
-            entry.is_removal,
-            entry.get_valid_from() > entry.submitted_at.wall.max(self.block_time.latest),
-        );
+        session.record_submission(&entry.transaction, entry.is_removal);
         let early_window_end =
             Some(entry.get_window_end()).filter(|time| *time < self.get_expiry_time(entry));
         for time in [entry.get_removal_deadline(), early_window_end].into_iter().flatten() {
@@ -113,22 +109,9 @@ impl<C> Streams<C> {
         self.stop_entry(id, routes, now);
     }
 
-    /// Resends the cancels of the stream `key` that have got a leading cancel since their last send.
-    pub(super) fn resend_cancel_owners(&mut self, key: StreamKey, now: MonotonicTime) {
-        let Some(Stream { session: Some(session), ids, .. }) = self.streams.get(&key) else { return };
-        let times = session.list_unsent_owners().into_iter();
-        let owners = times.flat_map(|time| ids.range((time, 0)..=(time, u64::MAX))).map(|(_, id)| *id);
-        for id in
-            Vec::from_iter(owners.filter(|id| matches!(self.entries[id].state, State::Sent | State::Pending)))
-        {
-            self.queue_entry(id, now);
-        }
-    }
-
     /// Stops sending `id`, and reports it as refused unless a node may have it.
     pub(super) fn stop_entry(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
         self.set_state(id, State::Abandoned);
-        self.resend_cancel_owners(self.entries[&id].get_stream_key(), now);
         self.timers.set_timer(id, now);
         if self.entries[&id].history.is_unaccepted() {
             self.refuse_entry(id, routes, now);

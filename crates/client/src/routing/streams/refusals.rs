@@ -199,9 +199,7 @@ impl<C> Streams<C> {
                 Some(error) => *error,
                 None => self.outboxes[stream.endpoint].build_overflow_error(),
             };
-            let key = entry.get_stream_key();
             self.resolve_entry(id, Resolution::Refused(error), routes, now);
-            self.resend_cancel_owners(key, now);
             return true;
         }
         entry.history.may_be_pending = decision == RefusalDecision::MayBePending;

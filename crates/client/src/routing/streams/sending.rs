@@ -224,7 +224,7 @@ impl<C> Streams<C> {
         let entry = &self.entries[&attempt.id];
         let (stream, valid_from) = (&self.streams[&entry.get_stream_key()], entry.get_valid_from());
         let session = stream.session.as_ref();
-        if let Some(session) = session.filter(|it| it.sign_leading_cancels() || stream.sends_predecessors) {
+        if let Some(session) = session.filter(|_| stream.sends_predecessors) {
             let start =
                 self.iter_predecessors(entry).next_back().map(Entry::get_valid_from).unwrap_or_default();
             let gap = valid_from.min(start + Duration::from_micros(1))..valid_from;

@@ -101,17 +101,6 @@ fn cancel_that_is_refused_for_capacity_together_with_an_unpaid_predecessor_is_re
 }
 
 #[test]
-fn leading_cancel_that_one_endpoint_calls_invalid_goes_to_the_next() {
-    let mut fixture = Fixture::new(&[0, 1]);
-    fixture.submit_operation(build_renaming(1, 2));
-    (0..2).for_each(|_| _ = fixture.refuse_call(&[InvalidTransaction]));
-    assert_eq!(fixture.submit_operation(build_cancel(2)), "2 1");
-    while fixture.call_endpoints[&fixture.calls[0].0] == 0 {
-        assert_eq!(fixture.refuse_call(&[InvalidTransaction, PredecessorMissing]), "2 1");
-    }
-}
-
-#[test]
 fn endless_run_of_unpaid_cancels_stays_short() {
     let mut fixture = Fixture::new(&[0, 1, 2, 3]);
     for order_id in 0..500 {

@@ -1,0 +1,261 @@
+//! `renamings.json`: random programs that rename and cancel orders, on the real exchange.
+//!
+//! A node may drop or delay any transaction within the rule of sessions, and any receipt. That covers refusals, expiries,
+//! resubmissions and faulty nodes, because the library bases no former ID or trailing cancel on anything else.
+
+mod clock_steps;
+mod reused_ids;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jonquil_api::Base64;
+use jonquil_client::build_next_window;
+use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Signing, compute_capacity};
+use jonquil_exchange::{
+    Exchange, FormerId, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt, Side, TimeInForce,
+    append_former_ids,
+};
+use jonquil_state::{State, execute_block};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{
+    Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, ChainId, Round, RulesVersion,
+    Timestamp, Transaction, ValidityWindow, Vote, encode_value,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::{START_TIME, build_state, get_address, read_vectors};
+
+const ACCOUNT: u64 = 1;
+/// `RENAMING_SEED_COUNT` replaces it, for each kind of program.
+const SEED_COUNT: u64 = 1000;
+const PUBLISHED_SEED_COUNT: u64 = 12;
+/// An order with this quantity fails for its balance.
+const EXCESSIVE_QUANTITY: u64 = 1 << 40;
+
+/// Each place and replacement has its own price, which identifies its order.
+type Price = u64;
+
+struct Signed {
+    operation: Operation,
+    former_ids: Vec<FormerId>,
+    window: ValidityWindow,
+    payload: Vec<u8>,
+    missed: MissedOrders,
+}
+
+/// One process with its library, and the chain.
+struct Run {
+    rng: ChaCha8Rng,
+    now: Timestamp,
+    last_price: Price,
+    renamings: Renamings,
+    recent_orders: RecentOrders,
+    signed: Vec<Signed>,
+    /// The calls of the library, with their results.
+    steps: Vec<Value>,
+    /// For the message of a failure.
+    trace: Vec<String>,
+    state: State,
+    block_id: BlockId,
+}
+
+fn describe_cancels(cancels: &[(Operation, ValidityWindow)]) -> Value {
+    let describe_cancel = |(operation, window): &(Operation, ValidityWindow)| {
+        let get_id = |item: &Operation| match item {
+            Operation::Cancel { order_id, .. } => order_id.to_string(),
+            _ => panic!("a trailing cancel has the item {item:?}"),
+        };
+        format!(
+            "{}: {}",
+            window.valid_from.0,
+            Vec::from_iter(operation.get_items().iter().map(get_id)).join(" ")
+        )
+    };
+    json!(Vec::from_iter(cancels.iter().map(describe_cancel)))
+}
+
+fn build_cancel(order_id: OrderId) -> Operation {
+    Operation::Cancel { market: 0, order_id }
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let (renamings, recent_orders, signed, steps, trace, block_id) = Default::default();
+        let (rng, state) = (ChaCha8Rng::seed_from_u64(seed), build_state(2));
+        let now = START_TIME + Duration::from_secs(1000 * seed);
+        Self { rng, now, last_price: 0, renamings, recent_orders, signed, steps, trace, state, block_id }
+    }
+
+    fn build_order(&mut self, order_id: OrderId, quantity: u64, time_in_force: TimeInForce) -> Operation {
+        self.last_price += 1;
+        Operation::Place {
+            market: 0,
+            order_id,
+            side: Side::Buy,
+            price: self.last_price,
+            quantity,
+            time_in_force,
+        }
+    }
+
+    fn build_replacement(&mut self, order_id: OrderId, new_order_id: OrderId, quantity: u64) -> Operation {
+        self.last_price += 1;
+        Operation::Replace {
+            market: 0,
+            order_id,
+            new_order_id,
+            price: self.last_price,
+            quantity,
+            post_only: false,
+        }
+    }
+
+    /// Returns the index of the transaction in `signed`.
+    fn sign_operation(&mut self, operation: Operation) -> usize {
+        self.now = self.now + Duration::from_millis(10);
+        let last_valid_from = self.signed.last().map(|it| it.window.valid_from).unwrap_or_default();
+        let (window, now) = (build_next_window(last_valid_from, self.now), self.now);
+        let (valid_from, mut payload) = (window.valid_from, Payload::from(operation.clone()).to_bytes());
+        let former_ids = self.renamings.record_signing(&Signing {
+            operation: &operation,
+            valid_from,
+            is_post_dated: false,
+            ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
+            capacity: compute_capacity(payload.len()),
+        });
+        append_former_ids(&mut payload, &former_ids);
+        let missed = self.recent_orders.record_operation(0, valid_from, &operation, &former_ids, now);
+        let cancels = describe_cancels(&missed.list_cancels(None));
+        self.steps
+            .push(json!({"clock": now, "payload": Base64::from_bytes(&payload), "trailingCancels": cancels}));
+        self.trace.push(format!(
+            "sign {} at {}: {operation:?} {former_ids:?} {cancels}",
+            self.signed.len(),
+            valid_from.0
+        ));
+        self.signed.push(Signed { operation, former_ids, window, payload, missed });
+        self.signed.len() - 1
+    }
+
+    /// Returns the trailing cancels that follow from the receipt of the transaction at `index`.
+    fn deliver_receipt(&mut self, index: usize, receipt: &Receipt) -> Vec<(Operation, ValidityWindow)> {
+        let Signed { operation, former_ids, window, missed, .. } = &self.signed[index];
+        self.renamings.record_receipt(window.valid_from, operation, former_ids, receipt);
+        let cancels = missed.list_cancels(Some(receipt));
+        // It has no links.
+        let bytes = Base64::from_bytes(&encode_value(&(receipt, [0u8; 2])));
+        self.steps
+            .push(json!({"index": index, "receipt": bytes, "trailingCancels": describe_cancels(&cancels)}));
+        self.trace.push(format!("receipt of {index}: {}", describe_cancels(&cancels)));
+        cancels
+    }
+
+    fn execute_signed(&mut self, index: usize) -> Receipt {
+        self.trace.push(format!("execute {index}"));
+        let Signed { payload, window, .. } = &self.signed[index];
+        self.execute_payload(&payload.clone(), *window)
+    }
+
+    fn execute_payload(&mut self, payload: &[u8], window: ValidityWindow) -> Receipt {
+        let key = derive_account_key(0, ACCOUNT);
+        let transaction = Transaction::sign_payload(&key, ChainId::default(), 0, window, payload).unwrap();
+        let height = self.state.get_height() + 1;
+        let block = Block::new(
+            BlockPosition { height, parent_id: self.block_id, time: START_TIME, ..Default::default() },
+            BlockMetadata { rules_version: RulesVersion::LATEST, ..Default::default() },
+            vec![transaction],
+        );
+        let (overlay, output) = execute_block::<Exchange>(&self.state, &block).unwrap();
+        let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
+        self.state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
+        self.block_id = block.get_id();
+        let receipt = Receipt::from_bytes(output.receipts.iter_receipts().next().unwrap()).unwrap();
+        self.trace.push(format!("  {receipt:?}, open {:?}", self.list_orders()));
+        receipt
+    }
+
+    fn list_orders(&self) -> BTreeMap<Price, OrderId> {
+        let query = OpenOrdersQuery { address: get_address(ACCOUNT), after_order_id: None, limit: 1000 };
+        query.read_state(&self.state).unwrap().orders.iter().map(|it| (it.price, it.order_id)).collect()
+    }
+
+    fn require_condition(&self, condition: bool, describe_violation: impl FnOnce() -> String) {
+        assert!(condition, "{}\n{}", self.trace.join("\n"), describe_violation());
+    }
+}
+
+/// Even seeds reuse IDs in one session, and odd ones step the clock.
+fn run_seed(seed: u64) -> Run {
+    let mut run = Run::new(seed);
+    run.trace.push(format!("seed {seed}"));
+    if seed.is_multiple_of(2) {
+        reused_ids::run_program(&mut run)
+    } else {
+        clock_steps::run_program(&mut run)
+    }
+    run
+}
+
+#[test]
+fn cancel_removes_the_orders_that_the_caller_means_and_no_others() {
+    let count = std::env::var("RENAMING_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
+    (0..2 * count).for_each(|seed| drop(run_seed(seed)));
+}
+
+#[test]
+fn renaming_vectors_are_current() {
+    let build_case = |seed| json!({"name": format!("seed {seed}"), "steps": run_seed(seed).steps});
+    read_vectors(
+        "renamings.json",
+        json!({"programs": Vec::from_iter((0..2 * PUBLISHED_SEED_COUNT).map(build_case))}),
+    );
+}
+
+/// Places order 1, signs `count` renamings of which the first `executed_count` execute, and returns the last ID.
+fn rename_order(run: &mut Run, count: OrderId, executed_count: OrderId) -> OrderId {
+    let order = run.build_order(1, 1, TimeInForce::Gtc);
+    run.sign_operation(order);
+    for order_id in 1..=count {
+        let renaming = run.build_replacement(order_id, order_id + 1, 1);
+        run.sign_operation(renaming);
+    }
+    (0..=executed_count).for_each(|index| _ = run.execute_signed(index as usize));
+    count + 1
+}
+
+fn require_removal(run: &mut Run, order_id: OrderId) {
+    let index = run.sign_operation(build_cancel(order_id));
+    run.execute_signed(index);
+    assert!(run.list_orders().is_empty(), "the old order stays open");
+}
+
+#[test]
+fn cancel_behind_many_renamings_reaches_the_oldest_and_the_newest() {
+    for executed_count in [0, 110, 890, 999] {
+        let run = &mut Run::new(0);
+        let order_id = rename_order(run, 1000, executed_count);
+        require_removal(run, order_id);
+    }
+}
+
+/// Known issue: a transaction has at most 221 former IDs.
+#[test]
+#[should_panic(expected = "the old order stays open")]
+fn cancel_behind_many_renamings_reaches_each() {
+    let run = &mut Run::new(0);
+    let order_id = rename_order(run, 222, 111);
+    require_removal(run, order_id);
+}
+
+/// Known issue: neither the chain nor that process has the old ID.
+#[test]
+#[should_panic(expected = "the old order stays open")]
+fn cancel_of_a_new_id_by_another_process_removes_the_old_order() {
+    let run = &mut Run::new(0);
+    let order_id = rename_order(run, 1, 0);
+    run.renamings = Renamings::default();
+    require_removal(run, order_id);
+}

@@ -1,0 +1,101 @@
+/** A transaction states the former IDs of unconfirmed renamings, as in the programs of the Rust client's model. */
+
+import { readFileSync } from "node:fs";
+import { beforeEach, expect, test, vi } from "vitest";
+import { decodePayload } from "../../dist/formats/payload.js";
+import { SigningKey, signUnordered } from "../../dist/index.js";
+import { listTrailingCancelSigners, recordConfirmation } from "../../dist/submission/signing.js";
+import { Confirmation } from "../../dist/verification/confirmation.js";
+import { MockChain } from "../support/mock-chain.js";
+import { createClient, startNode } from "../support/mock-node.js";
+import { cancel, freezeLaterClock, INVALID, place } from "../support/sessions.js";
+
+const { programs } = JSON.parse(readFileSync(new URL("../../../vectors/renamings.json", import.meta.url)));
+const decodeBase64 = (text) => new Uint8Array(Buffer.from(text, "base64"));
+const buildRenaming = (orderId, newOrderId) => ({
+  op: "replace",
+  market: 0,
+  orderId,
+  newOrderId,
+  price: 1n,
+  quantity: 1n,
+});
+const listFormerIds = ({ payload }) => payload.formerIds?.map(({ orderId }) => orderId) ?? [];
+
+let accountIndex = 0;
+let key, node, client;
+beforeEach(async () => {
+  freezeLaterClock();
+  key = await SigningKey.deriveTestAccount(accountIndex++);
+  node = await startNode(new MockChain());
+  client = createClient([node]);
+});
+
+async function describeCancels(transaction, confirmation) {
+  const cancels = await Promise.all(
+    listTrailingCancelSigners(transaction, confirmation).map((sign) => sign()),
+  );
+  const listIds = ({ payload }) => payload.operation.items.map(({ orderId }) => Number(orderId));
+  return cancels.map(
+    (it) =>
+      `${it.validFrom}: ${listIds(it)
+        .sort((left, right) => left - right)
+        .join(" ")}`,
+  );
+}
+
+test.each(programs)(
+  "the program of $name gets the same former IDs and trailing cancels",
+  async ({ steps }) => {
+    const [session, transactions] = [client.openSession(key), []];
+    for (const { clock, payload, index, receipt, trailingCancels } of steps) {
+      if (payload) {
+        const expected = decodePayload(decodeBase64(payload));
+        vi.setSystemTime(clock / 1000);
+        transactions.push(await session.signOperation(expected.operation));
+        expect(transactions.at(-1).payload).toEqual(expected);
+        expect(await describeCancels(transactions.at(-1))).toEqual(trailingCancels);
+      } else {
+        const confirmation = new Confirmation(transactions[index].id, undefined, 0, decodeBase64(receipt));
+        recordConfirmation(client.chainId, transactions[index], confirmation);
+        expect(await describeCancels(transactions[index], confirmation)).toEqual(trailingCancels);
+      }
+    }
+  },
+);
+
+test("a refused renaming is stated in every session and in version 1, until a cancel with it succeeds", async () => {
+  node.interceptTransaction = ({ payload }) => payload?.operation.op === "replace" && INVALID;
+  expect((await client.openSession(key).submitOperation(buildRenaming(2n, 1n))).status).toBe("refused");
+  expect(listFormerIds(await signUnordered(key, client.chainId, cancel, { nonce: 1n }))).toEqual([2n]);
+  const transaction = await client.openSession(key).signOperation(cancel);
+  expect(listFormerIds(transaction)).toEqual([2n]);
+  await client.submitTransaction(transaction);
+  expect(listFormerIds(await client.openSession(key).signOperation(cancel))).toEqual([]);
+});
+
+test("a confirmed renaming, a later post-dated one and that of another grant are not stated", async () => {
+  const session = client.openSession(key);
+  await session.submitOperation(buildRenaming(2n, 1n));
+  await client
+    .openSession(key)
+    .signOperation(buildRenaming(3n, 1n), { validFrom: (Date.now() + 9000) * 1000 });
+  await client
+    .openSession(key, { delegation: { account: key.address, grantId: 1n } })
+    .signOperation(buildRenaming(4n, 1n));
+  expect(listFormerIds(await session.signOperation(cancel))).toEqual([]);
+});
+
+test("an order with the caller's nonce has the same bytes when it is signed again", async () => {
+  await client.openSession(key).signOperation(buildRenaming(2n, 1n));
+  const transaction = await signUnordered(key, client.chainId, place, { nonce: 1n });
+  expect(listFormerIds(transaction)).toEqual([]);
+});
+
+test("of too many former IDs, a cancel has the oldest and the newest", async () => {
+  const session = client.openSession(key);
+  for (let orderId = 300n; orderId > 1n; orderId--)
+    await session.signOperation(buildRenaming(orderId, orderId - 1n));
+  const formerIds = listFormerIds(await session.signOperation(cancel));
+  expect([formerIds.length, formerIds[0], formerIds.at(-1)]).toEqual([221, 300n, 2n]);
+});
