@@ -19,4 +19,4 @@ so the vote must be above the heights that it can have signed while it was reach
 **Test:** `signing_guard::participation` in `jonquil-engine`, `ends_of_a_dead_link_are_not_ready_but_the_peers_of_a_dead_validator_are`,
 `readiness_needs_a_recent_vote_and_a_finished_backfill` and `validator_without_votes_is_down_only_if_it_is_unreachable`.
 
-**Cost:** One pass over the validators per commit. Both ends of a dead link are not ready, also in a set that is large enough to spare them. `/healthz` is unchanged.
+**Cost:** One pass over the validators per commit. Both ends of a dead link are not ready, unless they [can spare it](bug-refused-link-fails-readiness.md). `/healthz` is unchanged.

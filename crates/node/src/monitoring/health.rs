@@ -92,7 +92,9 @@ impl Health {
             ));
         }
         // This is the last check, so that its failure shows that the named validators can be stopped.
-        let validators = self.activity.iter().flat_map(|report| &report.validators).zip(validator_contacts);
+        // A node that keeps a reachable quorum after one more stop can spare its dead links.
+        let report = self.activity.iter().filter(|report| report.failures_to_stall < Some(2));
+        let validators = report.flat_map(|report| &report.validators).zip(validator_contacts);
         let names = Vec::from_iter(
             validators
                 .filter(|(validator, contact)| has_dead_link(validator, contact))
@@ -219,9 +221,7 @@ mod tests {
         }
     }
 
-    /// Known issue: a dead link fails both of its ends, whatever `failures_to_stall` is.
     #[test]
-    #[should_panic(expected = "disconnected")]
     fn one_voter_that_refuses_its_link_fails_no_readiness_in_a_large_set() {
         let (height, mut counters) = (Height(50), Default::default());
         BackfillMetrics::default().add_counters(&mut counters);
@@ -251,7 +251,7 @@ mod tests {
             failures_to_stall: Some(33),
             validators: vec![voter],
         };
-        let health = Health {
+        let mut health = Health {
             status: Some(NodeStatus { engine, ..NodeStatus::default() }),
             activity: Some(activity),
             engine_heartbeat_age: Duration::ZERO,
@@ -265,6 +265,10 @@ mod tests {
             role: NodeRole::Validator,
         };
         assert_eq!(health.check_readiness(), Ok(()));
+        for (failure_count, is_ready) in [(2, true), (1, false)] {
+            health.activity.as_mut().unwrap().failures_to_stall = Some(failure_count);
+            assert_eq!(health.check_readiness().is_ok(), is_ready, "failures_to_stall {failure_count}");
+        }
     }
 
     #[test]
