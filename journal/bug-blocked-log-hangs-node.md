@@ -22,7 +22,7 @@ prints to standard output, which under a supervisor is often the same blocked pi
 
 The cost is a clock read and an uncontended lock per job, and four wake-ups a second per idle thread. `/readyz` and `/healthz` name the thread with the oldest heartbeat once that is 3 s old.
 Installing a snapshot is a single long job, so the limit is 60 s while the node recovers. For the same reason `/livez` still watches only the engine: a restart in the middle of each restore would never end.
-Checkpoints, the backfill, serving and RPC are not watched, since no vote needs them. If a watched thread waits for one of them, its own heartbeat stops.
+Checkpoints, the backfill, serving and RPC were [at first](bug-stuck-background-thread-stays-ready.md) not watched, since no vote needs them. If a watched thread waits for one of them, its own heartbeat stops.
 
 **No false alarms.** Four validators and a follower shared two cores of a busy machine, under 60,000 offered tx/s, of which they refused over 70%. All 1,665 samples of `/readyz` were 200.
 

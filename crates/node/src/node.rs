@@ -150,6 +150,7 @@ impl NodeBase {
         let (runtime, rpc_server) = start_rpc_server(home, validator_index, region, backend)?;
         runtime.spawn(read_barrier.run_rounds(self.verifier.clone(), validator.is_some(), send_read_probe));
         let (feed, monitor) = (rpc_server.get_feed(), self.monitoring.monitor.clone());
+        runtime.spawn(monitor.rpc_heartbeat.clone().record_beats());
         if let Some(role) = &validator {
             self.monitoring.monitor.attach_mesh(role.network.get_counters());
         }
@@ -158,7 +159,10 @@ impl NodeBase {
             archive_service,
             close_queues,
             shutdown_port: None,
-            threads: ThreadSet::new(observers.monitor.watchdog.clone()),
+            threads: ThreadSet::new(
+                observers.monitor.watchdog.clone(),
+                observers.monitor.background_watchdog.clone(),
+            ),
             rpc_address: rpc_server.get_local_address(),
             rpc_server: Some(rpc_server),
             runtime,

@@ -23,15 +23,16 @@ pub(crate) enum ThreadPriority {
 pub(crate) struct ThreadSet {
     handles: Vec<JoinHandle<()>>,
     watchdog: Arc<Watchdog>,
+    background_watchdog: Arc<Watchdog>,
     failure_sender: mpsc::Sender<Error>,
     /// Holds the first failure; later ones are its consequences and are dropped.
     failures: mpsc::Receiver<Error>,
 }
 
 impl ThreadSet {
-    pub(crate) fn new(watchdog: Arc<Watchdog>) -> Self {
+    pub(crate) fn new(watchdog: Arc<Watchdog>, background_watchdog: Arc<Watchdog>) -> Self {
         let (failure_sender, failures) = mpsc::channel(1);
-        Self { handles: Vec::new(), watchdog, failure_sender, failures }
+        Self { handles: Vec::new(), watchdog, background_watchdog, failure_sender, failures }
     }
 
     /// The health checks fail while `run` records no beat.
@@ -42,6 +43,17 @@ impl ThreadSet {
         run: impl FnOnce(&ThreadHeartbeat) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let heartbeat = self.watchdog.watch_thread(name);
+        self.spawn_thread(name, priority, move || run(&heartbeat))
+    }
+
+    /// As [`Self::spawn_watched_thread`], for a thread that no vote needs. Only `/readyz` fails, and later.
+    pub(crate) fn spawn_background_thread(
+        &mut self,
+        name: &'static str,
+        priority: ThreadPriority,
+        run: impl FnOnce(&ThreadHeartbeat) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let heartbeat = self.background_watchdog.watch_thread(name);
         self.spawn_thread(name, priority, move || run(&heartbeat))
     }
 

@@ -1,4 +1,4 @@
-//! Finds a stuck thread among those that a validator needs to vote, or a follower to follow and forward.
+//! Finds a stuck thread of a node.
 //!
 //! Each records a heartbeat before every job, and periodically while it has none. A backlog therefore does not count
 //! as stuck, but a single job that does not end does, and so does a thread that is never scheduled.

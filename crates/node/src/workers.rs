@@ -114,7 +114,9 @@ pub(crate) fn spawn_storage(
 
     // It has the priority of execution, because it holds the lock of the state for which a commit waits.
     let (job_sender, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
-    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(checkpoint, &jobs, handle_event))?;
+    threads.spawn_background_thread("checkpoint", Normal, move |heartbeat| {
+        run_checkpoints(checkpoint, &jobs, heartbeat, handle_event)
+    })?;
     Ok((record_sender, job_sender))
 }
 
@@ -138,8 +140,8 @@ pub(crate) fn spawn_backfill(
     handle_event: impl Fn(Event) + Send + 'static,
 ) -> Result<Sender<BackfillJob>> {
     let (queue, jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
-    threads.spawn_thread("backfill", Idle, move || {
-        for job in jobs {
+    threads.spawn_background_thread("backfill", Idle, move |heartbeat| {
+        for job in receive_jobs(&jobs, heartbeat) {
             handle_event(Event::BackfillJobFinished(worker.handle_job(job)?));
         }
         Ok(())
@@ -207,15 +209,23 @@ pub(crate) fn spawn_workers(
     // Pages have their own thread, so that they delay no peer that is catching up.
     let (page_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (worker, store) = (workers.serving.create_copy(), workers.evidence.clone());
-    threads.spawn_thread("serving-pages", Idle, move || {
-        run_serving(worker, &requests, page_port, MAX_SERVED_BYTES_PER_SECOND, &store, &never())
+    threads.spawn_background_thread("serving-pages", Idle, move |heartbeat| {
+        run_serving(worker, &requests, page_port, MAX_SERVED_BYTES_PER_SECOND, &store, &never(), heartbeat)
     })?;
 
     let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (evidence, new_evidence) = bounded(MAX_QUEUED_SMALL_JOBS);
-    threads.spawn_thread("serving", Background, move || {
+    threads.spawn_background_thread("serving", Background, move |heartbeat| {
         let (worker, store) = (workers.serving, workers.evidence);
-        run_serving(worker, &requests, sync_port, MAX_SERVED_BYTES_PER_SECOND, &store, &new_evidence)
+        run_serving(
+            worker,
+            &requests,
+            sync_port,
+            MAX_SERVED_BYTES_PER_SECOND,
+            &store,
+            &new_evidence,
+            heartbeat,
+        )
     })?;
     Ok(WorkerQueues {
         vote_log,
@@ -357,11 +367,14 @@ impl ExecutionStage {
 fn run_checkpoints(
     mut worker: CheckpointWorker,
     jobs: &Receiver<CheckpointJob>,
+    heartbeat: &ThreadHeartbeat,
     handle_event: impl Fn(Event),
 ) -> Result<()> {
     let mut pause = Some(Duration::ZERO);
     loop {
-        match pause.map_or_else(|| Ok(jobs.recv()?), |pause| jobs.recv_timeout(pause)) {
+        heartbeat.record_beat();
+        let wait_for_job = || receive_jobs(jobs, heartbeat).next().ok_or(RecvTimeoutError::Disconnected);
+        match pause.map_or_else(wait_for_job, |pause| jobs.recv_timeout(pause)) {
             Ok(job) => worker.start_checkpoint(job)?,
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -380,9 +393,11 @@ fn run_serving(
     bytes_per_second: f64,
     evidence_store: &EvidenceStore,
     new_evidence: &Receiver<Evidence>,
+    heartbeat: &ThreadHeartbeat,
 ) -> Result<()> {
     let mut queue = RequestQueue::new(bytes_per_second, Instant::now());
     loop {
+        heartbeat.record_beat();
         select_biased! {
             recv(new_evidence) -> evidence => {
                 let Ok(evidence) = evidence else { return Ok(()) };
@@ -395,7 +410,7 @@ fn run_serving(
                 queue.push_request(peer, request, Instant::now());
             }
             // Only once the channel is empty, so that it never fills with the requests of one peer.
-            default(queue.get_delay(Instant::now())) => {
+            default(queue.get_delay(Instant::now()).min(ThreadHeartbeat::INTERVAL)) => {
                 let started_at = Instant::now();
                 let Some((to, request)) = queue.pop_request(started_at) else { continue };
                 let response = response_filter(worker.handle_peer_request(to.0.into(), request));

@@ -19,22 +19,24 @@ impl Drop for StoppedThread {
     }
 }
 
-fn stop_thread(operator: &Operator, thread_name: &str) -> StoppedThread {
+/// Each thread with `thread_name` is stopped when the iterator yields it.
+fn stop_threads(operator: &Operator, thread_name: &str) -> impl Iterator<Item = StoppedThread> {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", operator.get_process_id())).unwrap();
-    let is_match = |task: &std::fs::DirEntry| {
+    let is_match = move |task: &std::fs::DirEntry| {
         std::fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.trim_end() == thread_name)
     };
-    let task = tasks.flatten().find(is_match).expect(thread_name);
-    let thread_id = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
-    ptrace::attach(thread_id).unwrap();
-    waitpid(thread_id, Some(WaitPidFlag::__WALL)).unwrap();
-    StoppedThread(thread_id)
+    tasks.flatten().filter(is_match).map(|task| {
+        let thread_id = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
+        ptrace::attach(thread_id).unwrap();
+        waitpid(thread_id, Some(WaitPidFlag::__WALL)).unwrap();
+        StoppedThread(thread_id)
+    })
 }
 
 fn check_stuck_threads(operator: &Operator, thread_names: &[&str]) {
     for thread_name in thread_names {
         operator.wait_for_readiness("ok");
-        let _stopped = stop_thread(operator, thread_name);
+        let _stopped = stop_threads(operator, thread_name).next().expect(thread_name);
         // The engine may be named instead, if it waits for a lock of the stopped thread.
         operator.wait_for_readiness("blocked: the ");
     }
@@ -52,6 +54,22 @@ fn readiness_fails_while_a_thread_of_a_validator_is_stuck() {
 
 #[test]
 fn readiness_fails_while_a_thread_of_a_follower_is_stuck() {
+    let (_network, follower) = start_network_with_follower();
+    check_stuck_threads(&follower, &["forwarding", "feed", "execution", "block-log", "engine"]);
+}
+
+#[test]
+fn readiness_fails_while_a_thread_that_no_vote_needs_is_stuck() {
+    let (network, follower) = start_network_with_follower();
+    let operators = || network.operators.iter().chain([&follower]);
+    operators().for_each(|operator| operator.wait_for_readiness("ok"));
+    let cases = operators().zip(["checkpoint", "backfill", "serving", "serving-pages", "rpc"]);
+    let _stopped =
+        Vec::from_iter(cases.flat_map(|(operator, thread_name)| stop_threads(operator, thread_name)));
+    operators().for_each(|operator| operator.wait_for_readiness("blocked: the "));
+}
+
+fn start_network_with_follower() -> (Network, Operator) {
     let mut network = Network::create_homes_with_interval("500ms");
     let (mut follower, workspace) = (Operator::new("follower"), &network.workspace);
     follower
@@ -59,7 +77,7 @@ fn readiness_fails_while_a_thread_of_a_follower_is_stuck() {
     workspace.run_json("genesis install --home follower --from net");
     follower.start_node(workspace);
     network.start_nodes(0..VALIDATOR_COUNT);
-    check_stuck_threads(&follower, &["forwarding", "feed", "execution", "block-log", "engine"]);
+    (network, follower)
 }
 
 #[test]

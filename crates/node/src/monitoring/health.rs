@@ -10,6 +10,8 @@ use jonquil_types::{EngineStatus, Height, NodePhase, ValidatorContact};
 pub(super) const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
 /// Long, because a supervisor restarts a node that is not live.
 const MAX_LIVE_HEARTBEAT_AGE: Duration = Duration::from_secs(60);
+/// For the threads that no vote needs. Most have a low priority, and a job may wait for an archive.
+const MAX_BACKGROUND_HEARTBEAT_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct Health {
     /// Absent until the chain is recovered from the disk.
@@ -19,6 +21,9 @@ pub(super) struct Health {
     pub(super) engine_heartbeat_age: Duration,
     /// The thread name and the age.
     pub(super) oldest_heartbeat: Option<(&'static str, Duration)>,
+    /// Likewise, of the threads that write checkpoints, backfill, or serve peers.
+    pub(super) oldest_background_heartbeat: Option<(&'static str, Duration)>,
+    pub(super) rpc_heartbeat_age: Duration,
     /// Describes a block time that is far from the system clock.
     pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
@@ -57,6 +62,9 @@ impl Health {
     pub(super) fn check_readiness(&self) -> Result<(), String> {
         let EngineStatus { height, last_vote_height, supports_blocks, validator_contacts, counters, .. } =
             self.get_active_status()?;
+        if let Some((thread_name, age)) = self.oldest_background_heartbeat {
+            check_heartbeat(thread_name, age, MAX_BACKGROUND_HEARTBEAT_AGE)?;
+        }
         if let Some(description) = &self.clock_fault {
             return Err(format!("clock: {description}"));
         }
@@ -116,6 +124,7 @@ impl Health {
             let max_age = if is_recovering { MAX_LIVE_HEARTBEAT_AGE } else { MAX_READY_HEARTBEAT_AGE };
             check_heartbeat(thread_name, age, max_age)?;
         }
+        check_heartbeat("rpc", self.rpc_heartbeat_age, MAX_BACKGROUND_HEARTBEAT_AGE)?;
         let NodeStatus { engine: status, validator_index, .. } =
             self.status.as_ref().ok_or("starting: reading the chain from the disk")?;
         let (height, round, reachable_count) =
@@ -192,6 +201,8 @@ mod tests {
                 activity: None,
                 engine_heartbeat_age: Duration::ZERO,
                 oldest_heartbeat: None,
+                oldest_background_heartbeat: None,
+                rpc_heartbeat_age: Duration::ZERO,
                 clock_fault: None,
                 is_stopping: false,
                 lacks_recent_index: false,
@@ -256,6 +267,8 @@ mod tests {
             activity: Some(activity),
             engine_heartbeat_age: Duration::ZERO,
             oldest_heartbeat: None,
+            oldest_background_heartbeat: None,
+            rpc_heartbeat_age: Duration::ZERO,
             clock_fault: None,
             is_stopping: false,
             lacks_recent_index: false,
@@ -278,6 +291,8 @@ mod tests {
             activity: None,
             engine_heartbeat_age: Duration::from_secs(seconds),
             oldest_heartbeat: Some(("engine", Duration::from_secs(seconds))),
+            oldest_background_heartbeat: None,
+            rpc_heartbeat_age: Duration::ZERO,
             clock_fault: None,
             is_stopping: false,
             lacks_recent_index: false,

@@ -66,7 +66,9 @@ pub(crate) struct Monitor {
     /// Absent on a follower.
     mesh: OnceLock<Arc<NetworkCounters>>,
     pub(crate) watchdog: Arc<Watchdog>,
+    pub(crate) background_watchdog: Arc<Watchdog>,
     engine_heartbeat: ThreadHeartbeat,
+    pub(crate) rpc_heartbeat: ThreadHeartbeat,
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
     role: NodeRole,
@@ -132,6 +134,8 @@ impl Monitor {
             oldest_heartbeat: (self.watchdog.find_oldest_heartbeat().into_iter())
                 .chain(feed.map(Feed::get_dispatch_heartbeat))
                 .max_by_key(|(_, age)| *age),
+            oldest_background_heartbeat: self.background_watchdog.find_oldest_heartbeat(),
+            rpc_heartbeat_age: self.rpc_heartbeat.get_age(),
             clock_fault: feed.and_then(|_| self.clock_check.lock().get_fault()),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             lacks_recent_index: feed.is_some_and(Feed::lacks_recent_index),
@@ -155,6 +159,8 @@ impl MonitoringServer {
             mesh: OnceLock::new(),
             engine_heartbeat: watchdog.watch_thread("engine"),
             watchdog,
+            background_watchdog: Arc::default(),
+            rpc_heartbeat: ThreadHeartbeat::new("rpc"),
             clock_check: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             role: match &home.config.follower {
