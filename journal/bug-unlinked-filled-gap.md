@@ -13,4 +13,4 @@ checkpoint: `block_below_the_trusted_height_never_rests_on_its_certificate_alone
 **Test:** `gap_above_the_blocks_of_another_branch_stops_the_node` in `crates/workers/tests`.
 
 **Cost:** Two more reads of a commit record per fetched block. Without a checkpoint, a quorum of retired keys that plants a block below a height
-which no connected peer supplies can later stop that node.
+which no connected peer supplies could later stop that node, until [that was fixed](bug-planted-block-stops-node.md).

@@ -378,7 +378,10 @@ impl BackfillWorker {
                 return Ok(PageVerdict::Invalid);
             };
             let header = certified.block.get_header();
-            if self.contradicts_stored_chain(header) {
+            if target.is_linked_to_tip {
+                self.remove_refuted_blocks(header)?;
+            }
+            if self.find_conflicting_height(header).is_some() {
                 // Retired keys can forge a block that rests on its certificate alone, and must not stop the node.
                 return match target.is_linked_to_tip {
                     true => Err(HaltReason::ConflictingChain { height: target.height }.into()),
@@ -497,11 +500,25 @@ impl BackfillWorker {
         self.blocks.find_block_height(height - 1).max(epoch_start.unwrap_or_default() - 1)
     }
 
-    /// Whether the log has another block at the height of `header`, or another parent.
-    fn contradicts_stored_chain(&self, header: &Header) -> bool {
-        self.read_header(header.height).is_some_and(|stored| stored != *header)
-            || self
-                .read_header(header.height - 1)
-                .is_some_and(|parent| parent.compute_id() != header.parent_id)
+    /// Returns the height at which the log has another block than `header`, or another parent.
+    fn find_conflicting_height(&self, header: &Header) -> Option<Height> {
+        let ids = [(header.height, header.compute_id()), (header.height - 1, header.parent_id)];
+        let is_conflict =
+            |(height, id): &_| self.read_header(*height).is_some_and(|stored| stored.compute_id() != *id);
+        ids.into_iter().find(is_conflict).map(|(height, _)| height)
+    }
+
+    /// Deletes the backfilled segments of a retired set that the proven `header` contradicts. They may rest on a forged
+    /// certificate alone, and so prove no fork.
+    fn remove_refuted_blocks(&mut self, header: &Header) -> StorageResult<()> {
+        while let Some(height) = self.find_conflicting_height(header).filter(|it| *it <= self.retired_height)
+            && self.blocks.remove_backfilled_copies(height)?
+        {
+            tracing::error!(
+                %height,
+                "deleted backfilled blocks that retired keys have forged; once the backfill is complete, stop the node and delete data/index"
+            );
+        }
+        Ok(())
     }
 }

@@ -273,6 +273,16 @@ impl BlockReader {
         ids.into_iter().try_for_each(|id| self.remove_group_blocks(id, sequences))
     }
 
+    /// Deletes the segments with `height`, if only the backfill has stored it. Returns whether it did.
+    pub fn remove_backfilled_copies(&self, height: Height) -> StorageResult<bool> {
+        let sequences =
+            BTreeSet::from_iter(self.locate_copies(height)?.iter().map(|(range, _)| range.sequence));
+        if sequences.is_empty() || !sequences.iter().copied().all(is_backfilled) {
+            return Ok(false);
+        }
+        self.remove_listed_segments(&sequences).map(|()| true)
+    }
+
     /// Returns the heights of the shortest sealed segment that begins at the lowest height.
     pub fn find_lowest_segment(&self) -> StorageResult<Option<Range<Height>>> {
         let copies = self.locate_copies(self.get_lowest_height().unwrap_or_default())?.into_iter();

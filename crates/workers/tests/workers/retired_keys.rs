@@ -233,13 +233,11 @@ fn ancestors_from_before_the_accumulator_are_unproven_too() {
     offer_planted_ancestors(RulesVersion::V4);
 }
 
-/// Known issue: the true block above a planted one looks like a conflicting chain.
 #[test]
-#[should_panic(expected = "ConflictingChain")]
 fn planted_block_from_before_the_accumulator_stops_no_node() {
     let chain = build_chain(RulesVersion::V4);
     let (mut node, peer) = (plant_ancestors(&chain), chain.boot_node(&chain.build_disk(LAST_HEIGHT)));
-    for height in (13..=LAST_HEIGHT).rev() {
+    for height in (1..=LAST_HEIGHT).rev() {
         run_job(&mut node, BackfillJob::Seek(Height(height)));
         if let (_, Some(PageVerdict::Unproven(_))) =
             run_job(&mut node, encode_page(&chain, &peer, [height].into_iter()))
@@ -247,6 +245,7 @@ fn planted_block_from_before_the_accumulator_stops_no_node() {
             run_job(&mut node, BackfillJob::ResumePage { is_confirmed: true });
         }
     }
+    assert!((1..=LAST_HEIGHT).all(|height| read_output(&node, height) == read_output(&peer, height)));
 }
 
 fn offer_planted_ancestors(rules_version: RulesVersion) {
