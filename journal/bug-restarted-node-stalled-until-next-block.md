@@ -13,4 +13,4 @@ nor lets a validator complain about the next proposer.
 **Test.** `restarted_validator_counts_the_stall_timeout_from_the_time_of_its_newest_block`, `started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block`,
 and `checks/reproductions/restarted-node-stalled-until-next-block` (in commit `227e1090`).
 
-**Cost.** None. The estimate includes the error of the clock, so a node whose clock is wrong by seconds can still report a stall until its first commit.
+**Cost.** None. The estimate includes the error of the clock, so a [follower](bug-wrong-clock-stalls-restarted-node.md) whose clock is wrong by seconds can still report a stall until its first commit.

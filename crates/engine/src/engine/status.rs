@@ -44,7 +44,7 @@ impl Engine {
             pipeline.get_executed_height(),
             compute_stall_timeout(context.block_interval) + consensus.estimate_commit_disk_delay(),
         );
-        let commit_gap = pipeline.get_commit_gap(context.now.monotonic);
+        let commit_gap = pipeline.get_commit_gap(context);
         let count_halted =
             || context.peers.count_halted() + usize::from(consensus.get_progress(context).is_halted);
         let has_grace_ended = commit_gap > Some(context.block_interval.min(HALTED_GRACE_PERIOD));

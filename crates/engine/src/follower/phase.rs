@@ -45,7 +45,7 @@ impl PhaseTracker {
         let stall_timeout = compute_stall_timeout(context.block_interval) + disk_delay;
         let synchronized_count = upstreams.count_synchronized(context);
         // The time of a block precedes its own writes, so its age includes `disk_delay` twice.
-        let is_fresh = pipeline.get_commit_gap(now.monotonic).is_some_and(|gap| gap < stall_timeout)
+        let is_fresh = pipeline.get_commit_gap(context).is_some_and(|gap| gap < stall_timeout)
             && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + disk_delay + CLOCK_TOLERANCE;
         // An upstream that lags can confirm a tip from the disk, although another has shown later blocks.
         let has_heard_enough = is_fresh && !pipeline.is_tip_loaded()

@@ -8,7 +8,7 @@ use jonquil_types::{
     BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now, ValidatorIndex,
 };
 
-use super::{BlockPipeline, DecidedBlock, estimate_tip_age};
+use super::{BlockPipeline, DecidedBlock};
 use crate::context::Context;
 use crate::{Action, ExecutionJob, HaltReason};
 
@@ -106,7 +106,7 @@ impl BlockPipeline {
         output: Arc<ExecutionOutput>,
         context: &mut Context,
     ) {
-        (self.last_commit_at, self.loaded_tip_age) = (Some(context.now.monotonic), None);
+        (self.last_commit_at, self.tip_loaded_at) = (Some(context.now.monotonic), None);
         let record = BlockRecord::Commit { certified: certified.clone(), output: Some(output) };
         self.block_log.write_record(record, context);
         self.extend_chain(certified);
@@ -139,7 +139,7 @@ impl BlockPipeline {
     ) {
         context.push_action(Action::Execute(ExecutionJob::FinishRestore));
         recent_blocks.into_iter().for_each(|certified| self.extend_chain(certified));
-        self.loaded_tip_age = estimate_tip_age(&self.chain, context.now);
+        self.tip_loaded_at = self.chain.get_tip().map(|_| context.now);
         self.is_state_stale = false;
     }
 

@@ -79,8 +79,8 @@ pub(crate) struct BlockPipeline {
     chain: Chain,
     is_state_stale: bool,
     last_commit_at: Option<MonotonicTime>,
-    /// Set while the tip is from the disk or a snapshot: the time of its loading, and its estimated age at that time.
-    loaded_tip_age: Option<(MonotonicTime, Duration)>,
+    /// Set while the tip is from the disk or a snapshot: the time of its loading.
+    tip_loaded_at: Option<Now>,
     candidates: BTreeMap<BlockKey, Candidate>,
     decisions: BTreeMap<Height, DecidedBlock>,
     retired_mismatch: Option<HaltReason>,
@@ -111,11 +111,6 @@ fn compute_time_limit(context: &Context) -> Duration {
     context.config.consensus.block_work_limit.max(context.block_interval * 3 / 4)
 }
 
-/// A block time ahead of the clock counts as an equal age, because it would otherwise hide a stall at each start.
-fn estimate_tip_age(chain: &Chain, now: Now) -> Option<(MonotonicTime, Duration)> {
-    chain.get_tip().map(|tip| (now.monotonic, now.wall.get_distance(tip.get_header().time)))
-}
-
 fn build_propagator(context: &Context) -> Propagator {
     let (config, topology) = (context.config.propagation.clone(), context.get_topology().clone());
     Propagator::new(config, topology, context.get_topology_index(), context.get_seed())
@@ -128,7 +123,7 @@ impl BlockPipeline {
         let chain = Chain::new(context.get_committee(), context.height_window, recent_blocks);
         Self {
             is_state_stale: false,
-            loaded_tip_age: estimate_tip_age(&chain, context.now),
+            tip_loaded_at: chain.get_tip().map(|_| context.now),
             chain,
             last_commit_at: None,
             candidates: BTreeMap::new(),
@@ -174,12 +169,17 @@ impl BlockPipeline {
 
     /// Whether the tip is from the disk or a snapshot, so that this process has not seen its commit.
     pub(crate) fn is_tip_loaded(&self) -> bool {
-        self.loaded_tip_age.is_some()
+        self.tip_loaded_at.is_some()
     }
 
     /// Returns the time since the commit of the tip, which is an estimate if `is_tip_loaded`, and `None` at height 0.
-    pub(crate) fn get_commit_gap(&self, now: MonotonicTime) -> Option<Duration> {
-        let estimate = self.loaded_tip_age.map(|(loaded_at, age)| age + (now - loaded_at));
+    pub(crate) fn get_commit_gap(&self, context: &Context) -> Option<Duration> {
+        let now = context.now.monotonic;
+        // A block time ahead of the clock counts as an equal age, because it would otherwise hide a stall at each start.
+        let estimate = self.tip_loaded_at.map(|loaded_at| {
+            let Now { wall, monotonic } = context.link_delays.read_median_clock(loaded_at);
+            wall.get_distance(self.chain.get_tip_time()) + (now - monotonic)
+        });
         estimate.or(self.last_commit_at.map(|time| now - time))
     }
 

@@ -97,18 +97,27 @@ fn restarted_validator_counts_the_stall_timeout_from_the_time_of_its_newest_bloc
     }
 }
 
-/// Known issue: until its first commit, a node measures the commit gap with its own clock.
 #[test]
-#[should_panic(expected = "the validator reports a stall with a clock offset of 15 s")]
 fn restarted_validator_with_a_fast_clock_reports_no_stall_of_a_healthy_chain() {
-    for offset_seconds in [0, 15] {
-        let mut node = start_at_longest_interval(Disk::for_new_key());
-        deliver_heartbeats(&mut node, &[], Duration::from_secs(1));
-        node.now.wall = node.now.wall + Duration::from_secs(offset_seconds);
+    for (offset_seconds, age_seconds, expected) in
+        [(0, 1, NodePhase::Active), (15, 1, NodePhase::Active), (15, 13, NodePhase::Stalled)]
+    {
+        let (mut node, offset) =
+            (start_at_longest_interval(Disk::for_new_key()), Duration::from_secs(offset_seconds));
+        deliver_heartbeats(&mut node, &[], Duration::from_secs(age_seconds));
+        node.now.wall = node.now.wall + offset;
         node.restart_process();
         finish_handshake(&mut node, 1);
-        let is_active = node.engine.get_phase() == NodePhase::Active;
-        assert!(is_active, "the validator reports a stall with a clock offset of {offset_seconds} s");
+        node.advance_time(Duration::from_millis(50));
+        for (peer, probed_at) in node.sent_delay_probes.clone() {
+            let wall_time = node.now.wall - offset;
+            node.deliver_message(peer, Message::DelayReply { probed_at, wall_time, round_trips_ms: vec![] });
+        }
+        assert_eq!(
+            node.engine.get_phase(),
+            expected,
+            "offset_seconds {offset_seconds}, age_seconds {age_seconds}"
+        );
     }
 }
 

@@ -128,6 +128,20 @@ fn started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block()
     }
 }
 
+/// Known issue: these are the inputs of a stalled chain and a correct clock, except for an upstream's unverifiable phase.
+#[test]
+#[should_panic(expected = "the follower reports a stall")]
+fn restarted_follower_with_a_fast_clock_reports_no_stall_of_a_healthy_chain() {
+    let chain = Chain::new(40, 100);
+    let (mut source, tip) = (chain.boot_node(&chain.build_disk(40)), chain.get_block(40));
+    let start_time = tip.block.get_header().time + Duration::from_secs(3);
+    let options = Options { start_time, ..build_options(&[Honest], 20) };
+    let mut simulation = Simulation::new(&chain, &chain.build_disk(40), options);
+    simulation.queue_message(ValidatorIndex(0), Message::Certificate(tip.certificate.clone()));
+    simulation.run_for(&mut source, Duration::from_millis(1500));
+    assert_ne!(simulation.follower.get_status().phase, NodePhase::Stalled, "the follower reports a stall");
+}
+
 #[test]
 fn follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown() {
     let chain = Chain::new(20, 100);
