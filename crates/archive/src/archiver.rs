@@ -16,6 +16,7 @@ use crate::bundle::{
     DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry, list_bundles,
 };
 use crate::damage::Damage;
+use crate::inventory::Inventory;
 use crate::links::verify_links;
 use crate::location::{build_damage_error, is_refused, is_unreadable};
 use crate::verification::{read_listed_manifest, verify_data_objects};
@@ -29,8 +30,9 @@ const FULL_AUDIT_INTERVAL: u64 = 64;
 type HeaderCheck = Box<dyn Fn(&[&CertifiedHeader]) -> Option<Vec<Height>> + Send>;
 
 pub struct Archiver {
-    archive: Arc<Archive>,
-    blocks: BlockReader,
+    pub(crate) archive: Arc<Archive>,
+    pub(crate) blocks: BlockReader,
+    pub(crate) inventory: Inventory,
     check_headers: HeaderCheck,
     /// The bundles that the present import has yet to try, each with the index of its location. The next one is last.
     import_queue: Vec<(BundleId, usize)>,
@@ -47,7 +49,15 @@ impl Archiver {
     /// The audit starts at a height that depends on `seed`, so that a node that restarts often still covers all.
     pub fn new(archive: Arc<Archive>, blocks: BlockReader, check_headers: HeaderCheck, seed: u64) -> Self {
         let audit_height = Height(seed % (archive.catalog.find_included_height(Height(u64::MAX)).0 + 1));
-        Self { archive, blocks, check_headers, import_queue: Vec::new(), audit_height, audit_count: 0 }
+        Self {
+            archive,
+            blocks,
+            inventory: Inventory::default(),
+            check_headers,
+            import_queue: Vec::new(),
+            audit_height,
+            audit_count: 0,
+        }
     }
 
     /// Each write repeats this check of the archives' identities.
@@ -200,7 +210,7 @@ impl Archiver {
     /// Reads every copy of the bundle, and replaces each lost one from another location, from the block log or from the
     /// objects of another node. A height without any intact copy then no longer counts as archived. One with a read
     /// error still does, but the backfill fetches it until a repair succeeds.
-    fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
+    pub(crate) fn repair_bundle(&self, id: BundleId) -> io::Result<()> {
         let result = self.replace_lost_copies(id);
         match &result {
             Ok(()) => self.archive.unreadable_heights.lock().remove(id.get_heights()),

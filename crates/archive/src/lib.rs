@@ -12,6 +12,7 @@ mod deadline;
 mod directory;
 mod history;
 mod identity;
+mod inventory;
 mod links;
 mod location;
 mod object_location;

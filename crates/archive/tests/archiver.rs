@@ -490,6 +490,33 @@ fn empty_location_is_not_used_until_the_operator_confirms_it() {
 }
 
 #[test]
+fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
+    for is_empty in [true, false] {
+        let (chain, [lost, other]) = (Chain::new(1), create_locations());
+        let disk = chain.build_disk(1);
+        chain.start_node(&disk, &[lost.clone(), other.clone()]).delete_segments().unwrap();
+        let mut node = chain.start_node(&disk, std::slice::from_ref(&lost));
+        assert!(!node.archiver.is_catalog_confirmed());
+        assert!(!node.archiver.advance_inventory().unwrap() && node.archiver.is_catalog_confirmed());
+
+        let marker_path = lost.list_paths(".marker").remove(0);
+        lost.objects.lock().retain(|path, _| !is_empty && path.contains("0001/") && !path.contains("257/"));
+        node.history.archive.as_ref().unwrap().record_failure();
+        assert!(node.archiver.advance_inventory().unwrap() && node.archiver.advance_inventory().is_err());
+        assert!(!node.archiver.is_catalog_confirmed());
+        let mut archiver = chain.start_node(&disk.take_snapshot(), &[lost.clone(), other]).archiver;
+        assert!(!archiver.advance_inventory().unwrap() && archiver.is_catalog_confirmed());
+
+        lost.write_object(&marker_path, Bytes::new()).unwrap();
+        while node.archiver.advance_inventory().unwrap() {}
+        assert!(!node.archiver.advance_inventory().unwrap() && node.archiver.is_catalog_confirmed());
+        let find_missing_height = |height| node.history.find_missing_height(Height(height)).0;
+        assert_eq!(find_missing_height(LAST_HEIGHT), node.get_local_height() - 1);
+        assert_eq!(find_missing_height(BUNDLE_BLOCK_COUNT), if is_empty { BUNDLE_BLOCK_COUNT } else { 0 });
+    }
+}
+
+#[test]
 fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
     for (has_marker, is_confirmed) in [(true, true), (true, false), (false, false)] {
         let (chain, [volume, copy]) = (Chain::new(1), create_locations());

@@ -72,6 +72,7 @@ impl ArchiveService {
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
         let archive = self.archive.clone();
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
+        import_progress.set_catalog_unconfirmed(true);
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
             run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);
@@ -99,7 +100,13 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
-    let tasks: [(&str, Task); 7] = [
+    let tasks: [(&str, Task); 8] = [
+        ("find the archived blocks", &|it| {
+            let (step_started_at, result) = (Instant::now(), it.advance_inventory());
+            import_progress.set_catalog_unconfirmed(!it.is_catalog_confirmed());
+            // Each failure of another task repeats the listing, which may have thousands of requests.
+            Ok(select_delay(result?, POLL_INTERVAL + step_started_at.elapsed()))
+        }),
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
         ("delete archived blocks", &|it| {

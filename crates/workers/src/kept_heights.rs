@@ -21,6 +21,8 @@ pub struct ImportProgress {
     finished_search: AtomicU64,
     /// Whether the node has a block and has fetched the tiles, without which a search verifies no bundle.
     can_verify_bundles: AtomicBool,
+    /// Whether the archives may lack heights that count as archived.
+    is_catalog_unconfirmed: AtomicBool,
 }
 
 impl ImportProgress {
@@ -31,6 +33,11 @@ impl ImportProgress {
 
     pub fn finish_search(&self, search_number: u64) {
         self.finished_search.store(search_number, SeqCst);
+    }
+
+    /// The backfill is pending while it is set. Clear it after the lost heights have left the catalog.
+    pub fn set_catalog_unconfirmed(&self, is_unconfirmed: bool) {
+        self.is_catalog_unconfirmed.store(is_unconfirmed, SeqCst);
     }
 
     pub(crate) fn request_search(&self) {
@@ -84,7 +91,7 @@ pub(crate) struct KeptHeights {
     pub(crate) missing: RangeSet<Height>,
     /// The missing heights that the archive has and that no start reads. They are not lost if no peer has them.
     pub(crate) optional: RangeSet<Height>,
-    /// Whether an import may still supply or reveal a missing height, or the archiver must make room for one.
+    /// Whether an import or a listing may still supply or reveal a missing height, or the archiver must make room for one.
     pub(crate) awaits_archive: bool,
 }
 
@@ -139,6 +146,7 @@ impl HeightPolicy {
         // In this order, because a block is committed, then archived, then deleted, and an import records before it ends.
         let (last_height, is_imported) =
             (self.blocks.get_last_height().unwrap_or_default(), self.import_progress.is_finished());
+        let is_catalog_unconfirmed = self.import_progress.is_catalog_unconfirmed.load(SeqCst);
         let available = self.blocks.get_available_heights();
         let archived = self.archived_heights.get().map(|get_heights| get_heights());
         let (stored_height, earliest_height) =
@@ -174,7 +182,8 @@ impl HeightPolicy {
         let has_older_bundle = archived.first().is_some_and(|range| Some(range.start) < stored_height);
         self.is_first_import = !is_imported && (self.is_first_import || !has_older_bundle);
         // Only that import tells where the archive starts, and so which heights are gaps.
-        let awaits_archive = self.is_first_import && archive_start > Height(1)
+        let awaits_archive = is_catalog_unconfirmed
+            || self.is_first_import && archive_start > Height(1)
             || !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
         let optional =
             &(&missing & &archived) & &build_range(Height(1), self.find_required_height(earliest_height) - 1);

@@ -569,6 +569,10 @@ fn follower_with_a_new_disk_awaits_its_whole_first_import() {
     assert_report(true);
     progress.finish_search(progress.start_search());
     assert_report(false);
+    for is_unconfirmed in [true, false] {
+        progress.set_catalog_unconfirmed(is_unconfirmed);
+        assert_report(is_unconfirmed);
+    }
 }
 
 #[test]
