@@ -68,6 +68,18 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="ChainStalled", severity="critical"}', value: 1}
+  - name: a reachable quorum commits nothing while a node replays old blocks
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_height{job="jonquil", instance="a"}', values: 9000+0x30}
+      - {series: 'jonquil_commit_age_seconds{job="jonquil", instance="a"}', values: 0+15x30}
+      - {series: 'jonquil_height{job="jonquil", instance="b"}', values: 0+100x30}
+      - {series: 'jonquil_commit_age_seconds{job="jonquil", instance="b"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="ChainStalled"}', value: 1}
   - name: a job of any name stays down for hours, and other jobs are ignored
     interval: 1m
     input_series:

@@ -8,8 +8,11 @@ groups:
         expr: >-
           max by (job, name, public_key) (jonquil_validator_up and on (job, instance)
           jonquil_failures_to_stall == on (job) group_left () max by (job) (jonquil_failures_to_stall))
+      # The commits of a node below the highest height may be a replay.
       - alert: ChainStalled
-        expr: max by (job) (jonquil_failures_to_stall) == 0 or min by (job) (jonquil_commit_age_seconds) > 30
+        expr: >-
+          max by (job) (jonquil_failures_to_stall) == 0 or min by (job) (jonquil_commit_age_seconds unless on (job, instance)
+          jonquil_height < on (job) group_left () max by (job) (jonquil_height)) > 30
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -116,9 +116,11 @@ impl Engine {
             false => context.peers.get_peer(index).progress.is_halted,
         };
         let validators = context.get_committee().validators.iter_indexes().zip(context.peers.get_reachable());
+        // Its peers cannot count on a validator that catches up, so it must not report a higher margin than they do.
+        let is_behind = is_syncing(&self.pipeline, context);
         let contacts = validators.map(|(index, is_reachable)| {
             let participation = consensus.get_participation(index, context);
-            match is_reachable {
+            match *is_reachable && !(is_behind && index == context.get_own_index()) {
                 false => ValidatorContact::Unreachable { max_vote_height: participation.max_vote_height },
                 true if is_halted(index) => ValidatorContact::Halted,
                 true if participation.refuses_blocks() => ValidatorContact::Refusing,

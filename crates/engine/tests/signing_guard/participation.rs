@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_engine::Message;
-use jonquil_types::ValidatorContact::{Reachable, Refusing};
+use jonquil_types::ValidatorContact::{Reachable, Refusing, Unreachable};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{Ballot, Height, Round, Timestamp, ValidatorIndex, Vote};
 
@@ -34,6 +34,19 @@ fn validator_that_prevotes_nil_on_committed_blocks_refuses_them() {
     assert_eq!(status.validator_contacts, [Refusing, Reachable, Refusing, Reachable]);
     node.sync_chain(3);
     assert_eq!(node.engine.get_status().validator_contacts, [Reachable; 4]);
+}
+
+#[test]
+fn validator_that_is_catching_up_counts_itself_as_down() {
+    let mut node = start_voting_node();
+    let get_own_contact = |node: &Node| node.engine.get_status().validator_contacts[OWN_INDEX.to_usize()];
+    assert_eq!(get_own_contact(&node), Reachable);
+    let certificate = node.build_answer(100).certificate.unwrap();
+    node.deliver_message(PEERS[0], Message::Certificate(certificate));
+    assert!(matches!(get_own_contact(&node), Unreachable { .. }), "after a certificate");
+    node.restart_process();
+    finish_handshake(&mut node, 100);
+    assert!(matches!(get_own_contact(&node), Unreachable { .. }), "after a restart");
 }
 
 #[test]
