@@ -2,6 +2,7 @@
 //! unresponsive IP address consumes the timeout of another address.
 
 mod ca_file;
+mod inbound;
 mod sockets;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+pub use crate::inbound::InboundTasks;
 pub use crate::sockets::{CongestionControl, bind_listener, bind_socket, select_congestion_control};
 
 pub use self::tls::{ReadHalf, TlsClient, WriteHalf, split_stream};

@@ -1,11 +1,11 @@
 //! The connector thread: one task per peer maintains its sessions, and one authenticates inbound connections.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_dial::bind_listener;
+use jonquil_dial::{InboundTasks, bind_listener};
 use jonquil_types::{ChainId, PublicKey, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -24,8 +24,8 @@ use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat, describe_list
 
 /// A peer dials two channels on each of at most two addresses.
 const PENDING_HANDSHAKES_PER_PEER: usize = 4;
-/// Pending handshakes allowed beyond those of the peers. At the limit the oldest is closed, so
-/// connections that stay silent cannot lock validators out.
+/// Pending handshakes allowed beyond those of the peers. At the limit the oldest one of the address with the most is
+/// closed, so neither silent connections nor a flood from a few addresses lock validators out.
 const SPARE_PENDING_HANDSHAKES: usize = 128;
 /// `accept` fails at once while the process has no free file descriptor.
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(100);
@@ -159,7 +159,7 @@ struct InboundRouter {
 
 impl InboundRouter {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
+        let mut handshakes = InboundTasks::default();
         loop {
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -169,16 +169,14 @@ impl InboundRouter {
                     continue;
                 }
             };
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len()
+            if handshakes.count_running()
                 >= PENDING_HANDSHAKES_PER_PEER * self.accepted_senders.lock().len() + SPARE_PENDING_HANDSHAKES
-                && let Some(oldest) = handshakes.pop_front()
+                && handshakes.evict_task(address.ip(), 0)
             {
-                oldest.abort();
                 self.shared.counters.rejected_handshakes.add_count(1);
             }
             let router = self.clone();
-            handshakes.push_back(tokio::spawn(async move {
+            let task = tokio::spawn(async move {
                 let (introductions, timeout) =
                     (router.shared.introductions.as_ref(), router.shared.get_io_timeout());
                 match router.acceptor.accept_connection(socket, introductions, timeout).await {
@@ -193,7 +191,8 @@ impl InboundRouter {
                         router.shared.counters.rejected_handshakes.add_count(1);
                     }
                 }
-            }));
+            });
+            handshakes.insert_task(address.ip(), task);
         }
     }
 }

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jonquil_engine::SyncRequest;
-use jonquil_follower::wire::{MAX_REQUEST_BYTES, Request, open_connection};
+use jonquil_follower::wire::{MAX_REQUEST_BYTES, Reply, Request, open_connection};
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{Height, Timestamp, Transaction};
 use serde_json::json;
@@ -248,4 +248,32 @@ fn feed_limits_its_connections_and_drops_a_follower_that_does_not_read() {
     });
     assert_eq!(cluster.get_counter(0, "feed_refused_connections"), 1);
     cluster.send_payment(1);
+}
+
+#[test]
+fn follower_connects_to_a_feed_that_another_address_has_filled() {
+    let (runtime, mut cluster) = (Runtime::new().unwrap(), Cluster::new(1, 1));
+    cluster.edit_config(0, |config| config.feed.max_connections = NonZeroU16::new(2).unwrap());
+    cluster.localnet.start_node(0).unwrap();
+    cluster.wait_for_phase(0, "active");
+    let (address, chain_id) =
+        (cluster.get_feed_address(0).parse().unwrap(), cluster.localnet.get_genesis().compute_chain_id());
+    for _ in 0..2 {
+        let (mut reader, mut writer) = runtime.block_on(async {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            open_connection(socket.connect(address).await.unwrap(), chain_id, MAX_REQUEST_BYTES)
+                .await
+                .unwrap()
+        });
+        runtime.spawn(async move {
+            let request = Request::Sync(SyncRequest::Block(Height(1)));
+            while writer.write_message(&request).await.is_ok() && reader.read_message::<Reply>().await.is_ok()
+            {
+            }
+        });
+    }
+    cluster.localnet.start_node(1).unwrap();
+    cluster.wait_for_phase(1, "active");
+    assert_eq!(cluster.get_counter(0, "feed_refused_connections"), 0);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use jonquil_dial::bind_listener;
+use jonquil_dial::{InboundTasks, bind_listener};
 use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
 use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
@@ -48,6 +48,9 @@ const READ_PROBE_COST: Duration = Duration::from_millis(2);
 const REQUEST_BURST: Duration = Duration::from_secs(1);
 /// A change of the routes causes a heartbeat, at most this often.
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+/// A full feed closes a connection of an address that has this many more than that of a new follower. With a lower
+/// value, two addresses would evict each other in turn.
+const MIN_EVICTION_SURPLUS: usize = 2;
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -141,23 +144,29 @@ impl FeedServer {
         backend: Arc<dyn Backend>,
         barrier: Arc<ReadBarrier>,
     ) {
+        let mut connections = InboundTasks::default();
         loop {
             let Ok((stream, peer)) = listener.accept().await else {
                 sleep(ACCEPT_RETRY_INTERVAL).await;
                 continue;
             };
-            let permit = self.connection_permits.clone().try_acquire_owned();
-            let Some(permit) = permit.ok().filter(|_| self.is_allowed(peer)) else {
+            let is_admitted = self.is_allowed(peer)
+                && (connections.count_running() < self.config.max_connections.get().into()
+                    || connections.evict_task(peer.ip(), MIN_EVICTION_SURPLUS));
+            if !is_admitted {
                 self.refused_connection_count.fetch_add(1, Relaxed);
                 continue;
-            };
+            }
+            // An evicted task releases its permit when it next runs.
+            let permit = self.connection_permits.clone().acquire_owned().await;
             let (server, backend, barrier) = (self.clone(), backend.clone(), barrier.clone());
-            tokio::spawn(async move {
+            let task = tokio::spawn(async move {
                 if let Err(error) = server.serve_connection(stream, &*backend, &barrier).await {
                     tracing::debug!(%peer, "closed the connection of a follower: {error:#}");
                 }
                 drop(permit);
             });
+            connections.insert_task(peer.ip(), task);
         }
     }
 

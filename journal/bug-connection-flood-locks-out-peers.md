@@ -1,0 +1,18 @@
+# One address could lock out validators and followers
+
+**Found by:** A model that read the project's records for open bugs.
+
+**Symptom:** A peer port closed its oldest pending handshake once about 130 were open. A distant validator needs two round trips, so a few hundred connections a second from one host
+closed each of its attempts. One host could also take all 16 connections of a feed.
+
+**Cause:** Both limits counted connections without regard to their source.
+
+**Fix:** The peer port closes the oldest handshake of the address that has the most. A full feed closes a connection of the address with the most, if that has at least two more than the new follower's.
+An IPv6 address stands for its /64 network.
+
+**Test:** `flood_from_another_address_evicts_no_pending_handshake` and `follower_connects_to_a_feed_that_another_address_has_filled`.
+
+**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so as many addresses as the limit still take all of it. Only a firewall or `feed.allowed_addresses` tells those from peers.
+`flood_from_many_addresses_evicts_no_pending_handshake` is expected to fail.
+
+**Cost:** Followers that share an address can lose all connections but one while a feed is full.
