@@ -43,6 +43,8 @@ pub enum Weakening {
     TallyIgnoresResult,
     /// The vote log holds the locked block but not the result that was signed with it.
     LockOmitsResult,
+    /// A validator changes its result once `f + 1` others have signed the new one, as would end a stall on two results.
+    SplitResultUnlocks,
     /// The last frame of a vote log is lost although its precommit was sent, and no peer reveals that.
     HiddenRollback,
 }
@@ -110,9 +112,16 @@ impl RoundsModel {
             || decision.result == u8::from(validator.is_divergent);
         let changes_result =
             validator.lock.is_some_and(|(_, locked)| locked.block == decision.block && locked != decision);
+        let can_change_result = match self.weakening {
+            Some(Weakening::LockOmitsResult) => true,
+            Some(Weakening::SplitResultUnlocks) => {
+                state.validators.iter().any(|other| other.lock.is_some_and(|(_, locked)| locked == decision))
+            }
+            _ => false,
+        };
         state.valid_rounds[decision.block as usize] == Some(state.round)
             && is_computable
-            && (!changes_result || self.weakening == Some(Weakening::LockOmitsResult))
+            && (!changes_result || can_change_result)
     }
 
     fn record_certificates(&self, state: &mut State) {

@@ -29,6 +29,7 @@ fn weakened_rounds_have_counterexamples() {
         (HiddenRollback, Execution::Nondeterministic, ONE_BLOCK),
         (TallyIgnoresResult, Execution::OneDivergentValidator, ONE_RESULT),
         (LockOmitsResult, Execution::Nondeterministic, ONE_RESULT),
+        (SplitResultUnlocks, Execution::Nondeterministic, ONE_RESULT),
     ] {
         let model = RoundsModel { round_count: 3, execution, weakening: Some(weakening) };
         assert_found(weakening, find_counterexample(model, property));
