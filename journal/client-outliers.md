@@ -1,6 +1,6 @@
 # Frozen regions and slow endpoints
 
-**Not in the product.** Commit f7da391f has this design, and is reverted: it has not passed the full test suite, and one run on a starved host refused 422 transactions for an unknown reason.
+Commit f7da391f had this design, and was reverted: it had not passed the full test suite, and one run on a starved host refused 422 transactions for an unknown reason. It is [in the product again](bug-frozen-endpoint-holds-submissions.md).
 
 **Problem.** [On 100 machines](aligned-blocks-on-100-machines.md#second-answer), the clients of a frozen region waited 6.3 s, and starved endpoints kept their clients.
 The router model had one route and five nodes per region. `crates/client/tests/routing/large_regions.rs` has 25 of each, as `jonquil load` does.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Backoff, Height, MonotonicTime};
 
+use super::RouteId;
 use super::lag::LagMeter;
 use crate::ClientError;
 
@@ -119,16 +120,18 @@ pub(super) struct Health {
     /// The highest height whose certificate the endpoint has shown, and when it first did.
     pub height: Height,
     pub advanced_at: MonotonicTime,
+    /// When a route last moved from the endpoint to another.
+    pub left_at: Option<MonotonicTime>,
     /// When the latest probe was sent.
     pub probed_at: Option<MonotonicTime>,
     pub is_probing: bool,
+    /// The routes that have left the endpoint because the probe in flight is late.
+    pub timed_out_routes: Vec<RouteId>,
     pub answered_probe: Option<AnsweredProbe>,
     pub suspension: Option<Suspension>,
     pub lag: LagMeter,
     /// The shortest time that a probe has taken.
     pub round_trip: Option<Duration>,
-    /// For how long its submissions are unanswered, beyond `round_trip` and without the pauses of the client.
-    pub answer_delay: Duration,
     /// Whether it has recently lacked capacity.
     pub is_saturated: bool,
     penalty: Penalty,
@@ -142,13 +145,14 @@ impl Health {
             region: Region::Unknown,
             height: Height(0),
             advanced_at: MonotonicTime(0),
+            left_at: None,
             probed_at: None,
             is_probing: false,
+            timed_out_routes: Vec::new(),
             answered_probe: None,
             suspension: None,
             lag: LagMeter::default(),
             round_trip: None,
-            answer_delay: Duration::ZERO,
             is_saturated: false,
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),

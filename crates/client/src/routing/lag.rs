@@ -1,4 +1,5 @@
-//! Measures by how much an endpoint trails the other nodes of its region.
+//! Measures the delay that an endpoint adds to a transaction: the wait for its answer, plus the time by which its
+//! certificates trail the first copy from its region.
 //!
 //! Only a watched endpoint is measured, because only it shows every height without being asked.
 
@@ -8,10 +9,12 @@ use std::time::Duration;
 use jonquil_api::WATCH_DURATION;
 use jonquil_types::{Height, MonotonicTime};
 
-/// A certificate may arrive this long after the first copy from the region. The excess adds up, and an earlier
-/// arrival reduces the sum, so one limit covers a long stall and a lasting small lag.
-const LAG_ALLOWANCE: Duration = Duration::from_millis(30);
-const MAX_EXCESS: Duration = Duration::from_millis(100);
+use super::TICK_INTERVAL;
+
+/// Each sample has a weight of one in this many in its moving average.
+const AVERAGED_SAMPLE_COUNT: u32 = 16;
+/// A wait in progress counts like a lasting delay that is this many times shorter.
+const STALL_DIVISOR: u32 = 5;
 /// Further missing heights are not timed.
 const MAX_MISSING_COUNT: usize = 16;
 
@@ -23,7 +26,16 @@ pub(super) struct LagMeter {
     watched_until: MonotonicTime,
     /// The heights that only other nodes have shown, with the `run_time` of that.
     missing_heights: VecDeque<(Height, Duration)>,
-    excess: Duration,
+    /// It has one sample per height.
+    mean_certificate_lag: Duration,
+    /// For how long submissions are unanswered, beyond the round trip and without the pauses of the client.
+    answer_delay: Duration,
+    /// It has one sample per tick.
+    mean_answer_delay: Duration,
+}
+
+fn add_sample(mean: &mut Duration, sample: Duration) {
+    *mean = (*mean * (AVERAGED_SAMPLE_COUNT - 1) + sample) / AVERAGED_SAMPLE_COUNT;
 }
 
 impl LagMeter {
@@ -38,7 +50,8 @@ impl LagMeter {
 
     pub fn record_watch(&mut self, now: MonotonicTime) {
         if !self.is_watched(now) {
-            *self = Self { requested_at: self.requested_at, ..Self::default() };
+            *self =
+                Self { requested_at: self.requested_at, answer_delay: self.answer_delay, ..Self::default() };
         }
         self.watched_until = self.requested_at.map_or(now, |time| time + WATCH_DURATION);
     }
@@ -56,21 +69,30 @@ impl LagMeter {
     }
 
     pub fn record_own_height(&mut self, height: Height, run_time: Duration) {
-        self.excess = self.compute_excess(run_time).min(MAX_EXCESS);
+        let lag = self.get_certificate_lag(run_time);
+        add_sample(&mut self.mean_certificate_lag, lag);
         self.missing_heights.retain(|(missing, _)| *missing > height);
     }
 
-    fn compute_excess(&self, run_time: Duration) -> Duration {
-        let lag =
-            self.missing_heights.front().map_or(Duration::ZERO, |(_, time)| run_time.saturating_sub(*time));
-        (self.excess + lag).saturating_sub(LAG_ALLOWANCE)
+    /// Call it once per tick.
+    pub fn record_answer_delay(&mut self, delay: Duration) {
+        self.answer_delay = delay.min(self.answer_delay + TICK_INTERVAL);
+        add_sample(&mut self.mean_answer_delay, self.answer_delay);
     }
 
-    pub fn is_lagging(&self, run_time: Duration, now: MonotonicTime) -> bool {
-        self.is_watched(now) && self.compute_excess(run_time).max(self.excess) >= MAX_EXCESS
+    pub fn get_answer_delay(&self) -> Duration {
+        self.answer_delay
     }
 
-    pub fn is_current(&self, run_time: Duration, now: MonotonicTime) -> bool {
-        self.is_watched(now) && self.compute_excess(run_time) < LAG_ALLOWANCE
+    fn get_certificate_lag(&self, run_time: Duration) -> Duration {
+        self.missing_heights.front().map_or(Duration::ZERO, |(_, time)| run_time.saturating_sub(*time))
+    }
+
+    /// Returns `None` unless the endpoint is watched.
+    pub fn estimate_delay(&self, run_time: Duration, now: MonotonicTime) -> Option<Duration> {
+        self.is_watched(now).then(|| {
+            let stall = self.get_certificate_lag(run_time).max(self.answer_delay);
+            (self.mean_certificate_lag + self.mean_answer_delay).max(stall / STALL_DIVISOR)
+        })
     }
 }

@@ -45,9 +45,7 @@ fn region_whose_nodes_freeze_at_different_heights_costs_one_timeout() {
     }
 }
 
-/// Known issue: a node is left only after a certificate lag of 30 ms, or 250 ms without an answer.
 #[test]
-#[should_panic(expected = "the routes keep nodes with SlowAdmission(120)")]
 fn slow_nodes_are_left_for_different_local_nodes() {
     for behavior in
         [Behavior::SlowAdmission(120), Behavior::Throttled(75), Behavior::Slow(50), Behavior::Lagging(60)]
@@ -62,9 +60,7 @@ fn slow_nodes_are_left_for_different_local_nodes() {
     }
 }
 
-/// Known issue: a node's lag is measured from the first certificate of its region, not from the median.
 #[test]
-#[should_panic(expected = "resends with Throttled(60)")]
 fn delay_of_most_nodes_causes_no_failover() {
     for build_behavior in [Behavior::SlowAdmission, Behavior::Throttled, Behavior::Lagging] {
         let mut network = start_network(2000);
@@ -82,9 +78,7 @@ fn delay_of_most_nodes_causes_no_failover() {
     }
 }
 
-/// Known issue: a route prefers the next node of its region, also after several have frozen.
 #[test]
-#[should_panic(expected = "the routes follow the freeze")]
 fn routes_do_not_follow_a_freeze_from_node_to_node() {
     for (freeze_interval, rate) in [(40, 8), (60, 2), (100, 2), (200, 2)] {
         let mut network = start_network(2513);

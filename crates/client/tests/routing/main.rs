@@ -120,6 +120,35 @@ fn returning_node_gets_no_traffic_until_it_has_caught_up() {
     }
 }
 
+/// The transactions that the former endpoint has not answered stay on it when the route returns.
+#[test]
+fn endpoint_that_freezes_while_its_route_returns_costs_one_timeout() {
+    let start_recovery = || {
+        let mut network = start_network(3000);
+        network.behaviors[..REGION_SIZE].fill(Behavior::Frozen);
+        network.run_load(2500, 1);
+        network.behaviors[0] = Behavior::Healthy;
+        network
+    };
+    let mut network = start_recovery();
+    network.run_load(6000, 1);
+    let [(_, former), (returned_at, 0)] = network.activations[..] else {
+        panic!("{:?}", network.activations)
+    };
+    for frozen_at in (returned_at - 800..returned_at + 200).step_by(50) {
+        let mut network = start_recovery();
+        network.run_load(frozen_at - network.time, 1);
+        network.behaviors[former] = Behavior::Frozen;
+        network.run_load(3000, 1);
+        let summary = finish_run(&mut network, frozen_at - 100);
+        // A freeze without a return costs up to 1,304 ms.
+        assert!(
+            summary.refused_count == 0 && summary.max_latency <= 1400,
+            "frozen at {frozen_at}: {summary:?}"
+        );
+    }
+}
+
 #[test]
 fn node_that_admits_slowly_is_left_without_a_refusal() {
     for (delay, rate) in [(400, 1), (1200, 1), (400, 20), (1200, 20)] {

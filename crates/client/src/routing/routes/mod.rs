@@ -1,24 +1,28 @@
 //! Selects the active endpoint of each route, and replaces it when another endpoint is provably better.
 
 mod monitoring;
+mod outliers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Backoff, Height, MonotonicTime, TokenBucket};
+use jonquil_types::{Backoff, Height, MonotonicTime};
 
+use self::outliers::MAX_SUCCESSOR_QUIET_TIME;
 use super::health::{AnsweredProbe, Fault, Health, Penalty, Region};
 use super::{EndpointIndex, RouteId, TICK_INTERVAL};
 use crate::ClientError;
 use crate::config::REFERENCE_BLOCK_INTERVAL;
 
 /// How long the active endpoint may take for a probe that a standby has answered. It may lag by twice that. Each
-/// failover doubles both, so that a load that slows every node does not move from one to the next.
+/// failover from a node that answers in the end doubles both, so that a load that slows every node does not move from one to the next.
 const LIVENESS_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(16));
 /// A route is monitored for this long after its last wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node with a longer `answer_delay` takes over from no other.
+/// A longer wait for the answers to submissions prepares a failover.
 const MAX_PROMPT_ANSWER_DELAY: Duration = Duration::from_millis(100);
+/// Two nodes of a region that have become silent within this time suggest that its other nodes will follow.
+const REGION_FAILURE_WINDOW: Duration = Duration::from_secs(3);
 /// Healthy nodes of different regions commit a height up to this far apart.
 const COMMIT_SPREAD: Duration = Duration::from_millis(100);
 
@@ -34,8 +38,6 @@ struct Route {
     missing_height: Option<(Height, MonotonicTime)>,
     /// Since the route was last idle.
     submission_count: usize,
-    /// Limits the moves for a lag, which may follow the load from node to node.
-    move_budget: TokenBucket<MonotonicTime>,
     liveness_timeout: Penalty,
     /// Until this time, a refusal for lack of capacity is final.
     overloaded_until: MonotonicTime,
@@ -44,15 +46,19 @@ struct Route {
 /// The suitability of an endpoint as the successor of the active one, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// It is current, and in the region of an active endpoint that only lags.
-    AheadLocally,
+    /// It is prompt, and in the region of an active endpoint that only lags.
+    PromptLocally,
     /// It has answered since the active endpoint came under suspicion, with a higher block.
     Ahead,
     /// The same, with about the same block.
     Responsive,
+    /// It answers, but its region is failing.
+    InFailingRegion,
     Untested,
-    /// It is behind, or has yet to answer a probe.
-    Doubtful,
+    /// It answers with an old block.
+    Behind,
+    /// Its probe is overdue.
+    Silent,
     /// It is suspended only for the rest of its penalty.
     Recovered,
     Suspended,
@@ -74,6 +80,13 @@ pub(super) struct Routes {
     probe_delay: Duration,
     faults: VecDeque<(EndpointIndex, Fault)>,
     activations: VecDeque<(RouteId, EndpointIndex)>,
+}
+
+impl Route {
+    /// Returns the endpoints before the active one.
+    fn iter_preferred(&self) -> impl Iterator<Item = EndpointIndex> {
+        self.order.iter().copied().take_while(|&index| index != self.active)
+    }
 }
 
 impl Routes {
@@ -108,7 +121,6 @@ impl Routes {
                 idle_at: MonotonicTime(0),
                 missing_height: None,
                 submission_count: 0,
-                move_budget: TokenBucket::new(MonotonicTime(0)),
                 liveness_timeout: Penalty::new(LIVENESS_TIMEOUT),
                 overloaded_until: MonotonicTime(0),
             });
@@ -233,35 +245,46 @@ impl Routes {
                 _ => Rank::Suspended,
             };
         }
-        if active.is_suspended_for_lag() && self.is_ahead_locally(active, health) {
-            return Rank::AheadLocally;
+        let is_region_failing = self.is_region_failing(route, health);
+        if !is_region_failing
+            && active.is_suspended_for_lag()
+            && self.can_take_over(active, health, MAX_SUCCESSOR_QUIET_TIME)
+        {
+            return Rank::PromptLocally;
         }
         let quiet_start = self.get_quiet_start(route);
         let suspected_at =
             route.missing_height.map_or(quiet_start, |(_, time)| time.min(quiet_start)) + self.probe_delay;
+        // Another route may have probed the active endpoint before this one began to wait for it.
+        let unanswered_since = active.probed_at.filter(|_| active.is_probing);
+        let suspected_at =
+            unanswered_since.map_or(suspected_at, |time| suspected_at.min(time + TICK_INTERVAL));
         let answered_at = health.answered_probe.map_or(MonotonicTime(0), |probe| probe.answered_at);
         match answered_at.max(health.advanced_at) >= suspected_at {
-            _ if self.is_overtaken(health) => Rank::Doubtful,
+            _ if self.is_overtaken(health) => Rank::Silent,
+            true if is_region_failing => Rank::InFailingRegion,
             true if health.height > active.height => Rank::Ahead,
             true if health.height + 2 * self.height_spread >= active.height => Rank::Responsive,
-            true => Rank::Doubtful,
+            true => Rank::Behind,
             false => Rank::Untested,
         }
     }
 
-    /// Whether `other` is a current node in the region of `active`, and has spare capacity.
-    fn is_ahead_locally(&self, active: &Health, other: &Health) -> bool {
-        let (now, run_time) = self.last_tick;
-        other.lag.is_current(run_time, now)
-            && other.height >= active.height
-            && other.answer_delay <= MAX_PROMPT_ANSWER_DELAY
-            && !other.is_saturated
-            && other.shares_region(active)
+    /// Whether `route` has just lost two endpoints in the region of `health`. Moving through its other nodes would cost a
+    /// timeout and one of `max_send_count` for each.
+    fn is_region_failing(&self, route: &Route, health: &Health) -> bool {
+        let has_just_failed = |&index: &EndpointIndex| {
+            let other = &self.endpoints[index];
+            (MAX_PROMPT_ANSWER_DELAY..REGION_FAILURE_WINDOW).contains(&(self.last_tick.0 - other.advanced_at))
+                && other.suspension.map_or(index == route.active, |it| other.advanced_at <= it.failed_at)
+                && other.shares_region(health)
+        };
+        route.iter_preferred().chain([route.active]).filter(has_just_failed).count() >= 2
     }
 
-    /// Whether the probe of `health` is unanswered after a tick, although one that is no older has an answer.
+    /// Whether the probe of `health` is a tick later than its round trip, although one that is no older has an answer.
     fn is_overtaken(&self, health: &Health) -> bool {
-        health.get_probe_duration(self.last_tick.0) >= TICK_INTERVAL
+        health.get_probe_duration(self.last_tick.0) >= health.round_trip.unwrap_or_default() + TICK_INTERVAL
             && self.answered_probe_time >= health.probed_at
     }
 
@@ -320,9 +343,10 @@ impl Routes {
     /// Call it once per tick.
     pub fn record_load(&mut self, endpoint: EndpointIndex, answer_delay: Duration, is_saturated: bool) {
         let health = &mut self.endpoints[endpoint];
-        let delay = answer_delay.saturating_sub(health.round_trip.unwrap_or(Duration::MAX));
-        (health.answer_delay, health.is_saturated) =
-            (delay.min(health.answer_delay + TICK_INTERVAL), is_saturated);
+        health
+            .lag
+            .record_answer_delay(answer_delay.saturating_sub(health.round_trip.unwrap_or(Duration::MAX)));
+        health.is_saturated = is_saturated;
     }
 
     pub fn record_watch(&mut self, endpoint: EndpointIndex, now: MonotonicTime) {
@@ -344,9 +368,11 @@ impl Routes {
     ) {
         let health = &mut self.endpoints[endpoint];
         health.is_probing = false;
+        let timed_out_routes = std::mem::take(&mut health.timed_out_routes);
         if let Some(fault) = result.as_ref().err().and_then(Fault::from_error) {
             return self.record_fault(endpoint, fault, now);
         }
+        timed_out_routes.iter().for_each(|id| self.routes[id.0].liveness_timeout.start_period(now));
         health.answered_probe = health.probed_at.map(|sent_at| AnsweredProbe { sent_at, answered_at: now });
         self.answered_probe_time = self.answered_probe_time.max(health.probed_at);
         health.round_trip =
@@ -379,13 +405,16 @@ impl Routes {
             let best = if self.is_available(route.active) {
                 order.find(|&it| {
                     it == route.active
-                        || can_replace(it, &self.endpoints[route.active]) && self.is_available(it)
+                        || can_replace(it, &self.endpoints[route.active])
+                            && self.is_available(it)
+                            && !self.is_region_failing(route, &self.endpoints[it])
                 })
             } else {
                 order.min_by_key(|&it| (self.rank_endpoint(route, it), self.get_fault_time(it)))
             };
             if let Some(best) = best.filter(|&best| best != route.active) {
                 let route = &mut self.routes[index];
+                self.endpoints[route.active].left_at = Some(now);
                 (route.active, route.waiting_since, route.missing_height) = (best, now, None);
                 self.activations.push_back((RouteId(index), best));
             }

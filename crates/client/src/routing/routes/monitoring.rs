@@ -9,20 +9,16 @@ use std::time::Duration;
 
 use jonquil_types::MonotonicTime;
 
-use super::{MAX_PROMPT_ANSWER_DELAY, Routes};
-use crate::routing::health::{AnsweredProbe, Fault, Health, Region};
+use super::{LIVENESS_TIMEOUT, MAX_PROMPT_ANSWER_DELAY, Rank, Routes};
+use crate::routing::health::{AnsweredProbe, Fault, Region};
 use crate::routing::{Action, EndpointIndex, RouteId, TICK_INTERVAL};
 
 /// Time between the probes of an endpoint that nothing makes urgent. They also keep the standbys connected.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// An endpoint that a route has left is probed for this long, in which it confirms what it has accepted.
+const CONFIRMATION_DURATION: Duration = Duration::from_secs(1);
 /// A route is busy with this many open requests, or after this many submissions without an idle period.
 const BUSY_REQUEST_COUNT: usize = 4;
-/// A route with more open requests stays on a lagging endpoint, because it would slow the successor too.
-const MAX_MOVABLE_COUNT: usize = 4096;
-/// A route moves for a lag once per this time, after a burst of three moves.
-const LAG_MOVE_INTERVAL: Duration = Duration::from_secs(6);
-/// If more endpoints answer late together, an overload is beginning.
-const MAX_SLOW_ENDPOINT_COUNT: usize = 2;
 
 impl Routes {
     /// Returns whether any route is in use. A route with one endpoint is probed only with `needs_block_time`.
@@ -34,10 +30,12 @@ impl Routes {
     ) -> bool {
         self.last_tick = (now, self.get_run_time(now));
         let (mut is_any_in_use, mut busy_routes) = (false, Vec::new());
+        let mut judged = Vec::new();
         for id in (0..self.routes.len()).map(RouteId) {
             let route = &mut self.routes[id.0];
             let is_in_use = route.wait_count > 0 || now < route.idle_at;
             is_any_in_use |= is_in_use;
+            judged.extend(is_in_use.then_some(route.active));
             if is_in_use && route.order.len() > 1 {
                 busy_routes.extend(
                     (route.wait_count.max(route.submission_count) >= BUSY_REQUEST_COUNT).then_some(id),
@@ -52,6 +50,7 @@ impl Routes {
                 }
             }
         }
+        self.judge_inactive_endpoints(&judged, now, actions);
         self.renew_watches(&busy_routes, now, actions);
         is_any_in_use
     }
@@ -75,12 +74,12 @@ impl Routes {
             }
         }
         for index in (0..self.endpoints.len()).filter(|_| !watched.is_empty()) {
-            let (run_time, health) = (self.get_run_time(now), &mut self.endpoints[index]);
+            let health = &self.endpoints[index];
             let needs_watch =
                 health.suspension.is_none() && watched.contains(&index) || health.is_about_to_return();
-            if health.is_about_to_return() && health.lag.is_lagging(run_time, now) {
+            if health.is_about_to_return() && self.is_too_slow_to_return(health) {
                 self.record_fault(index, Fault::Lagging, now);
-            } else if needs_watch && health.lag.start_request(now) {
+            } else if needs_watch && self.endpoints[index].lag.start_request(now) {
                 actions.push_back(Action::Watch(index));
             }
         }
@@ -105,61 +104,50 @@ impl Routes {
         };
         let is_slow =
             probe_duration >= timeout && self.iter_answered_probes(&self.routes[id.0]).any(is_faster);
+        // A node may have shown the missing height and then failed.
+        let is_ahead = |other: EndpointIndex| {
+            self.endpoints[other].height > active.height
+                && self.rank_endpoint(&self.routes[id.0], other) < Rank::Untested
+        };
         let is_behind = (missing_height.zip(active.answered_probe))
-            .is_some_and(|((_, shown_at), probe)| probe.sent_at >= shown_at + timeout * 2);
+            .is_some_and(|((_, shown_at), probe)| probe.sent_at >= shown_at + timeout * 2)
+            && self.iter_alternatives(id, index).any(is_ahead);
         if (is_slow || is_behind) && self.is_available(index) {
-            self.routes[id.0].liveness_timeout.start_period(now);
+            if is_slow {
+                self.endpoints[index].timed_out_routes.push(id);
+            } else {
+                self.routes[id.0].liveness_timeout.start_period(now);
+            }
             self.record_fault(index, Fault::Unresponsive, now);
         }
     }
 
-    /// Suspends the active endpoint if it lags or answers late, and another node of its region does neither.
-    fn check_lag(&mut self, id: RouteId, now: MonotonicTime) {
-        let route = &mut self.routes[id.0];
-        let (index, active) = (route.active, &self.endpoints[route.active]);
-        let shares_delay = |other: &&Health| {
-            other.suspension.is_none()
-                && (other.is_saturated || other.answer_delay >= active.answer_delay / 2)
-        };
-        let is_slow = active.answer_delay >= route.liveness_timeout.update_length(now)
-            && self.endpoints.iter().filter(shares_delay).count() <= MAX_SLOW_ENDPOINT_COUNT;
-        let is_lagging = active.lag.is_lagging(self.last_tick.1, now)
-            && route.wait_count <= MAX_MOVABLE_COUNT
-            && route.move_budget.get_debt(now) <= 2 * LAG_MOVE_INTERVAL;
-        // The successor must have advanced well after the calls were sent, because a region can fail as a whole.
-        let max_quiet_time = if is_lagging { Duration::MAX } else { active.answer_delay / 2 };
-        if (is_slow || is_lagging) && self.can_move_locally(id, max_quiet_time) {
-            let route = &mut self.routes[id.0];
-            if is_lagging {
-                route.move_budget.add_cost(LAG_MOVE_INTERVAL, now);
-            } else {
-                route.liveness_timeout.start_period(now);
+    /// Streams stay on an endpoint for a while after their route has returned to a preferred one, or go there after a
+    /// refusal. Suspends such an endpoint if it answers neither them nor a probe.
+    fn judge_inactive_endpoints<C>(
+        &mut self,
+        active: &[EndpointIndex],
+        now: MonotonicTime,
+        actions: &mut VecDeque<Action<C>>,
+    ) {
+        for index in 0..self.endpoints.len() {
+            let health = &mut self.endpoints[index];
+            // It may also hold accepted transactions, whose confirmations only it sends.
+            let is_just_left = health.left_at.is_some_and(|time| now - time < CONFIRMATION_DURATION);
+            let delay = if is_just_left { Duration::MAX } else { health.lag.get_answer_delay() };
+            if delay < MAX_PROMPT_ANSWER_DELAY || health.suspension.is_some() || active.contains(&index) {
+                continue;
             }
-            self.record_fault(index, Fault::Lagging, now);
+            let probe_delay =
+                health.get_probe_duration(now).saturating_sub(health.round_trip.unwrap_or_default());
+            if delay.min(probe_delay).min(now - health.advanced_at) >= LIVENESS_TIMEOUT.get_delay() {
+                self.record_fault(index, Fault::Unresponsive, now);
+            } else if now - health.advanced_at >= MAX_PROMPT_ANSWER_DELAY
+                && health.start_probe(self.probe_delay, now)
+            {
+                actions.push_back(Action::Probe(index));
+            }
         }
-    }
-
-    /// Whether a better node of the region has shown a new height within `max_quiet_time`. In an overload, a move
-    /// would only slow that node too.
-    fn can_move_locally(&self, id: RouteId, max_quiet_time: Duration) -> bool {
-        let (index, now) = (self.get_active(id), self.last_tick.0);
-        let is_better = |other: &Health| {
-            self.is_ahead_locally(&self.endpoints[index], other) && now - other.advanced_at <= max_quiet_time
-        };
-        self.is_available(index)
-            && self.routes.iter().all(|route| route.overloaded_until <= now)
-            && self.iter_alternatives(id, index).any(|other| is_better(&self.endpoints[other]))
-    }
-
-    /// Whether `endpoint` answers late, and its backlog will move to another node if that continues.
-    pub fn is_leaving(&self, endpoint: EndpointIndex) -> bool {
-        let can_move = |id: RouteId| {
-            self.get_active(id) == endpoint
-                && self.routes[id.0].wait_count > 0
-                && self.can_move_locally(id, 2 * self.probe_delay)
-        };
-        self.endpoints[endpoint].answer_delay > MAX_PROMPT_ANSWER_DELAY
-            && (0..self.routes.len()).map(RouteId).any(can_move)
     }
 
     /// The longer the active endpoint shows no new height, the more endpoints are asked for one: itself, then
@@ -174,14 +162,15 @@ impl Routes {
         let urgent_interval = (overdue_time / 4).min(REFRESH_INTERVAL).max(delay);
         let active = &self.endpoints[route.active];
         let is_probe_late = active.is_probing && active.probed_at.is_some_and(|time| now - time >= delay / 2);
+        let is_silent = active.lag.get_answer_delay().min(quiet_time) >= MAX_PROMPT_ANSWER_DELAY;
         let needs_all = quiet_time >= delay * 9 / 4 || active.suspension.is_some();
         let mut is_preferred = true;
         for &index in &route.order {
             let (health, is_active) = (&mut self.endpoints[index], index == route.active);
             let is_standby = standbys.contains(&Some(index));
             is_preferred &= !is_active;
-            let is_urgent = is_active && overdue_time >= delay
-                || is_standby && (overdue_time >= delay * 3 / 2 || is_probe_late);
+            let is_urgent = is_active && (overdue_time >= delay || is_silent)
+                || is_standby && (overdue_time >= delay * 3 / 2 || is_probe_late || is_silent);
             // Without a standby, a node that refuses everything would be the only one for good.
             let may_return = (is_preferred || standbys[0].is_none())
                 && health.suspension.is_some()
