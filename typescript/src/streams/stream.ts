@@ -60,6 +60,7 @@ export async function* iterateTopic<T>(
   let nextHeight = fromHeight;
   let failedAt: number | undefined;
   let timeoutFactor = 1;
+  let seenHeight = reader.verifier.highestHeight;
   // A large notification needs longer on a slow link, and a browser does not show its arriving bytes.
   const getTimeoutMs = () => {
     const minTimeoutMs = settings.requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs;
@@ -79,7 +80,8 @@ export async function* iterateTopic<T>(
         signal,
       )) {
         if (signal?.aborted) return;
-        nextHeight = update.header.height + 1;
+        seenHeight = update.header.height;
+        nextHeight = seenHeight + 1;
         failedAt = undefined;
         timeoutFactor = 1;
         tried.clear();
@@ -95,9 +97,13 @@ export async function* iterateTopic<T>(
       failedAt ??= performance.now();
       if (!pool.isExhausted(tried.add(endpoint))) continue;
       if (pool.isExhausted(lackingHeight)) throw error;
-      if (await waitForParent(reader, nextHeight, signal)) failedAt = undefined;
+      const hasCurrentBlock = await waitForParent(reader, nextHeight, signal);
+      // By a clock that is ahead, no block is current.
+      const hasAdvanced = seenHeight < Math.min(reader.verifier.highestHeight, nextHeight - 1);
+      seenHeight = reader.verifier.highestHeight;
+      if (hasCurrentBlock || hasAdvanced) failedAt = undefined;
       else if (performance.now() - failedAt > settings.streamTimeoutMs) throw error;
-      else await sleepFor(RETRY_DELAY_MS);
+      if (!hasCurrentBlock) await sleepFor(RETRY_DELAY_MS);
     }
   }
 }

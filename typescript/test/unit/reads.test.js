@@ -289,22 +289,27 @@ describe("a stream", () => {
     );
   });
 
-  test("waits for a future height while the chain advances, and throws in a stall", async () => {
-    const node = await startNode(chain, {
-      getBlock: () => (isStalled ? chain.tip : chain.commitBlock()).answer,
-      subscribeBlocks({ fromHeight }, { sendNotification }) {
-        if (fromHeight > chain.tip.height + 1) throw buildRpcError("NodeBehind");
-        sendNotification({ block: (chain.blocks[fromHeight - 1] ?? chain.commitBlock()).answer });
-      },
-    });
-    let isStalled = false;
-    const client = createClient([node], { streamTimeoutMs: 1 });
-    const readUpdate = async (fromHeight) => (await client.subscribeBlocks({ fromHeight })).next();
-    expect((await readUpdate(10)).value.header.height).toBe(10);
-    isStalled = true;
-    advanceClock(60_000);
-    await expect(readUpdate(1000)).rejects.toThrow("NodeBehind");
-  });
+  test.each([0, 8000])(
+    "waits for a future height while the chain advances, and throws in a stall, %i ms ahead",
+    async (offsetMs) => {
+      const commitBlock = () => chain.commitBlock([], { time: chain.tip.time + 1 });
+      advanceClock(offsetMs);
+      const node = await startNode(chain, {
+        getBlock: () => (isStalled ? chain.tip : commitBlock()).answer,
+        subscribeBlocks({ fromHeight }, { sendNotification }) {
+          if (fromHeight > chain.tip.height + 1) throw buildRpcError("NodeBehind");
+          sendNotification({ block: (chain.blocks[fromHeight - 1] ?? commitBlock()).answer });
+        },
+      });
+      let isStalled = false;
+      const client = createClient([node], { streamTimeoutMs: 1 });
+      const readUpdate = async (fromHeight) => (await client.subscribeBlocks({ fromHeight })).next();
+      expect((await readUpdate(10)).value.header.height).toBe(10);
+      isStalled = true;
+      advanceClock(60_000);
+      await expect(readUpdate(1000)).rejects.toThrow("NodeBehind");
+    },
+  );
 
   test("leaves a slow node that overflows each subscription", async () => {
     for (let index = 0; index < 20; index++) chain.commitBlock();
