@@ -16,6 +16,7 @@ use crate::driver::Driver;
 use crate::endpoint::{Endpoint, EndpointState};
 use crate::expiry::ExpiryQueue;
 use crate::id_lists::IdListCache;
+use crate::page_sources::PageSources;
 use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
 use crate::session::registry::ClientRegistration;
@@ -62,6 +63,7 @@ pub(crate) struct Route {
     /// The endpoints are in order of preference, and there is at least one.
     pub order: Vec<EndpointIndex>,
     pub tip_polls: TipPolls,
+    pub page_sources: PageSources,
     pub expiry_queue: ExpiryQueue,
     active_endpoint: watch::Receiver<EndpointIndex>,
 }
@@ -99,6 +101,7 @@ impl Route {
             id,
             order,
             tip_polls: TipPolls::default(),
+            page_sources: PageSources::default(),
             expiry_queue: ExpiryQueue::default(),
             active_endpoint,
         })

@@ -14,6 +14,7 @@ use jonquil_exchange::{
 };
 use jonquil_types::{Address, CertificateError, Height, Timestamp, Transaction};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::connection::Purpose;
 use crate::details::verify_transaction_bytes;
@@ -341,7 +342,12 @@ impl Client {
             client.with_purpose(Purpose::Bulk).try_current_endpoints(E::METHOD, build_request, verify).await
         };
         let page = match cursor {
-            Some(_) => read(self.clone()).await?,
+            Some(_) => {
+                let (source, started_at) = (self.select_page_source(), Instant::now());
+                let page = read(self.with_first_endpoint(source)).await?;
+                self.record_page(source, page.value.entries.len(), limit as usize, started_at.elapsed());
+                page
+            }
             None => self.read_recent(read, |page| &page.header).await?,
         };
         self.raise_highest_height(page.get_height());

@@ -28,6 +28,7 @@ mod message_limits;
 mod method_pauses;
 mod notification_queue;
 mod order_status;
+mod page_sources;
 pub mod proposals;
 mod reads;
 mod recency;

@@ -1,9 +1,10 @@
 //! The height at a time, and histories with bounds.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
-use jonquil_client::{Client, ClientError, HistoryRange};
+use jonquil_client::{Client, ClientConfig, ClientError, HistoryRange};
 use jonquil_types::{Height, Timestamp};
 use serde_json::json;
 
@@ -150,4 +151,28 @@ async fn time_before_the_stored_blocks_is_pruned() {
     assert!(
         client.get_height_at_time(Timestamp(999)).await.unwrap_err().to_string().contains("HistoryPruned")
     );
+}
+
+#[tokio::test]
+async fn history_leaves_a_node_that_is_slow_to_serve_its_pages() {
+    let chain = build_chain();
+    let (slow, fast) = (chain.start_node().await, chain.start_node().await);
+    let reduce_limit = |request: &mut serde_json::Value| {
+        if request["method"] == "getAccountHistory" {
+            request["params"]["limit"] = json!(1);
+        }
+    };
+    let page_count = Arc::new(AtomicUsize::new(0));
+    let proxy_page_count = page_count.clone();
+    // Each page is far within its timeout, and two exceed `request_timeout`.
+    let delay_page = move |result: &mut serde_json::Value| {
+        if result.get("nextCursor").is_some() && proxy_page_count.fetch_add(1, Ordering::Relaxed) > 0 {
+            std::thread::sleep(ClientConfig::default().request_timeout * 3 / 5);
+        }
+    };
+    let endpoints = [start_proxy(slow.get_endpoint(), reduce_limit, delay_page).await, fast.get_endpoint()];
+    let config = ClientConfig { max_block_age: Duration::from_secs(1 << 40), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &endpoints, config).unwrap();
+    assert_eq!(list_heights(&client, HistoryRange::default()).await.unwrap(), ENTRY_HEIGHTS);
+    assert!(page_count.load(Ordering::Relaxed) <= 3, "the slow node has served {page_count:?} pages");
 }
