@@ -110,9 +110,12 @@ export class Client {
     return this.#reader.getTransactionIds(checkInteger("height", height, 1));
   }
 
-  /** Returns the last height whose block time is at most `time`, or 0. It is final if the header is above it. */
+  /**
+   * Returns the last height whose block time is at most `time`, or 0. It is final unless the header is
+   * earlier than `time`. If the local clock has passed `time`, the call waits until it is final or outdated.
+   */
   async getHeightAtTime(time: number): Promise<Verified<number>> {
-    return this.#reader.getHeightAtTime(checkInteger("time", time, 0));
+    return this.#reader.waitForHeightAtTime(checkInteger("time", time, 0));
   }
 
   /** `undefined` is the unverified claim of a node, and never a reason to sign again. */

@@ -8,12 +8,16 @@ import type { Settings } from "./options.js";
 import type { Query, StateView } from "./queries.js";
 import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
 import { EndpointPool } from "./transport/pool.js";
-import { checkInteger } from "./utilities.js";
+import { checkInteger, sleepFor } from "./utilities.js";
 import { Committee, computeChainId } from "./verification/committee.js";
 import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "./verification/confirmation.js";
 import { type ProvenTopic, verifyTransactionIds } from "./verification/merkle.js";
 import { verifyRanges } from "./verification/state.js";
 import { type CertifiedAnswer, type Verified, Verifier } from "./verification/verifier.js";
+
+const FINALITY_POLL_INTERVAL_MS = 100;
+/** Exceeds the default `maxBlockAgeMs` at the longest block interval, so it applies only to a larger one. */
+const MAX_FINALITY_WAIT_MS = 16_000;
 
 export interface StateResult extends CertifiedAnswer {
   proof: string;
@@ -142,6 +146,17 @@ export class Reader {
       assertVerified(isValid, `the blocks of the answer do not enclose time ${time}`);
       return { header, value: previous.height };
     });
+  }
+
+  /** Repeats `getHeightAtTime` for a past `time` until its result is final or outdated. */
+  async waitForHeightAtTime(time: number): Promise<Verified<number>> {
+    const [isPast, deadline] = [time <= Date.now() * 1000, performance.now() + MAX_FINALITY_WAIT_MS];
+    for (;;) {
+      const answer = await this.getHeightAtTime(time);
+      const isPending = isPast && answer.header.time < time && !this.isOutdated(answer.header);
+      if (!isPending || performance.now() >= deadline) return answer;
+      await sleepFor(FINALITY_POLL_INTERVAL_MS);
+    }
   }
 
   readState<T>(query: Query<T>): Promise<Verified<T>> {

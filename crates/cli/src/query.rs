@@ -239,7 +239,10 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         Transaction { id, valid_from, .. } => show_transaction(session, id, valid_from).await,
         Block { at_time: Some(time), transactions, full, .. } => {
             async {
-                let height = session.client.get_height_at_time(time).await?.value;
+                let Verified { header, value: height } = session.client.get_height_at_time(time).await?;
+                if header.header.time < time {
+                    eprintln!("Block {height} is the latest, so a later one can still precede --at-time");
+                }
                 anyhow::ensure!(
                     height > Height(0),
                     "--at-time {} precedes the first block",

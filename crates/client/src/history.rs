@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use jonquil_api::HistoryRange;
 use jonquil_api::{
@@ -14,13 +15,17 @@ use jonquil_exchange::{
 };
 use jonquil_types::{Address, CertificateError, Height, Timestamp, Transaction};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::connection::Purpose;
 use crate::details::verify_transaction_bytes;
 use crate::links::check_consecutive;
 use crate::topics::verify_topic;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, VerifiedHeader, Verifier};
+
+const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Exceeds the default `max_block_age` at the longest block interval, so it applies only to a larger one.
+const MAX_FINALITY_WAIT: Duration = Duration::from_secs(16);
 
 /// A committed transaction that the account sent or sponsored, or a successful transfer to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -264,8 +269,21 @@ impl Client {
         self.read_page(address, range, cursor, limit).await
     }
 
-    /// Returns the last height whose block time is at most `time`, or 0. It is final if the returned header is above it.
+    /// Returns the last height whose block time is at most `time`, or 0. It is final unless the returned header is
+    /// earlier than `time`. If the local clock has passed `time`, the call waits until it is final or outdated.
     pub async fn get_height_at_time(&self, time: Timestamp) -> Result<Verified<Height>, ClientError> {
+        let (is_past, started_at) = (time <= Timestamp::read_system_clock(), Instant::now());
+        loop {
+            let answer = self.read_height_at_time(time).await?;
+            let is_pending = is_past && answer.header.header.time < time && !self.is_outdated(&answer.header);
+            if !is_pending || started_at.elapsed() >= MAX_FINALITY_WAIT {
+                return Ok(answer);
+            }
+            sleep(FINALITY_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn read_height_at_time(&self, time: Timestamp) -> Result<Verified<Height>, ClientError> {
         let read = |client: Self| async move {
             let build_request = |min_height| GetHeightAtTimeParameters { time, min_height };
             let verify = |min_height, result| {
@@ -312,7 +330,7 @@ impl Client {
         limit: u32,
     ) -> Result<Verified<HistoryPage<E>>, ClientError> {
         let find_height = |time| async move {
-            self.get_height_at_time(time)
+            self.read_height_at_time(time)
                 .await
                 .map(|answer| (answer.value, answer.value < answer.get_height()))
         };

@@ -453,6 +453,8 @@ impl NativeClient {
     }
 
     /// Return the last height whose block time is at most `time`, or 0. An integer is Unix microseconds.
+    ///
+    /// For a past time it waits until a block makes the result final, or else warns. A future one gives the latest height.
     fn get_height_at_time(&self, py: Python<'_>, time: &Bound<'_, PyAny>) -> PyResult<Call> {
         let time = convert_time("time", time)?;
         self.start_read(py, async move |client| {

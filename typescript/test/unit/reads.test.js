@@ -45,6 +45,21 @@ describe("a read", () => {
     await expect(reading).rejects.toThrow(ClientClosedError);
   });
 
+  test("of the height at a past time waits for a node that lags, but not at a future time", async () => {
+    const time = chain.tip.time + 2_000_000;
+    const node = await startNode(chain, {
+      getBlock() {
+        if (node.countCalls("getBlock") === 4)
+          for (const it of [time - 1, time + 1]) chain.commitBlock([], { time: it });
+        return chain.tip.answer;
+      },
+    });
+    const client = createClient([node]);
+    expect((await client.getHeightAtTime(time)).value).toBe(2);
+    advanceClock(2001);
+    expect((await client.getHeightAtTime(time)).value).toBe(3);
+  });
+
   test("is never below a height that the client has verified", async () => {
     const lagging = await startNode(chain.createFork());
     chain.commitBlock();

@@ -154,6 +154,28 @@ async fn time_before_the_stored_blocks_is_pruned() {
 }
 
 #[tokio::test]
+async fn height_at_a_past_time_waits_for_a_node_that_lags() {
+    let (chain, time) = (Chain::new(1), Timestamp::read_system_clock());
+    let commit_block = |chain: &Chain, time| {
+        chain.set_block_time(Some(time));
+        chain.commit_block(Vec::new())
+    };
+    commit_block(&chain, time - Duration::from_secs(2));
+    let (node, answer_count, proxy_chain) = (chain.start_node().await, AtomicUsize::new(0), chain.clone());
+    let commit_after_fourth_answer = move |result: &mut serde_json::Value| {
+        if result.get("block").is_some() && answer_count.fetch_add(1, Ordering::Relaxed) == 3 {
+            commit_block(&proxy_chain, time - Duration::from_micros(1));
+            commit_block(&proxy_chain, time + Duration::from_micros(1));
+        }
+    };
+    let endpoint = start_proxy(node.get_endpoint(), |_| (), commit_after_fourth_answer).await;
+    let config = ClientConfig { max_block_age: Duration::from_secs(3600), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[endpoint], config).unwrap();
+    assert_eq!(client.get_height_at_time(time + Duration::from_secs(3600)).await.unwrap().value, Height(1));
+    assert_eq!(client.get_height_at_time(time).await.unwrap().value, Height(2));
+}
+
+#[tokio::test]
 async fn history_leaves_a_node_that_is_slow_to_serve_its_pages() {
     let chain = build_chain();
     let (slow, fast) = (chain.start_node().await, chain.start_node().await);
