@@ -4,6 +4,7 @@ import { execFile, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -14,15 +15,26 @@ import { collectItems } from "./helpers.js";
 export const REPOSITORY = join(import.meta.dirname, "../../..");
 export const runProgram = promisify(execFile);
 const BINARY = process.env.JONQUIL_BINARY ?? join(REPOSITORY, "target/debug/jonquil");
-/** The ranges follow those of checks/ports.py, and end below the default ports of a node. */
-const [FIRST_PORT, RANGE_SIZE, RANGE_COUNT] = [26_000, 32, 18];
+/** The convention of crates/cli/tests/support/ports.rs. */
+const [FIRST_PORT, FIRST_RESERVATION_PORT, RANGE_SIZE, RANGE_COUNT] = [10_000, 9_500, 32, 500];
 
-/** Returns the first of `RANGE_SIZE` ports. A bound UDP socket reserves them until this process exits. */
+async function isPortFree(port) {
+  const server = createServer().listen(port, "127.0.0.1");
+  if (!(await once(server, "listening").catch(() => undefined))) return false;
+  await once(server.close(), "close");
+  return true;
+}
+
+/** Returns the first of `RANGE_SIZE` free ports. A bound UDP socket reserves them until this process exits. */
 export async function reservePortRange() {
-  for (let index = 0; index < RANGE_COUNT; index++) {
-    const [socket, port] = [createSocket("udp4").unref(), FIRST_PORT + index * RANGE_SIZE];
-    socket.bind(port + RANGE_SIZE - 1, "127.0.0.1");
-    if (await once(socket, "listening").catch(() => void socket.close())) return port;
+  for (let offset = 0; offset < RANGE_COUNT; offset++) {
+    const index = (process.pid + offset) % RANGE_COUNT;
+    const ports = Array.from({ length: RANGE_SIZE }, (_, step) => FIRST_PORT + index * RANGE_SIZE + step);
+    const socket = createSocket("udp4").unref();
+    socket.bind(FIRST_RESERVATION_PORT + index, "127.0.0.1");
+    const isReserved = await once(socket, "listening").catch(() => undefined);
+    if (isReserved && (await Promise.all(ports.map(isPortFree))).every(Boolean)) return ports[0];
+    socket.close();
   }
   throw new Error(`no range of ${RANGE_SIZE} ports is free`);
 }

@@ -1,7 +1,8 @@
 //! Loopback ports for nodes that must know their addresses before they start, or keep them across a restart.
 //!
 //! The ports are below the ephemeral range, so no outgoing connection takes one. A process reserves range `n` by
-//! binding UDP port `FIRST_RESERVATION_PORT + n`, which no node uses. `checks/ports.py` follows the same convention.
+//! binding UDP port `FIRST_RESERVATION_PORT + n`, which no node uses. `checks/ports.py` and the TypeScript
+//! tests follow the same convention.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
