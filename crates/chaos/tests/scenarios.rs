@@ -8,8 +8,7 @@ use std::process::{Command, Output};
 use parking_lot::Mutex;
 use serde_json::Value;
 
-const SMALL_RUN_OPTIONS: &str =
-    "--accounts 1000 --duration 4s --block-interval 50ms --pending 1000 --ignore-speed --json";
+const SMALL_RUN_OPTIONS: &str = "--accounts 1000 --duration 4s --pending 1000 --ignore-speed --json";
 /// Two per node, for up to ten nodes.
 const PORT_COUNT: u16 = 20;
 
