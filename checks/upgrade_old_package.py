@@ -18,7 +18,8 @@ def check_payment(client: jonquil.Client, signer: jonquil.Signer) -> None:
 def check_unknown_reason(client: jonquil.Client, signer: jonquil.Signer) -> None:
     """A voided order has a reason that rules version 5 added. Its transaction has executed and paid a fee."""
     place = jonquil.Place(market=0, order_id=2**63, side="buy", price=1, quantity=1)
-    order = signer.sign_operation(place, lifetime=8)
+    # The nonce keeps it out of the session, which would skip it for the cancel.
+    order = signer.sign_operation(place, lifetime=8, nonce=1)
     client.submit_transaction(signer.sign_operation(jonquil.Cancel(market=0, order_id=place.order_id)))
     calls: dict[str, Callable[[], object]] = {
         "submit_transaction": lambda: client.submit_transaction(order),
