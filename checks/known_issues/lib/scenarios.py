@@ -4,12 +4,12 @@ import json
 import math
 import subprocess
 
-from .network import CheckResult, Json, Network, require_condition
+from .network import JONQUIL_CHAOS, CheckResult, Json, Network, require_condition
 
 
 def run_scenario(network: Network, options: str) -> Json:
     """Returns the report. `options` start with the name of the scenario."""
-    command = ["target/release/jonquil-chaos", "scenario", *options.split(), "--json", "--ignore-speed"]
+    command = [JONQUIL_CHAOS, "scenario", *options.split(), "--json", "--ignore-speed"]
     command += ["--base-port", str(network.base_port), "--data-dir", str(network.directory / "scenario")]
     result = subprocess.run(command, capture_output=True, text=True)
     require_condition(result.stdout != "", f"the scenario printed no report: {result.stderr[-200:]}")
