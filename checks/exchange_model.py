@@ -429,7 +429,8 @@ class State:
         remaining = self.find_aliased_orders(owner, item) if item["op"] == "replace" else []
         named = self.find_named_order(owner, item["market"], item["orderId"])
         if item["op"] == "replace" and has_failed and not inherited and named:
-            remaining += [] if named.origin.is_later_than(self.origin) else [named]
+            is_spared = named.order_id == new_order_id and self.is_voided(named)
+            remaining += [] if is_spared or named.origin.is_later_than(self.origin) else [named]
         new = self.find_named_order(owner, item["market"], new_order_id)
         if inherited and not has_failed and new and not self.is_voided(new):
             self.set_alias(new, replace(inherited, sequence=next(ALIAS_SEQUENCES)))
@@ -540,10 +541,11 @@ class State:
         terms = {name: operation[name] for name in ("price", "quantity")}
         old = self.remove_order(owner, operation)
         order = replace(old, order_id=operation["newOrderId"], **terms)
-        if self.is_voided(order) and not order.origin.is_later_than(self.origin):
+        has_new_id = order.order_id != old.order_id
+        if has_new_id and self.is_voided(order) and not order.origin.is_later_than(self.origin):
             self.end_orders([old], "cancelled")
             return SUCCESS_RECEIPT
-        if order.order_id != old.order_id:
+        if has_new_id:
             self.end_orders([old], "replaced")
         return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 

@@ -255,8 +255,11 @@ impl TransactionContext<'_, '_, '_> {
                     return self.ledger.end_aliases(new_order_id);
                 }
                 let named = self.ledger.find_order(market, order_id);
-                let named = named
-                    .filter(|order| has_failed && inherited.is_none() && !self.ledger.is_later_order(*order));
+                // It must also keep the alias that a later replacement has given it.
+                let is_spared = is_voided && order_id == new_order_id && self.ledger.has_version_6();
+                let named = named.filter(|order| {
+                    has_failed && !is_spared && inherited.is_none() && !self.ledger.is_later_order(*order)
+                });
                 if let Some(order) = self
                     .ledger
                     .find_order(market, new_order_id)

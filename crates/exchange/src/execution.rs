@@ -409,10 +409,13 @@ impl TransactionContext<'_, '_, '_> {
         order: NewOrder,
         force_post_only: bool,
     ) -> Result<Receipt, FailureReason> {
-        let is_voided = self.voided_orders.find_reason(order.level.market, order.order_id).is_some();
-        if is_voided {
+        let void_reason = self.voided_orders.find_reason(order.level.market, order.order_id);
+        let is_voided = void_reason.is_some();
+        if let Some(reason) = void_reason {
             // A later order that reuses `old_order_id` is not the order that this replacement names.
             require_condition(!self.ledger.is_later_order(old_order), FailureReason::OrderVoided)?;
+            // What has voided it names this order too, and has left it open.
+            require_condition(old_order_id != order.order_id || !self.ledger.has_version_6(), reason)?;
         } else {
             self.check_order(order, Some((old_order_id, old_order)), force_post_only)?;
         }

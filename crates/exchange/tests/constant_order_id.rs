@@ -3,7 +3,8 @@
 mod support;
 
 use jonquil_exchange::*;
-use support::{Chain, build_batch, build_cancel, build_order, get_address};
+use jonquil_types::RulesVersion;
+use support::{Chain, build_batch, build_cancel, build_order, build_replacement, get_address};
 
 fn build_chain() -> Chain {
     let mut chain = Chain::new(0, [(1, 0, 1000)]);
@@ -26,12 +27,31 @@ fn final_cancel_removes_only_its_order_whichever_replacements_execute_in_any_ord
         }
         if sequence.contains(&4) {
             assert_eq!(chain.list_order_ids(1), [2], "execution order {sequence:?}");
-        } else if sequence.is_sorted() {
+        } else {
             assert_eq!(chain.list_order_ids(1), [1, 2], "execution order {sequence:?}");
         }
         checked_count += 1;
     }
     assert_eq!(checked_count, 326);
+}
+
+#[test]
+fn order_outlasts_a_replacement_that_executes_after_a_later_failed_one() {
+    for (rules_version, new_order_id, expected_ids) in
+        [(RulesVersion::V5, 1, &[2][..]), (RulesVersion::V6, 1, &[1, 2]), (RulesVersion::V6, 3, &[1, 2])]
+    {
+        let mut chain = build_chain();
+        chain.rules_version = rules_version;
+        assert_eq!(
+            chain.commit_timed(1, 2, build_replacement(1, new_order_id, 0)),
+            FailureReason::ZeroAmount.into()
+        );
+        let receipt = chain.commit_timed(1, 1, build_replacement(1, 1, 2));
+        assert_eq!(chain.list_order_ids(1), expected_ids, "the earlier replacement has removed order 1");
+        assert_eq!(receipt == FailureReason::OrderVoided.into(), rules_version == RulesVersion::V6);
+        chain.commit_timed(1, 3, build_cancel(new_order_id));
+        assert_eq!(chain.list_order_ids(1), [2]);
+    }
 }
 
 #[test]

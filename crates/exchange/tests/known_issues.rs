@@ -26,16 +26,6 @@ fn cancel_after_an_aborted_reuse_of_an_id_removes_no_other_order() {
     assert_eq!(chain.list_order_ids(1), [2], "the cancel has removed order 2");
 }
 
-/// Known issue: a failed replacement voids the earlier ones too, and a voided one cancels its old order.
-#[test]
-#[should_panic(expected = "the earlier replacement has removed order 1")]
-fn order_outlasts_a_replacement_that_executes_after_a_later_failed_one() {
-    let mut chain = build_chain_with_bids();
-    assert_eq!(chain.commit_timed(1, 2, build_replacement(1, 1, 0)), FailureReason::ZeroAmount.into());
-    chain.commit_timed(1, 1, build_replacement(1, 1, 2));
-    assert_eq!(chain.list_order_ids(1), [1, 2], "the earlier replacement has removed order 1");
-}
-
 /// Known issue: only the charges of rules version 5 state a fee.
 #[test]
 #[should_panic(expected = "the block states no fee")]

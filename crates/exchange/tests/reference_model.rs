@@ -21,7 +21,7 @@ const MAX_ASSET: AssetId = 4;
 const RESULT_DIGESTS: [&str; 3] = [
     "c2cb92ee47560e766bdf028c9cf9ee6ff6d23c1d06a23f19da91fdd8dcfe4d77",
     "c5f655fd36027ee493dd15ee03e724b5e209412193061226aaca96c5057dae42",
-    "ee2a774748ecf6fcf9a2bebe73a7bd51ce1417dac895c5c2fb42c605f443eb98",
+    "927b16f15c48b14d7d30191bd1933259615f2352d7a0522605a3fbb4c167954d",
 ];
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
@@ -743,7 +743,10 @@ impl Model {
             _ if !self.is_version_3 => return,
             Operation::Place { market, order_id, .. } => (market, order_id, Vec::new()),
             Operation::Replace { market, order_id, new_order_id, .. } => {
+                let is_spared =
+                    self.is_version_6 && order_id == new_order_id && self.is_voided(owner, market, order_id);
                 let is_left = has_failed
+                    && !is_spared
                     && inherited.is_none()
                     && self.find_order(owner, market, order_id).is_ok()
                     && !self.order_origins.get(&(owner, order_id)).is_some_and(|it| self.is_later(*it));
@@ -853,7 +856,7 @@ impl Model {
                 self.cancel_order(signer, market, order_id)?;
                 let is_later =
                     self.order_origins.get(&(signer, order_id)).is_some_and(|origin| self.is_later(*origin));
-                if is_later {
+                if is_later || self.is_version_6 && order_id == new_order_id {
                     Err(self.select_reason(OrderVoided, OrderNotFound))
                 } else {
                     Ok(Receipt::EMPTY_SUCCESS)
