@@ -36,6 +36,7 @@ REASONS = {
     "unauthorized_key": UNAUTHORIZED_KEY,
     "duplicate_key": 12,
     "key_not_found": 13,
+    "too_many_keys": 14,
     "deadline_passed": 16,
     "not_issuer": 17,
     "invalid_price": 18,
@@ -54,6 +55,7 @@ CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
 DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3, "allowance": 2}
 OWN_STEP_COUNT = 16
+MAX_TRADE_KEYS = 64
 ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
@@ -601,6 +603,8 @@ class State:
                 return self.execute_batch(account, mode, items)
             case {"op": "grant_key", "key": key}:
                 require_condition((account, key) not in self.grants, "duplicate_key")
+                key_count = sum(owner == account for owner, _ in self.grants)
+                require_condition(key_count < MAX_TRADE_KEYS, "too_many_keys")
                 self.create_entry(account, "grant counter")
                 self.create_entry(account, "trade key", key)
                 self.grant_counts[account] += 1
