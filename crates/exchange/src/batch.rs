@@ -5,6 +5,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use borsh::de::EnumExt;
 
+use crate::budget::{Step, TRANSACTION_STEP_ALLOWANCE};
 use crate::execution::TransactionContext;
 use crate::{BatchMode, FailureReason, Operation, Receipt, Side};
 
@@ -38,7 +39,33 @@ pub(crate) fn read_batch_list<T: EnumExt, R: io::Read, const BATCH_TAG: u8>(
 }
 
 impl TransactionContext<'_, '_, '_> {
+    /// Whether `items` are cancel-alls whose steps suffice for every order of the account.
+    fn is_certain_to_succeed(&mut self, items: &[Operation]) -> bool {
+        if !self.ledger.has_version_6() || !self.ledger.has_paid_fee() {
+            return false;
+        }
+        let is_infallible = |item: &Operation| match *item {
+            // From another ID on, it takes steps for aliases too.
+            Operation::CancelAll { market, from_order_id: 0 } => {
+                market.is_none_or(|it| it < self.parameters.market_count && self.ledger.load_market(it))
+            }
+            _ => false,
+        };
+        items.iter().all(is_infallible) && {
+            let affordable_count =
+                self.ledger.count_affordable_steps(0).saturating_add(TRANSACTION_STEP_ALLOWANCE);
+            self.ledger.count_account_orders()
+                <= self.ledger.budget.count_available_steps(Step::Cancel).min(affordable_count)
+        }
+    }
+
     pub fn execute_batch(&mut self, mode: BatchMode, items: &[Operation]) -> Receipt {
+        // It needs none of the reversible steps, which the aborted batches of others can use up.
+        let mode = if mode == BatchMode::PerItem || self.is_certain_to_succeed(items) {
+            BatchMode::PerItem
+        } else {
+            mode
+        };
         self.ledger.budget.begin_batch(items.len(), mode == BatchMode::AllOrNothing);
         match mode {
             BatchMode::PerItem => {

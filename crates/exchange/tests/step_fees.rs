@@ -49,8 +49,8 @@ fn aborted_batch_pays_for_its_undone_steps() {
     );
 }
 
-/// Returns the number of orders that a user's `all_or_nothing` cancel-all leaves, after aborted batches that pay one fee each.
-fn count_orders_after_aborted_batches(step_fee: u64) -> usize {
+/// Returns the number of orders that a user's `all_or_nothing` batch of a cancel-all and `later_items` leaves, after aborted batches that pay one fee each.
+fn count_orders_after_aborted_batches(step_fee: u64, later_items: &[Operation]) -> usize {
     let (user, cancel_all) =
         (u64::from(RESERVE_SHARE_COUNT) + 1, Operation::CancelAll { market: None, from_order_id: 0 });
     let failing_batch = build_batch(BatchMode::AllOrNothing, &[cancel_all.clone(), build_cancel(u64::MAX)]);
@@ -61,22 +61,30 @@ fn count_orders_after_aborted_batches(step_fee: u64) -> usize {
         (0..if account == 1 { 8400 } else { ORDER_COUNT })
             .map(move |id| (account, build_order(id, Side::Sell, 1, 1)))
     }));
-    let user_batch = build_batch(BatchMode::AllOrNothing, std::slice::from_ref(&cancel_all));
+    let user_batch = build_batch(BatchMode::AllOrNothing, &[&[cancel_all], later_items].concat());
     chain.commit_operations((1..user).map(|it| (it, failing_batch.clone())).chain([(user, user_batch)]));
     chain.list_order_ids(user).len()
 }
 
 #[test]
 fn default_step_fee_leaves_the_work_reserve_to_a_user_after_batches_that_pay_one_fee_each() {
-    assert_eq!(count_orders_after_aborted_batches(compute_default_step_fee(FEE)), 0);
+    assert_eq!(count_orders_after_aborted_batches(compute_default_step_fee(FEE), &[]), 0);
+    let order = build_order(0, Side::Sell, 1, 1);
+    assert_eq!(count_orders_after_aborted_batches(compute_default_step_fee(FEE), &[order]), 1);
+}
+
+#[test]
+fn step_fee_of_zero_leaves_the_work_reserve_to_a_user() {
+    let order_count = count_orders_after_aborted_batches(0, &[]);
+    assert_eq!(order_count, 0, "{order_count} orders stay open");
 }
 
 /// Known issue: a reserve has `RESERVE_SHARE_COUNT` shares, which go out in block order.
 #[test]
 #[should_panic(expected = "100 orders stay open")]
-fn step_fee_of_zero_leaves_the_work_reserve_to_a_user() {
-    let order_count = count_orders_after_aborted_batches(0);
-    assert_eq!(order_count, 0, "{order_count} orders stay open");
+fn step_fee_of_zero_leaves_reversible_steps_to_a_requote() {
+    let order_count = count_orders_after_aborted_batches(0, &[build_order(0, Side::Sell, 1, 1)]);
+    assert_eq!(order_count, 1, "{order_count} orders stay open");
 }
 
 #[test]
