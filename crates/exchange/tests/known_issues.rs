@@ -37,6 +37,25 @@ fn block_from_before_rules_version_5_states_its_fees() {
     assert_eq!(chain.get_charges(0).map(|charges| charges.fee), Some(10), "the block states no fee");
 }
 
+/// Shows why no client can derive those fees: only the state root, whose state no node keeps, depends on them.
+#[test]
+fn equal_receipts_and_events_from_before_rules_version_5_can_have_different_fees() {
+    let [unpaid, paid] = [9, 10].map(|amount| {
+        let mut chain = Chain::new(10, [(1, 0, 10), (1, 1, 1), (3, 0, 100)]);
+        chain.rules_version = RulesVersion::V4;
+        chain.commit_operations([(3, Operation::Transfer { to: get_address(1), asset: 0, amount })]);
+        chain.commit_operations([(1, build_order(1, Side::Sell, 1, 1))]);
+        let get_free = |chain: &Chain| {
+            chain.run_query(AccountQuery { address: get_address(1) }).get_balance(QUOTE_ASSET).free
+        };
+        let initial_free = get_free(&chain);
+        let receipts = chain.commit_operations([(1, build_cancel(1))]);
+        (initial_free - get_free(&chain), receipts, chain.last_output.unwrap().result.events_root)
+    });
+    assert_eq!((unpaid.0, paid.0), (0, 10));
+    assert_eq!((unpaid.1, unpaid.2), (paid.1, paid.2));
+}
+
 /// Known issue: all accounts share `max_state_entries`, and only a deposit prices an entry.
 #[test]
 #[should_panic(expected = "one account has filled the state")]
