@@ -65,13 +65,14 @@ export class Reader {
   /** Runs a read of the latest block or state. It repeats an outdated one if another endpoint proves a later block. */
   async readLatest<T>(
     read: (endpoint: Endpoint, minHeight: number) => Promise<Verified<T>>,
+    firstEndpoint?: Endpoint,
   ): Promise<Verified<T>> {
     const readFromEndpoint = async (endpoint: Endpoint) => {
       const answer = await read(endpoint, this.verifier.highestHeight);
       if (this.isOutdated(answer.header)) endpoint.beginSuspension();
       return answer;
     };
-    const answer = await this.pool.tryEndpoints(readFromEndpoint);
+    const answer = await this.pool.tryEndpoints(readFromEndpoint, firstEndpoint);
     if (!this.isOutdated(answer.header)) return answer;
     this.#tipPoll ??= this.#pollTips().finally(() => {
       this.#tipPoll = undefined;
@@ -102,11 +103,14 @@ export class Reader {
     );
   }
 
-  async getLatestHeader(): Promise<BlockHeader> {
-    const answer = await this.readLatest(async (endpoint) => ({
-      header: await this.#fetchTip(endpoint),
-      value: undefined,
-    }));
+  async getLatestHeader(firstEndpoint?: Endpoint): Promise<BlockHeader> {
+    const answer = await this.readLatest(
+      async (endpoint) => ({
+        header: await this.#fetchTip(endpoint),
+        value: undefined,
+      }),
+      firstEndpoint,
+    );
     return answer.header;
   }
 
@@ -131,8 +135,8 @@ export class Reader {
   }
 
   /** Returns the last height whose block time is at most `time`, or 0. It is final if the header is above it. */
-  async getHeightAtTime(time: number): Promise<Verified<number>> {
-    const latest = await this.getLatestHeader();
+  async getHeightAtTime(time: number, firstEndpoint?: Endpoint): Promise<Verified<number>> {
+    const latest = await this.getLatestHeader(firstEndpoint);
     if (latest.time <= time) return { header: latest, value: latest.height };
     return this.pool.tryEndpoints(async (endpoint) => {
       const { block, nextBlock } = await endpoint.callMethod<HeightAtTimeResult>("getHeightAtTime", {
@@ -145,7 +149,7 @@ export class Reader {
       const isValid = previous.height + 1 === header.height && previous.time <= time && time < header.time;
       assertVerified(isValid, `the blocks of the answer do not enclose time ${time}`);
       return { header, value: previous.height };
-    });
+    }, firstEndpoint);
   }
 
   /** Repeats `getHeightAtTime` for a past `time` until its result is final or outdated. */
@@ -191,6 +195,7 @@ export class Reader {
   findTransaction<T>(
     { id, validFrom = 0, isIncluded }: { id: Hash; validFrom?: number; isIncluded?: boolean },
     verifyResult: (confirmation: Confirmation, result: TransactionResult) => T,
+    firstEndpoint?: Endpoint,
   ): Promise<T | undefined> {
     if (!/^[0-9a-f]{64}$/i.test(id))
       throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
@@ -209,6 +214,6 @@ export class Reader {
       const confirmation = confirmations.find(({ transactionId }) => transactionId === id.toLowerCase());
       assertVerified(confirmation || !(batch || isIncluded), `the answer does not confirm transaction ${id}`);
       return confirmation && verifyResult(confirmation, result);
-    });
+    }, firstEndpoint);
   }
 }

@@ -12,9 +12,10 @@ import {
 } from "../errors.js";
 import type { Hash } from "../formats/borsh.js";
 import type { Reader } from "../reader.js";
+import type { Endpoint } from "../transport/endpoint.js";
+import { EndpointTurns } from "../transport/turns.js";
 import { listRange, readClock, sleepFor, splitIntoChunks } from "../utilities.js";
 import type { Verified } from "../verification/verifier.js";
-import { IdListReader } from "./id-lists.js";
 import type { Submission } from "./submission.js";
 
 interface Search {
@@ -38,9 +39,11 @@ export class ExpiryScanner {
   #searches: Search[] = [];
   readonly #added = new WeakSet<Submission>();
   readonly #reader: Reader;
+  readonly #turns: EndpointTurns;
 
   constructor(reader: Reader) {
     this.#reader = reader;
+    this.#turns = new EndpointTurns(reader.pool);
   }
 
   /** Settles `submission` once no further block can include it. It is then never refused. */
@@ -95,30 +98,37 @@ export class ExpiryScanner {
     const isOpen = ({ submission, isIncluded, epoch }: Search) =>
       !submission.isSettled && !isIncluded && epoch === verifier.committee.epoch;
     const startTime = group.reduce((time, { absentUntil }) => Math.min(time, absentUntil), Infinity);
-    let height = (await this.#reader.getHeightAtTime(Math.max(startTime, 0))).value + 1;
-    const lists = new IdListReader(this.#reader);
+    const findStart = (endpoint: Endpoint) => this.#reader.getHeightAtTime(Math.max(startTime, 0), endpoint);
+    let height = (await this.#turns.runStep(findStart)).value + 1;
     const endHeight = verifier.highestHeight + 1;
     for (; height < endHeight && group.some(isOpen); height += CONCURRENT_CALL_COUNT) {
       const heights = listRange(height, Math.min(height + CONCURRENT_CALL_COUNT, endHeight));
-      for (const block of await lists.readLists(heights)) {
+      const readLists = (endpoint: Endpoint) =>
+        Promise.all(heights.map((height) => this.#reader.getTransactionIds(height, endpoint)));
+      for (const block of await this.#turns.runStep(readLists)) {
         applyBlock(block, group.filter(isOpen));
       }
     }
   }
 
   async #fetchConfirmations(searches: Search[]): Promise<void> {
-    const fetchConfirmation = async (search: Search) => {
+    const fetchConfirmation = async (search: Search, endpoint: Endpoint) => {
+      if (search.submission.isSettled) return;
       const { id, validFrom } = search.submission.transaction;
       try {
-        await this.#reader.findTransaction({ id, validFrom, isIncluded: search.isIncluded }, (confirmation) =>
-          search.submission.reportConfirmation(confirmation),
+        await this.#reader.findTransaction(
+          { id, validFrom, isIncluded: search.isIncluded },
+          (confirmation) => search.submission.reportConfirmation(confirmation),
+          endpoint,
         );
       } catch (error) {
         search.error = toJonquilError(error);
       }
     };
     for (const chunk of splitIntoChunks(searches, CONCURRENT_CALL_COUNT))
-      await Promise.all(chunk.map(fetchConfirmation));
+      await this.#turns.runStep((endpoint) =>
+        Promise.all(chunk.map((search) => fetchConfirmation(search, endpoint))),
+      );
   }
 
   #checkTimeout({ submission, progressAt = 0, error }: Search): void {

@@ -16,7 +16,10 @@ export class EndpointPool {
   readonly #isCurrent: (endpoint: Endpoint) => Promise<boolean>;
 
   /** `isCurrent` probes a suspended endpoint. */
-  constructor(settings: Settings, isCurrent: (endpoint: Endpoint) => Promise<boolean>) {
+  constructor(
+    readonly settings: Settings,
+    isCurrent: (endpoint: Endpoint) => Promise<boolean>,
+  ) {
     this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings));
     this.#isCurrent = isCurrent;
   }

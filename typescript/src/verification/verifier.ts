@@ -18,6 +18,7 @@ import {
 import { type ChangeProof, changeProofCoder } from "../formats/validators.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { EndpointPool } from "../transport/pool.js";
+import { EndpointTurns } from "../transport/turns.js";
 import { listRange, setBounded } from "../utilities.js";
 import {
   blockProofCoder,
@@ -57,12 +58,18 @@ export class Verifier {
   /** Lets concurrent answers of one endpoint share the verification of a certificate. */
   readonly #verifications = new Map<string, Promise<BlockHeader>>();
   readonly #pool: EndpointPool;
+  readonly #changeTurns: EndpointTurns;
+  readonly #blockProofTurns: EndpointTurns;
+  /** The endpoints whose change proofs are being fetched in the background. */
+  readonly #changeSources = new Set<Endpoint>();
 
   constructor(trusted: Committee, pool: EndpointPool) {
     this.committee = trusted;
     this.highestHeight = trusted.epoch > 0 ? trusted.firstHeight : 0;
     this.#retiredHeight = trusted.firstHeight - 1;
     this.#pool = pool;
+    this.#changeTurns = new EndpointTurns(pool);
+    this.#blockProofTurns = new EndpointTurns(pool);
   }
 
   /** Verifies the header of an answer of `source`, which must supply any change proofs that it needs. */
@@ -87,24 +94,44 @@ export class Verifier {
     return header;
   }
 
-  /** Applies all change proofs that `source` has. */
+  /** Applies all change proofs that `source` has. Only its own answers end that, but other endpoints shorten it. */
   async fetchChanges(source: Endpoint): Promise<void> {
-    for (;;) {
-      const fromEpoch = this.committee.epoch;
-      const page = await source.callMethod<{ epoch: number; proofs: string[] }>("getValidatorChanges", {
-        fromEpoch,
+    for (let hasMore = true; hasMore;) {
+      const page = this.#fetchChangePage(source);
+      hasMore = await this.#changeTurns.runStep((endpoint) => {
+        if (endpoint !== source) void this.#fetchChangesInBackground(endpoint);
+        return page;
       });
-      for (const [index, encoded] of page.proofs.entries()) {
-        const proof = changeProofCoder.decode(base64.decode(encoded));
-        const epoch = fromEpoch + index;
-        assertVerified(
-          proof.change.epoch === epoch,
-          `expected the change of epoch ${epoch}, found ${proof.change.epoch}`,
-        );
-        await this.#applyChange(proof);
-      }
-      if (this.committee.epoch === fromEpoch || this.committee.epoch >= page.epoch) return;
     }
+  }
+
+  async #fetchChangesInBackground(source: Endpoint): Promise<void> {
+    if (this.#changeSources.has(source)) return;
+    this.#changeSources.add(source);
+    try {
+      while (await this.#fetchChangePage(source));
+    } catch (error) {
+      source.reportError(error);
+    }
+    this.#changeSources.delete(source);
+  }
+
+  /** Returns whether `source` has brought the client closer to its epoch, and claims further proofs. */
+  async #fetchChangePage(source: Endpoint): Promise<boolean> {
+    const fromEpoch = this.committee.epoch;
+    const page = await source.callMethod<{ epoch: number; proofs: string[] }>("getValidatorChanges", {
+      fromEpoch,
+    });
+    for (const [index, encoded] of page.proofs.entries()) {
+      const proof = changeProofCoder.decode(base64.decode(encoded));
+      const epoch = fromEpoch + index;
+      assertVerified(
+        proof.change.epoch === epoch,
+        `expected the change of epoch ${epoch}, found ${proof.change.epoch}`,
+      );
+      await this.#applyChange(proof);
+    }
+    return this.committee.epoch > fromEpoch && this.committee.epoch < page.epoch;
   }
 
   async #applyChange(proof: ChangeProof): Promise<void> {
@@ -191,7 +218,7 @@ export class Verifier {
   }
 
   #fetchBlockProof(heights: number[], minHeight: number): Promise<ProvenLeaves> {
-    return this.#pool.tryEndpoints(async (endpoint) => {
+    const fetchProof = async (endpoint: Endpoint) => {
       const result = await endpoint.callMethod<{ proof: string }>("getBlockProof", { heights, minHeight });
       const proof = blockProofCoder.decode(base64.decode(result.proof));
       assertVerified(
@@ -203,7 +230,8 @@ export class Verifier {
       const isComplete = heights.every((height) => height < proven.firstHeight || proven.leaves.has(height));
       assertVerified(isComplete, "the block proof omits a requested height");
       return proven;
-    });
+    };
+    return this.#blockProofTurns.runStep((first) => this.#pool.tryEndpoints(fetchProof, first));
   }
 }
 
