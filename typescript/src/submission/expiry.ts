@@ -27,6 +27,8 @@ interface Search {
   isIncluded?: boolean;
   /** When the search began, or last passed a block. */
   progressAt?: number;
+  /** When the transaction was last looked up after a failed scan. */
+  lookedUpAt: number;
   error?: JonquilError;
 }
 
@@ -34,8 +36,12 @@ const SCAN_INTERVAL_MS = 200;
 const CONCURRENT_CALL_COUNT = 16;
 /** Searches that start within this time share a scan, so a pruned block fails no much later one. */
 const GROUP_DURATION_US = 30_000_000;
+/** Lookups of one transaction per `expiryTimeoutMs` while its scans fail. More would use up a rate limit. */
+const FALLBACK_LOOKUP_COUNT = 3;
 
 export class ExpiryScanner {
+  /** When any search last got an ID list or a confirmation. */
+  #progressAt = 0;
   #searches: Search[] = [];
   readonly #added = new WeakSet<Submission>();
   readonly #reader: Reader;
@@ -56,35 +62,65 @@ export class ExpiryScanner {
       const message =
         "the signature is invalid: the bytes are damaged or of another chain, so the original may execute";
       submission.reportFailure("unknown", new VerificationError(message));
-    } else if (this.#searches.push({ submission, absentUntil: 0 }) === 1) {
+    } else if (this.#searches.push({ submission, absentUntil: 0, lookedUpAt: -Infinity }) === 1) {
       await this.#runScans();
     }
   }
 
   async #runScans(): Promise<void> {
+    let tickedAt = performance.now();
+    const timer = setInterval(() => {
+      // A pause of this process is no failure of the endpoints.
+      if (performance.now() - tickedAt > SCAN_INTERVAL_MS + this.#reader.settings.requestTimeoutMs)
+        this.#progressAt = performance.now();
+      tickedAt = performance.now();
+      this.#failStalledSearches();
+    }, SCAN_INTERVAL_MS);
     while (this.#searches.length > 0) {
       for (const group of this.#groupDueSearches()) {
+        if (group.every(({ submission }) => submission.isSettled)) continue;
         await this.#scanBlocks(group).catch(async (error) => {
           for (const search of group) search.error = toJonquilError(error);
-          // A node that lacks the start of a window may have the including block.
-          await this.#fetchConfirmations(group.slice(0, CONCURRENT_CALL_COUNT));
+          await this.#fetchFallbackConfirmations(group);
         });
-        await this.#fetchConfirmations(group.filter(({ isIncluded }) => isIncluded));
+        const included = group.filter(({ submission, isIncluded }) => isIncluded && !submission.isSettled);
+        await this.#fetchConfirmations(included);
+        // A lookup that a rate limit has refused may have waited long for the others.
+        if (included.some(({ submission }) => submission.isSettled))
+          for (const search of included)
+            search.progressAt = Math.max(search.progressAt ?? 0, this.#progressAt);
         for (const search of group) this.#checkTimeout(search);
       }
       await sleepFor(SCAN_INTERVAL_MS);
       this.#searches = this.#searches.filter(({ submission }) => !submission.isSettled);
     }
+    clearInterval(timer);
+  }
+
+  /** Applies `expiryTimeoutMs` during a scan, whose failovers can take far longer. It allows for at least one call. */
+  #failStalledSearches(): void {
+    const { expiryTimeoutMs, requestTimeoutMs } = this.#reader.settings;
+    const now = performance.now();
+    for (const search of this.#listDueSearches()) {
+      const progressAt = Math.max(search.progressAt ?? now, this.#progressAt);
+      if (now - progressAt > Math.max(expiryTimeoutMs, requestTimeoutMs)) this.#checkTimeout(search);
+    }
+  }
+
+  #listDueSearches(): Search[] {
+    const time = Math.max(readClock(), this.#reader.verifier.latestTime);
+    const dueSearches = this.#searches.filter(
+      ({ submission }) => submission.successorId || time >= submission.transaction.expiresAt,
+    );
+    for (const search of dueSearches) search.progressAt ??= performance.now();
+    return dueSearches;
   }
 
   #groupDueSearches(): Search[][] {
     const { epoch } = this.#reader.verifier.committee;
-    const time = Math.max(readClock(), this.#reader.verifier.latestTime);
     const groups = new Map<number, Search[]>();
-    for (const search of this.#searches) {
-      const { transaction, successorId } = search.submission;
-      if (!successorId && time < transaction.expiresAt) continue;
-      search.progressAt ??= performance.now();
+    for (const search of this.#listDueSearches()) {
+      const { transaction } = search.submission;
       if (search.epoch !== epoch)
         Object.assign(search, { epoch, absentUntil: transaction.validFrom - 1, isIncluded: false });
       const key = Math.floor(search.absentUntil / GROUP_DURATION_US);
@@ -103,12 +139,47 @@ export class ExpiryScanner {
     const endHeight = verifier.highestHeight + 1;
     for (; height < endHeight && group.some(isOpen); height += CONCURRENT_CALL_COUNT) {
       const heights = listRange(height, Math.min(height + CONCURRENT_CALL_COUNT, endHeight));
-      const readLists = (endpoint: Endpoint) =>
-        Promise.all(heights.map((height) => this.#reader.getTransactionIds(height, endpoint)));
-      for (const block of await this.#turns.runStep(readLists)) {
-        applyBlock(block, group.filter(isOpen));
+      const lists = new Map<number, Verified<Hash[]>>();
+      try {
+        await this.#fetchLists(heights, lists);
+      } finally {
+        for (let block = lists.get(height); block; block = lists.get(block.header.height + 1))
+          applyBlock(block, group.filter(isOpen));
       }
     }
+  }
+
+  /** Repeats the calls that fail for as long as others succeed, because a rate limit admits only some at a time. */
+  async #fetchLists(heights: number[], lists: Map<number, Verified<Hash[]>>): Promise<void> {
+    const fetchList = async (height: number, endpoint: Endpoint) => {
+      if (lists.has(height)) return;
+      lists.set(height, await this.#reader.getTransactionIds(height, endpoint));
+      this.#progressAt = performance.now();
+    };
+    while (lists.size < heights.length) {
+      const previousCount = lists.size;
+      const results = await this.#turns.runStep((endpoint) =>
+        Promise.allSettled(heights.map((height) => fetchList(height, endpoint))),
+      );
+      const errors = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
+      if (errors.some(isFatalError)) {
+        lists.clear();
+        throw errors.find(isFatalError);
+      }
+      if (lists.size === previousCount) throw errors[0];
+    }
+  }
+
+  /** A node that lacks the start of a window may have the including block. */
+  async #fetchFallbackConfirmations(group: Search[]): Promise<void> {
+    const now = performance.now();
+    const intervalMs = this.#reader.settings.expiryTimeoutMs / FALLBACK_LOOKUP_COUNT;
+    const searches = group
+      .filter(({ submission, lookedUpAt }) => !submission.isSettled && now - lookedUpAt > intervalMs)
+      .sort((left, right) => left.lookedUpAt - right.lookedUpAt || 0)
+      .slice(0, CONCURRENT_CALL_COUNT);
+    for (const search of searches) search.lookedUpAt = now;
+    await this.#fetchConfirmations(searches);
   }
 
   async #fetchConfirmations(searches: Search[]): Promise<void> {
@@ -121,6 +192,7 @@ export class ExpiryScanner {
           (confirmation) => search.submission.reportConfirmation(confirmation),
           endpoint,
         );
+        if (search.submission.isSettled) this.#progressAt = performance.now();
       } catch (error) {
         search.error = toJonquilError(error);
       }

@@ -1,12 +1,12 @@
 /** A node that answers each call just within its timeout holds no loop of many calls. */
 
 import { setTimeout as sleepFor } from "node:timers/promises";
-import { beforeEach, expect, test } from "vitest";
+import { beforeEach, expect, onTestFinished, test } from "vitest";
 import { SigningKey } from "../../dist/index.js";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
-import { buildTransfer } from "../support/helpers.js";
+import { buildTransfer, waitUntil } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
-import { createClient, startNode } from "../support/mock-node.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 
 const key = await SigningKey.deriveTestAccount(1);
 /** 90% of the `requestTimeoutMs` of `createClient`. */
@@ -87,3 +87,48 @@ test.each(["its epoch", "the next epoch"])(
     expect(slow.countCalls("getValidatorChanges")).toBeLessThanOrEqual(5);
   },
 );
+
+/** Returns a node that admits `quota` ID lists and lookups, and gets the next quota once it has refused three times 16. */
+function startRateLimitedNode(quota) {
+  let callCount = 0;
+  const admitCall = () => {
+    if (callCount++ % (quota + 48) >= quota) throw buildRpcError("RateLimited");
+  };
+  return startNode(chain, {
+    getBlock(params) {
+      if (params.detail) admitCall();
+      return this.getBlock(params);
+    },
+    getTransaction(params) {
+      admitCall();
+      return this.getTransaction(params);
+    },
+  });
+}
+
+test("an expiry scan keeps its ID lists under a rate limit that admits fewer than it requests at once", async () => {
+  const node = await startRateLimitedNode(12);
+  const client = createClient([node], OPTIONS);
+  const transactions = await signTransfers(client, 16);
+  for (let index = 0; index < 20; index++) chain.commitBlock();
+  endWindows();
+  const statuses = resolveStatuses(client, transactions);
+  let isSettled = false;
+  void statuses.then(() => {
+    isSettled = true;
+  });
+  await waitUntil(() => isSettled || node.calls.length > 400);
+  expect(node.calls.length).toBeLessThanOrEqual(400);
+  expect(await statuses).toEqual(["expired"]);
+});
+
+test("an outcome is unknown after expiryTimeoutMs, although the scan still waits for a call", async () => {
+  const advanceMonotonicClock = mockMonotonicClock();
+  const node = await startNode(chain, { getHeightAtTime: () => new Promise(() => {}) });
+  const timer = setInterval(() => advanceMonotonicClock(ANSWER_DELAY_MS / 10), 50);
+  onTestFinished(() => clearInterval(timer));
+  const client = createClient([node]);
+  const transactions = await signTransfers(client, 1);
+  endWindows();
+  expect(await resolveStatuses(client, transactions)).toEqual(["unknown"]);
+});
