@@ -118,7 +118,7 @@ export class Client {
     return this.#reader.waitForHeightAtTime(checkInteger("time", time, 0));
   }
 
-  /** `undefined` is the unverified claim of a node, and never a reason to sign again. */
+  /** `undefined` means that no endpoint proves it. That is unverified, and never a reason to sign again. */
   async getConfirmation(id: Hash, validFrom?: number): Promise<Confirmation | undefined> {
     return this.#reader.findTransaction({ id, validFrom }, (confirmation) => confirmation);
   }

@@ -1,7 +1,7 @@
 /** Verified reads with failover, on which the client, its streams and its submissions are built. */
 
 import { base64 } from "@scure/base";
-import { assertVerified, isFatalError } from "./errors.js";
+import { assertVerified, isFatalError, NoResponseError } from "./errors.js";
 import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
 import type { Settings } from "./options.js";
@@ -189,10 +189,10 @@ export class Reader {
   }
 
   /**
-   * Returns what `verifyResult` derives from the confirmation of `id`. `undefined` is only the claim of a node. With
-   * `isIncluded`, the caller has proof that such a claim is false.
+   * Returns what `verifyResult` derives from the confirmation of `id`. `undefined` means that a node denies it and no other
+   * proves it. With `isIncluded`, the caller has proof that a denial is false.
    */
-  findTransaction<T>(
+  async findTransaction<T>(
     { id, validFrom = 0, isIncluded }: { id: Hash; validFrom?: number; isIncluded?: boolean },
     verifyResult: (confirmation: Confirmation, result: TransactionResult) => T,
     firstEndpoint?: Endpoint,
@@ -201,7 +201,7 @@ export class Reader {
       throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
     checkInteger("validFrom", validFrom, 0);
     const asked = new Set<Endpoint>();
-    return this.pool.tryEndpoints(async (endpoint) => {
+    const lookUpTransaction = async (endpoint: Endpoint) => {
       const params = { id, validFrom, minHeight: this.verifier.highestHeight };
       // A receipt can have megabytes, which a slow link does not carry within `requestTimeoutMs`.
       const timeoutFactor = asked.has(endpoint) ? BULK_TIMEOUT_FACTOR : 1;
@@ -213,7 +213,21 @@ export class Reader {
         : [];
       const confirmation = confirmations.find(({ transactionId }) => transactionId === id.toLowerCase());
       assertVerified(confirmation || !(batch || isIncluded), `the answer does not confirm transaction ${id}`);
-      return confirmation && verifyResult(confirmation, result);
-    }, firstEndpoint);
+      return confirmation && { value: verifyResult(confirmation, result) };
+    };
+    const { source, found } = await this.pool.tryEndpoints(
+      async (source) => ({ source, found: await lookUpTransaction(source) }),
+      firstEndpoint,
+    );
+    const askOtherEndpoint = async (endpoint: Endpoint) => {
+      if (endpoint === source) return undefined;
+      // Only a node that answers a small call is worth the long timeout.
+      const repeatLookup = () => this.#fetchTip(endpoint).then(() => lookUpTransaction(endpoint));
+      if (asked.has(endpoint)) return repeatLookup();
+      return lookUpTransaction(endpoint).catch((error) =>
+        error instanceof NoResponseError ? repeatLookup() : Promise.reject(error),
+      );
+    };
+    return (found ?? (await this.pool.askAllEndpoints(askOtherEndpoint)))?.value;
   }
 }

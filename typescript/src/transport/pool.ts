@@ -63,6 +63,18 @@ export class EndpointPool {
     }
   }
 
+  /** Asks all endpoints at once. Returns the first result other than `undefined`, or else waits for all. */
+  askAllEndpoints<T>(request: (endpoint: Endpoint) => Promise<T | undefined>): Promise<T | undefined> {
+    return new Promise((resolve, reject) => {
+      const askEndpoint = (endpoint: Endpoint) =>
+        request(endpoint).then(
+          (result) => result === undefined || resolve(result),
+          (error) => (isFatalError(error) ? reject(error) : endpoint.reportError(error)),
+        );
+      void Promise.all(this.endpoints.map(askEndpoint)).then(() => resolve(undefined));
+    });
+  }
+
   /** Runs in the background, so that no request waits for a node that is still down. */
   async #probeEndpoint(endpoint: Endpoint): Promise<void> {
     if (this.#probing.has(endpoint)) return;

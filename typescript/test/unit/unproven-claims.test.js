@@ -1,0 +1,49 @@
+/** No proof covers an absence or a future height, so one node's word about them must decide nothing. */
+
+import { beforeEach, describe, expect, test } from "vitest";
+import { SigningKey } from "../../dist/index.js";
+import { freezeClock } from "../support/clock.js";
+import { buildTransfer, collectItems } from "../support/helpers.js";
+import { MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+
+const key = await SigningKey.deriveTestAccount(1);
+
+let chain;
+beforeEach(() => {
+  freezeClock();
+  chain = new MockChain();
+});
+
+describe("a lookup", () => {
+  const startDenyingNode = () => startNode(chain, { getTransaction: () => ({ status: "unknown" }) });
+  const commitTransfer = async (client) => {
+    const transaction = await client.openSession(key).signOperation(buildTransfer(key));
+    chain.commitBlock([transaction]);
+    return transaction.id;
+  };
+
+  test("passes any number of nodes that deny the transaction", async () => {
+    const denying = await Promise.all([1, 2, 3, 4, 5].map(startDenyingNode));
+    const client = createClient([...denying, await startNode(chain)]);
+    const id = await commitTransfer(client);
+    expect((await client.getConfirmation(id))?.transactionId).toBe(id);
+    expect(await client.getConfirmation(chain.chainId)).toBeUndefined();
+  });
+
+  test("waits for a large receipt although another node denies it", async () => {
+    const slow = await startNode(chain, {
+      getTransaction: (params) =>
+        slow.countCalls("getTransaction") > 1 ? slow.getTransaction(params) : new Promise(() => {}),
+    });
+    const client = createClient([slow, await startDenyingNode()], { requestTimeoutMs: 1000 });
+    const id = await commitTransfer(client);
+    expect((await client.getConfirmation(id))?.transactionId).toBe(id);
+  });
+
+  test("of an absent transaction does not fail for another node's error", async () => {
+    const failing = await startNode(chain, { getTransaction: () => null });
+    const client = createClient([await startNode(chain), failing]);
+    expect(await client.getConfirmation(chain.chainId)).toBeUndefined();
+  });
+});
