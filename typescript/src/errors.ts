@@ -23,6 +23,8 @@ export class RpcError extends JonquilError {
   readonly kind: string;
   readonly retry: RetryHint;
   readonly retryAfterMs: number;
+  /** The height that the refused call has required of the node. */
+  requiredHeight = 0;
 
   constructor({ code, message, data }: RpcErrorObject) {
     const kind = typeof data?.name === "string" && /^\w{1,64}$/.test(data.name) ? data.name : "Unknown";

@@ -47,6 +47,7 @@ export class Reader {
     this.pool = new EndpointPool(
       settings,
       async (endpoint) => !this.isOutdated(await this.#fetchTip(endpoint)),
+      () => this.verifier.highestHeight,
     );
     const trusted = checkpoint
       ? Committee.fromCheckpoint(genesis, checkpoint)

@@ -13,6 +13,7 @@ interface PendingCall {
   onResult(result: unknown): void;
   onError(error: JonquilError): void;
   timer: ReturnType<typeof setTimeout>;
+  requiredHeight: number;
   /** What the connection had parsed when the call began. */
   parsedBytes: number;
 }
@@ -71,7 +72,9 @@ export class Connection {
       const id = this.#nextId++;
       const request = JSON.stringify({ jsonrpc: "2.0", id, method, params });
       const delayMs = timeoutMs + (this.#unsentRequests ? this.connectTimeoutMs : 0);
+      const { fromHeight = 1, minHeight = fromHeight - 1 } = params as Record<string, number | undefined>;
       this.#calls.set(id, {
+        requiredHeight: minHeight,
         onResult(result) {
           onResult?.(result as T);
           resolve(result as T);
@@ -139,7 +142,7 @@ export class Connection {
     if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, byteCount);
     const call = this.#calls.get(id);
     if (!call) return;
-    if (error) call.onError(new RpcError(error));
+    if (error) call.onError(Object.assign(new RpcError(error), { requiredHeight: call.requiredHeight }));
     else call.onResult(result);
     clearTimeout(call.timer);
     this.#calls.delete(id);

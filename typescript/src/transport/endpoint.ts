@@ -30,8 +30,10 @@ export class Endpoint {
   #isClosed = false;
   readonly #url: URL;
   readonly #settings: Settings;
+  readonly #getVerifiedHeight: () => number;
 
-  constructor(address: string, settings: Settings) {
+  constructor(address: string, settings: Settings, getVerifiedHeight: () => number) {
+    this.#getVerifiedHeight = getVerifiedHeight;
     this.#url = parseEndpoint(address.trim());
     this.name = this.#url.origin + this.#url.pathname;
     this.#settings = settings;
@@ -66,10 +68,17 @@ export class Endpoint {
       error.message += ` (${this.name})`;
     }
     const isFaulty =
-      error instanceof RpcError ? isUnavailability(error) : !(error instanceof UnprovableBlockError);
+      error instanceof RpcError
+        ? isUnavailability(error) && !this.#lacksFutureHeight(error)
+        : !(error instanceof UnprovableBlockError);
     // A block proof can fail at another endpoint.
     if (isFaulty && (error.endpoint ?? this.name) === this.name) this.beginSuspension();
     return error;
+  }
+
+  /** No node is behind a height that may not exist yet. */
+  #lacksFutureHeight({ kind, requiredHeight }: RpcError): boolean {
+    return kind === "NodeBehind" && requiredHeight > this.#getVerifiedHeight();
   }
 
   /** Also replaces the connection, so that a load balancer can select another backend. */

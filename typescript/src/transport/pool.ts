@@ -19,8 +19,9 @@ export class EndpointPool {
   constructor(
     readonly settings: Settings,
     isCurrent: (endpoint: Endpoint) => Promise<boolean>,
+    getVerifiedHeight: () => number,
   ) {
-    this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings));
+    this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings, getVerifiedHeight));
     this.#isCurrent = isCurrent;
   }
 

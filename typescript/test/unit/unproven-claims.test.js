@@ -47,3 +47,17 @@ describe("a lookup", () => {
     expect(await client.getConfirmation(chain.chainId)).toBeUndefined();
   });
 });
+
+test.each([
+  ["a history", (client) => collectItems(client.getAccountHistory(key.address, { toHeight: 1000 }))],
+  ["a block", (client) => client.getBlock(1000)],
+])("%s of a future height suspends no endpoint", async (_, read) => {
+  const refuseCall = () => Promise.reject(buildRpcError("NodeBehind"));
+  const preferred = await startNode(chain, { getAccountHistory: refuseCall });
+  const refuseOtherwise = () => Promise.reject(buildRpcError("RateLimited"));
+  const other = await startNode(chain, { getAccountHistory: refuseOtherwise, getBlock: refuseOtherwise });
+  const client = createClient([preferred, other]);
+  await expect(read(client)).rejects.toThrow();
+  await client.getBalance(key.address);
+  expect(preferred.countCalls("getAccount")).toBe(1);
+});
