@@ -135,10 +135,8 @@ export class Client {
     firstHeight: number;
     validators: readonly Validator[];
   }> {
-    const { pool, verifier } = this.#reader;
-    const header = await this.getBlock();
-    await pool.tryEndpoints((endpoint) => verifier.fetchChanges(endpoint));
-    const { epoch, firstHeight, validators } = verifier.committee;
+    const { header, value } = await this.#reader.getNextCommittee();
+    const { epoch, firstHeight, validators } = value;
     return { header, epoch, firstHeight, validators: structuredClone(validators) };
   }
 

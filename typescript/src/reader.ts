@@ -115,6 +115,26 @@ export class Reader {
     return answer.header;
   }
 
+  /** Returns the committee of the block after the latest one. */
+  async getNextCommittee(): Promise<Verified<Committee>> {
+    const { pool, verifier } = this;
+    for (;;) {
+      const header = await this.getLatestHeader();
+      await pool.tryEndpoints((endpoint) => verifier.fetchChanges(endpoint));
+      // `header` may end its epoch, whose proof one node can withhold. A later block would need that proof.
+      const isDecided = () =>
+        verifier.highestHeight > header.height || verifier.committee.firstHeight > header.height;
+      if (!isDecided() && pool.endpoints.length > 1) {
+        await pool.askAllEndpoints(async (endpoint) => {
+          await verifier.fetchChanges(endpoint);
+          if (!isDecided()) await this.#fetchTip(endpoint, header.height + 1);
+          return isDecided() || undefined;
+        });
+      }
+      if (verifier.committee.firstHeight <= header.height + 1) return { header, value: verifier.committee };
+    }
+  }
+
   getHeader(height: number): Promise<BlockHeader> {
     return this.pool.tryEndpoints(async (endpoint) => {
       const result = await endpoint.callMethod<CertifiedAnswer>("getBlock", { height, minHeight: height });

@@ -61,3 +61,33 @@ test.each([
   await client.getBalance(key.address);
   expect(preferred.countCalls("getAccount")).toBe(1);
 });
+
+describe("getValidators", () => {
+  test("has the next set although the first node ends at the change, and withholds its proof", async () => {
+    chain.commitChange(1);
+    const truncated = Object.assign(chain.createFork(), {
+      blocks: chain.blocks.slice(0, -1),
+      changeProofs: [],
+    });
+    const client = createClient([await startNode(truncated), await startNode(chain)]);
+    expect((await client.getValidators()).epoch).toBe(1);
+  });
+
+  test("waits for no silent node while the chain advances", async () => {
+    const node = await startNode(chain, { getBlock: () => chain.commitBlock().answer });
+    const waitForever = () => new Promise(() => {});
+    const silent = await startNode(chain, { getBlock: waitForever, getValidatorChanges: waitForever });
+    expect((await createClient([node, silent]).getValidators()).epoch).toBe(0);
+  });
+
+  test("has a header that precedes no change of its set", async () => {
+    const node = await startNode(chain, {
+      getValidatorChanges(params) {
+        if (chain.changeProofs.length === 0) chain.commitChange(1);
+        return this.getValidatorChanges(params);
+      },
+    });
+    const { header, firstHeight } = await createClient([node]).getValidators();
+    expect(header.height + 1).toBeGreaterThanOrEqual(firstHeight);
+  });
+});
