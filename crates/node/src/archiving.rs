@@ -12,7 +12,7 @@ use jonquil_archive::{Archive, Archiver, HistoryReader, LocationRuntime, ObjectL
 use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
-use jonquil_types::{CertifiedBlock, ExecutionOutput, Hash, Height};
+use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Height};
 use jonquil_workers::{BlockArchive, ImportProgress, Workers};
 use parking_lot::Mutex;
 
@@ -150,6 +150,10 @@ fn run_archiver(
 impl BlockArchive for PeerArchive {
     fn find_archived_height(&self, height: Height) -> Height {
         self.0.find_archived_height(height)
+    }
+
+    fn read_header(&self, height: Height) -> io::Result<Option<CertifiedHeader>> {
+        self.0.read_certified_header(height)
     }
 
     fn read_block(&self, height: Height) -> io::Result<Option<CertifiedBlock>> {

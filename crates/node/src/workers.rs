@@ -210,10 +210,19 @@ pub(crate) fn spawn_workers(
     let (page_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (worker, store) = (workers.serving.create_copy(), workers.evidence.clone());
     threads.spawn_background_thread("serving-pages", Idle, move |heartbeat| {
-        run_serving(worker, &requests, page_port, MAX_SERVED_BYTES_PER_SECOND, &store, &never(), heartbeat)
+        run_serving(
+            worker,
+            &requests,
+            page_port,
+            MAX_SERVED_BYTES_PER_SECOND,
+            (&store, &never()),
+            None,
+            heartbeat,
+        )
     })?;
 
     let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
+    let page_queue = page_requests.clone();
     let (evidence, new_evidence) = bounded(MAX_QUEUED_SMALL_JOBS);
     threads.spawn_background_thread("serving", Background, move |heartbeat| {
         let (worker, store) = (workers.serving, workers.evidence);
@@ -222,8 +231,8 @@ pub(crate) fn spawn_workers(
             &requests,
             sync_port,
             MAX_SERVED_BYTES_PER_SECOND,
-            &store,
-            &new_evidence,
+            (&store, &new_evidence),
+            Some(&page_queue),
             heartbeat,
         )
     })?;
@@ -391,8 +400,8 @@ fn run_serving(
     requests: &Receiver<(ValidatorIndex, SyncRequest)>,
     ServingPort { mut frame_sender, mut response_filter }: ServingPort,
     bytes_per_second: f64,
-    evidence_store: &EvidenceStore,
-    new_evidence: &Receiver<Evidence>,
+    (evidence_store, new_evidence): (&EvidenceStore, &Receiver<Evidence>),
+    archive_queue: Option<&Sender<(ValidatorIndex, SyncRequest)>>,
     heartbeat: &ThreadHeartbeat,
 ) -> Result<()> {
     let mut queue = RequestQueue::new(bytes_per_second, Instant::now());
@@ -407,7 +416,13 @@ fn run_serving(
             }
             recv(requests) -> request => {
                 let Ok((peer, request)) = request else { return Ok(()) };
-                queue.push_request(peer, request, Instant::now());
+                // A slow archive must delay no peer that is catching up. No block is served from it.
+                let needs_archive =
+                    !matches!(request, SyncRequest::Block(_)) && worker.get_archived_pages().needs_archive(request);
+                match archive_queue.filter(|_| needs_archive) {
+                    Some(archive_queue) => _ = archive_queue.try_send((peer, request)),
+                    None => queue.push_request(peer, request, Instant::now()),
+                }
             }
             // Only once the channel is empty, so that it never fills with the requests of one peer.
             default(queue.get_delay(Instant::now()).min(ThreadHeartbeat::INTERVAL)) => {

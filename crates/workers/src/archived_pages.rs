@@ -1,4 +1,4 @@
-//! Serves the pages and blocks of heights that only the archive has. A denial would tell a peer that its backfill may end without them.
+//! Serves the pages, blocks and headers of heights that only the archive has. A denial would tell a peer that its backfill may end without them.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -8,15 +8,22 @@ use jonquil_engine::{
     SyncRequest, SyncResponse,
 };
 use jonquil_storage::BlockReader;
-use jonquil_types::{CertifiedBlock, ExecutionOutput, Height, encode_value};
+use jonquil_types::{
+    CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, MAX_CHAINED_HEADERS, encode_value,
+};
 
 use crate::ImportProgress;
+use crate::headers::HeaderReader;
 use crate::page::{PageKind, build_failure_response, is_full_page};
 use crate::serving::{build_block_denial, log_error};
+
+/// What a request for archived headers costs at least, because it may download a manifest.
+const MANIFEST_COST_BYTES: usize = 256 << 10;
 
 pub trait BlockArchive: Send + Sync {
     /// Returns the highest archived height up to `height`, or 0 if there is none.
     fn find_archived_height(&self, height: Height) -> Height;
+    fn read_header(&self, height: Height) -> io::Result<Option<CertifiedHeader>>;
     /// For a peer that reads ascending heights.
     fn read_block(&self, height: Height) -> io::Result<Option<CertifiedBlock>>;
     /// Returns the verified commits of consecutive heights from `height` down. Only the first may exceed the limits.
@@ -32,6 +39,7 @@ pub trait BlockArchive: Send + Sync {
 #[derive(Clone)]
 pub struct ArchivedPageServer {
     blocks: BlockReader,
+    headers: HeaderReader,
     archive: Arc<OnceLock<Box<dyn BlockArchive>>>,
     import_progress: Arc<OnceLock<Arc<ImportProgress>>>,
 }
@@ -86,8 +94,8 @@ fn read_part(
 }
 
 impl ArchivedPageServer {
-    pub(crate) fn new(blocks: BlockReader) -> Self {
-        Self { blocks, archive: Arc::default(), import_progress: Arc::default() }
+    pub(crate) fn new(blocks: BlockReader, headers: HeaderReader) -> Self {
+        Self { blocks, headers, archive: Arc::default(), import_progress: Arc::default() }
     }
 
     /// Only the first call counts.
@@ -124,6 +132,11 @@ impl ArchivedPageServer {
     pub fn needs_archive(&self, request: SyncRequest) -> bool {
         match request {
             SyncRequest::Block(height) => !self.blocks.has_block(height) && self.is_archived(height),
+            SyncRequest::Headers(height) => !self.blocks.has_block(height) && self.is_archived(height),
+            SyncRequest::Ancestors(height) => {
+                let missing_height = self.blocks.find_missing_block_height(height);
+                missing_height > height - MAX_CHAINED_HEADERS as u64 && self.is_archived(missing_height)
+            }
             _ => self.parse_request(request).is_some(),
         }
     }
@@ -137,8 +150,26 @@ impl ArchivedPageServer {
         Some((block.map_or_else(|| build_block_denial(&self.blocks, height), SyncResponse::Block), 0))
     }
 
+    fn handle_header_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
+        let (mut reader, bundles) = (self.headers.clone(), Some(&**self.archive.get()?));
+        let response = match request {
+            _ if !self.needs_archive(request) => return None,
+            SyncRequest::Headers(height) => {
+                SyncResponse::Headers { height, chain: reader.read_chain(height, bundles) }
+            }
+            SyncRequest::Ancestors(height) => {
+                SyncResponse::Ancestors { height, headers: reader.read_ancestors(height, bundles) }
+            }
+            _ => return None,
+        };
+        Some((response, reader.take_read_bytes().max(MANIFEST_COST_BYTES)))
+    }
+
+    /// As [`Self::handle_feed_request`], without blocks.
     pub(crate) fn handle_page_request(&self, request: SyncRequest) -> Option<(SyncResponse, usize)> {
-        let (kind, height, offset) = self.parse_request(request)?;
+        let Some((kind, height, offset)) = self.parse_request(request) else {
+            return self.handle_header_request(request);
+        };
         Some(match read_part(&**self.archive.get()?, kind, height, offset) {
             Ok(part) => {
                 let page_bytes = part.page_bytes as usize;

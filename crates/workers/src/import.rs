@@ -136,7 +136,7 @@ fn copy_pages(
         report = worker.handle_job(job)?;
         while let Some(PageVerdict::Unproven(mut unproven)) = report.verdict {
             while (unproven.get_needed_height())
-                .is_some_and(|height| unproven.follow_ancestors(&headers.read_ancestors(height)))
+                .is_some_and(|height| unproven.follow_ancestors(&headers.read_ancestors(height, None)))
             {
             }
             // No peer can be asked, and the source may have the only copy.

@@ -60,7 +60,7 @@ impl ServingWorker {
     ) -> Self {
         Self {
             pages: PageServer::new(blocks.clone()),
-            archived_pages: ArchivedPageServer::new(blocks.clone()),
+            archived_pages: ArchivedPageServer::new(blocks.clone(), headers.clone()),
             archived_bytes: 0,
             blocks,
             headers,
@@ -137,10 +137,10 @@ impl ServingWorker {
                 self.serve_local_page(PageKind::Blocks, height, offset)
             }
             SyncRequest::Headers(height) => {
-                SyncResponse::Headers { height, chain: self.headers.read_chain(height) }
+                SyncResponse::Headers { height, chain: self.headers.read_chain(height, None) }
             }
             SyncRequest::Ancestors(height) => {
-                SyncResponse::Ancestors { height, headers: self.headers.read_ancestors(height) }
+                SyncResponse::Ancestors { height, headers: self.headers.read_ancestors(height, None) }
             }
             SyncRequest::BlockProof(height) => {
                 let first_height = height.max(self.prover.accumulator.get_first_height());

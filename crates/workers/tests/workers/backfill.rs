@@ -673,14 +673,23 @@ fn damage_in_the_history_of_a_checkpoint_is_repaired_below_the_retention() {
 }
 
 /// Has the `heights` of `blocks`, returns at most three at once, and fails without `blocks`.
-struct TestArchive {
-    heights: std::ops::RangeInclusive<u64>,
-    blocks: Option<jonquil_storage::BlockReader>,
+pub struct TestArchive {
+    pub heights: std::ops::RangeInclusive<u64>,
+    pub blocks: Option<jonquil_storage::BlockReader>,
 }
 
 impl BlockArchive for TestArchive {
     fn find_archived_height(&self, height: Height) -> Height {
         Height(self.heights.clone().rfind(|it| *it <= height.0).unwrap_or(0))
+    }
+
+    fn read_header(&self, height: Height) -> std::io::Result<Option<CertifiedHeader>> {
+        Ok(self
+            .blocks
+            .as_ref()
+            .ok_or(std::io::ErrorKind::NotConnected)?
+            .read_certified_header(height)
+            .unwrap())
     }
 
     fn read_block(&self, height: Height) -> std::io::Result<Option<CertifiedBlock>> {
@@ -738,6 +747,29 @@ fn archived_height_is_served_and_never_denied() {
             "{response:?}"
         );
     }
+}
+
+#[test]
+fn archived_headers_are_served_with_their_certificates() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut source = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut peer = chain.boot_node(&build_restored_disk(&chain, &mut source, 0));
+    let archive = TestArchive { heights: 1..=LAST_HEIGHT, blocks: Some(source.workers.block_reader.clone()) };
+    let pages = peer.workers.serving.get_archived_pages().clone();
+    pages.attach_archive(archive, Arc::default());
+    for request in [
+        SyncRequest::Headers(Height(7)),
+        SyncRequest::Ancestors(Height(7)),
+        SyncRequest::Ancestors(Height(LAST_HEIGHT)),
+    ] {
+        let expected = encode_value(&source.workers.serving.handle_request(request));
+        assert!(encode_value(&peer.workers.serving.handle_request(request)) == expected, "{request:?}");
+        assert!(
+            pages.needs_archive(request)
+                && encode_value(&pages.handle_feed_request(request).unwrap().0) == expected
+        );
+    }
+    assert!(!pages.needs_archive(SyncRequest::Headers(Height(LAST_HEIGHT))));
 }
 
 #[test]
