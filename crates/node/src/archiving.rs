@@ -70,6 +70,7 @@ impl ArchiveService {
         let archiver =
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
+        workers.backfill.attach_archived_blocks(PeerArchive(self.archive.clone()));
         let archive = self.archive.clone();
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         import_progress.set_catalog_unconfirmed(true);

@@ -5,7 +5,7 @@
 //! peers must confirm it instead. The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::BorshDeserialize;
 use jonquil_engine::{BackfillJob, BackfillReport, BlockLink, HaltReason, PageVerdict, UnprovenDecision};
@@ -19,12 +19,13 @@ use jonquil_types::{
 };
 use rangemap::RangeSet;
 
+use crate::headers::read_archived_header;
 use crate::included_results::IncludedResults;
 use crate::kept_heights::{HeightPolicy, ImportProgress, KeptHeights, count_heights, subtract_heights};
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::tile_scan::TileScan;
-use crate::{StorageConfig, WorkerError};
+use crate::{BlockArchive, StorageConfig, WorkerError};
 
 type PageEntry = (CertifiedBlock, Option<ExecutionOutput>);
 
@@ -49,6 +50,7 @@ struct OpenPage {
 pub struct BackfillWorker {
     writer: BackfillWriter,
     blocks: BlockReader,
+    archived_blocks: OnceLock<Box<dyn BlockArchive>>,
     change_proofs: ChangeProofStore,
     accumulator: AccumulatorStore,
     /// Replaced at the start of each job.
@@ -107,6 +109,7 @@ impl BackfillWorker {
         Self {
             writer: log.create_backfill_writer(),
             blocks: log.get_reader().clone(),
+            archived_blocks: OnceLock::new(),
             change_proofs,
             leaves: accumulator.create_reader(),
             accumulator,
@@ -165,6 +168,19 @@ impl BackfillWorker {
     ) -> Arc<ImportProgress> {
         self.policy.archived_heights.get_or_init(|| Box::new(get_archived_heights));
         self.get_import_progress()
+    }
+
+    /// Lets the archived blocks prove the heights below them, as stored ones do. Only the first call counts.
+    pub fn attach_archived_blocks(&self, archive: impl BlockArchive + 'static) {
+        self.archived_blocks.get_or_init(|| Box::new(archive));
+    }
+
+    /// Returns `None` from the accumulator on, whose leaves need no block above `height`.
+    fn get_proving_archive(&self, height: Height) -> Option<&dyn BlockArchive> {
+        self.archived_blocks
+            .get()
+            .filter(|_| height < self.leaves.get_accumulator().first_height)
+            .map(|it| &**it)
     }
 
     pub fn get_import_progress(&self) -> Arc<ImportProgress> {
@@ -300,7 +316,13 @@ impl BackfillWorker {
         self.target = self.find_target(limit.min(self.get_last_height()));
         let retired_target = self.target.filter(|target| target.height <= self.retired_height);
         self.included_results = retired_target
-            .map(|target| IncludedResults::from_blocks_above(target.height, &self.blocks))
+            .map(|target| {
+                IncludedResults::from_blocks_above(
+                    target.height,
+                    &self.blocks,
+                    self.get_proving_archive(target.height),
+                )
+            })
             .unwrap_or_default();
         Ok(())
     }
@@ -308,7 +330,10 @@ impl BackfillWorker {
     fn find_target(&mut self, mut limit: Height) -> Option<Target> {
         loop {
             let height = self.find_missing_height(limit)?;
-            let named_id = self.read_header(height + 1).map(|child| child.parent_id);
+            let read_archived_child =
+                || Some(read_archived_header(self.get_proving_archive(height)?, height + 1)?.header);
+            let named_id =
+                self.read_header(height + 1).or_else(read_archived_child).map(|child| child.parent_id);
             let block_id = named_id.or_else(|| Some(self.read_header(height)?.compute_id()));
             let last_decision = self.change_proofs.get_history().find_last_decision(height);
             let block_id =

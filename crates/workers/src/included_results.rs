@@ -6,14 +6,30 @@ use jonquil_storage::BlockReader;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{BlockMetadata, Hash, Height, ValidatorHistory};
 
+use crate::BlockArchive;
+
 /// The results that the stored blocks above the backfill's target name in their included certificates.
 #[derive(Default)]
 pub(crate) struct IncludedResults(BTreeMap<Height, Hash>);
 
 impl IncludedResults {
-    /// Reads the blocks that can name the results of `height` and below.
-    pub(crate) fn from_blocks_above(height: Height, blocks: &BlockReader) -> Self {
-        let read_result = |offset| blocks.read_metadata(height + offset).ok()??.0.get_included_result();
+    /// Reads the blocks that can name the results of `height` and below. The archiver may have deleted them.
+    pub(crate) fn from_blocks_above(
+        height: Height,
+        blocks: &BlockReader,
+        mut archive: Option<&dyn BlockArchive>,
+    ) -> Self {
+        let read_result = |offset| {
+            let height = height + offset;
+            if let Ok(Some((metadata, _))) = blocks.read_metadata(height) {
+                return metadata.get_included_result();
+            }
+            let commits =
+                archive.filter(|it| it.find_archived_height(height) == height)?.read_commits(height, 1, 0);
+            // An archive that fails gets one request.
+            archive.take_if(|_| commits.is_err());
+            commits.ok()?.first()?.0.block.get_metadata().get_included_result()
+        };
         Self((1..=MAX_HEIGHT_WINDOW).filter_map(read_result).collect())
     }
 

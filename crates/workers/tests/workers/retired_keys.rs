@@ -9,6 +9,7 @@ use jonquil_types::testing::{approve_change, build_added_validator, certify_vote
 use jonquil_types::*;
 use jonquil_workers::{StorageConfig, WorkerError, import_blocks};
 
+use crate::backfill::TestArchive;
 use crate::follower_simulation::{Behavior, Options, Simulation};
 use crate::harness::{Chain, Node, damage_file};
 
@@ -152,6 +153,22 @@ fn backfill_stores_no_result_that_a_later_block_or_the_peers_contradict() {
     }
     assert_eq!(run_job(&mut node, encode_page(&chain, &peer, (1..=15).rev())), (0, Some(PageVerdict::Full)));
     assert!((1..=LAST_HEIGHT).all(|height| read_output(&node, height) == read_output(&peer, height)));
+}
+
+#[test]
+fn archived_blocks_prove_the_heights_below_them() {
+    let chain = build_chain(RulesVersion::V4);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer));
+    let blocks = Some(peer.workers.block_reader.clone());
+    node.workers.backfill.attach_archived_blocks(TestArchive { heights: 11..=LAST_HEIGHT, blocks });
+    run_job(&mut node, BackfillJob::Seek(Height(10)));
+    let position = chain.get_block(10).block.get_header().get_position();
+    let planted = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+    for block in [planted, chain.get_block(10).block] {
+        assert_eq!(run_job(&mut node, forge_page(&chain, block)), (10, Some(PageVerdict::Invalid)));
+    }
+    assert_eq!(run_job(&mut node, encode_page(&chain, &peer, (1..=10).rev())), (0, Some(PageVerdict::Full)));
 }
 
 #[test]
