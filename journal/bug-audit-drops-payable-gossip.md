@@ -14,6 +14,17 @@ higher one. Until then the transaction stays suspended. No wall clock is involve
 
 **Cost.** Unpayable gossip stays for up to one more block interval, and for as long as the node lags or the chain stalls. It counts toward its origin's share.
 
-**Not covered.** A node that gets an origin's gossip 1 s before certificates that the origin had, and then gets those one by one. Only the origin's height in each batch would exclude that.
-
 **Later.** In a [client session](client-sessions-chain.md), this case reorders nothing.
+
+## Blocks that arrive late and one by one
+
+**Symptom.** A node that got an origin's gossip 1 s before certificates that the origin had, and then got those one by one, still dropped the transactions. So did the check of its own draft.
+
+**Wrong guess.** That only the origin's height in each batch could exclude it. That needs a new wire version, and lets an origin keep unpayable gossip for ever by claiming a height.
+
+**Fix.** The state's block must also have a time after the arrival, by this node's wall clock. The origin cannot have had such a block. A wrong removal now takes a lag of 1 s and a clock error of as much.
+
+**Test.** `audit_keeps_gossip_that_is_a_second_ahead_of_the_certificates`. Its expected-failure version gave the late blocks the time of their arrival, and so had the input of
+`audit_removes_unpayable_gossip_once_the_state_is_one_second_newer` with the opposite result. They now have times before the gossip, as blocks that the origin had must. It fails without the fix.
+
+**Cost.** A node whose clock is fast keeps unpayable gossip, suspended, for that much longer.

@@ -351,7 +351,7 @@ impl Ingress {
         if is_upcoming_proposer {
             self.mempool.prepare_selection(PREPARATION_STEP_COUNT);
         }
-        self.mempool.record_certified_height(context.get_certified_height(), context.now.monotonic);
+        self.mempool.record_certified_height(context.get_certified_height(), context.now);
         if let Some(job) = self.mempool.poll_audit(context.now.monotonic) {
             context.push_action(Action::CheckFees(job));
         }

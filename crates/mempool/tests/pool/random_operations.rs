@@ -104,9 +104,12 @@ impl Simulation {
     }
 
     fn advance_audit(&mut self) {
-        let now = self.get_monotonic_time();
+        let (now, wall) = (self.get_monotonic_time(), build_time(self.fixture.pool.time_ms));
         let mempool = &mut self.fixture.pool.mempool;
-        mempool.record_certified_height(mempool.get_committed_height(), now);
+        mempool.record_certified_height(
+            mempool.get_committed_height(),
+            jonquil_types::Now { monotonic: now, wall },
+        );
         if let Some(funding) = self.audit.take() {
             let old_count = mempool.get_unpayable_count();
             mempool.finish_audit(&funding, now);

@@ -164,7 +164,7 @@ fn audit_of_a_lagging_state_removes_no_gossip() {
         let (mut fixture, transactions) = build_fixture_with_unfunded_gossip();
         for height in (1..=15).map(Height) {
             if lag_cause == "missing blocks" {
-                fixture.ingress.mempool.record_certified_height(height + 20, fixture.context.now.monotonic);
+                fixture.ingress.mempool.record_certified_height(height + 20, fixture.context.now);
                 fixture.commit_block(&[]);
             } else if lag_cause == "slow execution" {
                 fixture.conditions.height = height - 1;
@@ -223,4 +223,33 @@ fn gossip_beyond_the_capacity_of_the_pool_waits_in_order() {
         fixture.commit_block(&transactions[start..start + 90]);
     }
     assert_eq!(fixture.list_pending(&transactions), transactions[270..]);
+}
+
+#[test]
+fn audit_keeps_gossip_that_is_a_second_ahead_of_the_certificates() {
+    for is_drafted in [false, true] {
+        let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..10, b""));
+        fixture.ingress.mempool.set_fee(1);
+        fixture.balance = 0;
+        fixture.advance_time(Duration::from_secs(2));
+        fixture.deliver_transactions(1, &transactions);
+        fixture.run_jobs();
+        // The origin had eight more blocks, the last of which funds the payer. They arrive one by one.
+        for (height, balance) in (1..).zip([0, 0, 0, 0, 0, 0, 0, 10]) {
+            fixture.advance_time(Duration::from_millis(200));
+            if is_drafted {
+                let ids = Vec::from_iter(transactions.iter().map(Transaction::get_id));
+                fixture.ingress.mempool.remove_unpaid(&ids, fixture.context.now.monotonic);
+            }
+            (fixture.balance, fixture.conditions.height) = (balance, Height(height));
+            let position = BlockPosition {
+                height: Height(height),
+                time: Timestamp(200_000 * height),
+                ..Default::default()
+            };
+            fixture.ingress.mempool.commit_block(&Block::new(position, BlockMetadata::default(), Vec::new()));
+        }
+        fixture.advance_time(Duration::from_millis(300));
+        assert_eq!(fixture.ingress.mempool.get_selectable_count(), 10, "is_drafted {is_drafted}");
+    }
 }

@@ -1,4 +1,5 @@
-//! Tells how recent a state is by the monotonic clock, so that neither a lag nor a wrong wall clock affects an audit.
+//! Tells how recent a state is by the monotonic clock, so that neither a lag nor a wrong wall clock alone makes an audit
+//! remove a payable transaction.
 
 use std::collections::VecDeque;
 
@@ -7,7 +8,7 @@ use jonquil_types::{Height, MonotonicTime};
 /// A further height is not recorded, which only makes its state appear older.
 const MAX_HEIGHT_COUNT: usize = 1024;
 
-/// The certified heights in ascending order, each with the time at which this node learned of it.
+/// Heights in ascending order, each with the time at which this node learned of it, or at which it was proposed.
 #[derive(Default)]
 pub struct HeightTimes(VecDeque<(Height, MonotonicTime)>);
 
@@ -16,6 +17,10 @@ impl HeightTimes {
         if self.0.len() < MAX_HEIGHT_COUNT && self.0.back().is_none_or(|last| last.0 < height) {
             self.0.push_back((height, now));
         }
+    }
+
+    pub fn get_last_time(&self) -> Option<MonotonicTime> {
+        self.0.back().map(|last| last.1)
     }
 
     /// Returns the last time at which this node learned of a height and knew of none above `state_height`, or `now`

@@ -10,7 +10,9 @@ mod reservations;
 
 use std::sync::Arc;
 
-use jonquil_types::{Block, BlockId, Funding, Height, MonotonicTime, TransactionId, VerifiedTransaction};
+use jonquil_types::{
+    Block, BlockId, Funding, Height, MonotonicTime, Now, TransactionId, VerifiedTransaction,
+};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 pub use self::draft::ProposalDraft;
@@ -64,7 +66,10 @@ pub struct FundingList {
 pub(super) struct FeeState {
     reservations: Reservations,
     schedule: AuditSchedule,
+    /// When this node learned of each certified height.
     height_times: HeightTimes,
+    /// When each committed block was proposed, by its time and this node's wall clock.
+    proposal_times: HeightTimes,
     /// The entries of the running audit.
     audited_ids: Vec<EntryId>,
     removed_count: u64,
@@ -109,6 +114,7 @@ impl Mempool {
             reservations: Reservations::new(fee, self.seed),
             schedule: AuditSchedule::new(self.seed),
             height_times: HeightTimes::default(),
+            proposal_times: HeightTimes::default(),
             audited_ids: Vec::new(),
             removed_count: 0,
         });
@@ -130,9 +136,11 @@ impl Mempool {
     }
 
     /// Takes the highest height for which this node has seen a commit certificate. Call it after each event.
-    pub fn record_certified_height(&mut self, height: Height, now: MonotonicTime) {
+    pub fn record_certified_height(&mut self, height: Height, now: Now) {
         if let Some(fees) = &mut self.fees {
-            fees.height_times.record_height(height.max(self.committed_height), now);
+            fees.height_times.record_height(height.max(self.committed_height), now.monotonic);
+            let block_age = now.wall - self.replay_set.get_committed_time();
+            fees.proposal_times.record_height(self.committed_height, now.monotonic - block_age);
         }
     }
 
@@ -152,7 +160,12 @@ impl Mempool {
         self.release_settled(funding.height);
         let (Some(fees), entries) = (&mut self.fees, &mut self.queues.entries) else { return };
         fees.schedule.end_audit();
-        let state_time = fees.height_times.find_state_time(funding.height, now);
+        // The origin may have had a block that was proposed before the arrival, however late it has arrived here.
+        let proposal_time = fees.proposal_times.find_state_time(funding.height, now);
+        let state_time = fees
+            .height_times
+            .find_state_time(funding.height, now)
+            .min(proposal_time.map(|it| it + AUDIT_AGE));
         let mut audited: Vec<_> = fees.audited_ids.drain(..).zip(&funding.items).collect();
         audited.retain(|(id, _)| id.find_entry(entries).is_some());
         for reservation in audited.iter().filter_map(|(id, _)| entries[id.slot].reservation.take()) {
@@ -224,9 +237,13 @@ impl Mempool {
         for id in ids {
             self.find_by_id(id).inspect(|slot| self.set_suspended(*slot, true));
         }
+        // A proposer that lags can be drafting a height that the origin has committed.
+        let proposal_time = self.fees.as_ref().and_then(|fees| fees.proposal_times.get_last_time());
+        let state_time = proposal_time.map_or(now, |time| now.min(time + AUDIT_AGE));
         for id in ids {
             if let Some(slot) = self.find_by_id(id) {
-                self.handle_unpayable(slot, Some(now), now);
+                let is_local = self.own_index == Some(self.queues.entries[slot].origin);
+                self.handle_unpayable(slot, Some(if is_local { now } else { state_time }), now);
             }
         }
     }
