@@ -13,4 +13,4 @@
 **Cost.** To find an origin's signers, a selection passes over its matured entries with one hash lookup each, until the block is full. That was not timed.
 An index of each signer's earliest entry would avoid the pass, but would cost every post-dated transaction two more tree updates.
 
-**Not changed.** First turns have no memory of earlier blocks. As many accounts as fill a block with one transaction each still precede a later `valid_from` at their origin.
+**Later.** First turns now [follow earlier blocks](bug-flood-displaces-matured-transactions.md), with such an index.

@@ -254,7 +254,9 @@ impl Mempool {
         match location {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
-            Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot]),
+            Location::PostDated => {
+                self.post_dated.remove_entry(&self.queues.entries[slot], self.replay_set.get_committed_time())
+            }
             Location::Suspended | Location::Included | Location::Dependent { .. } => {}
         }
         if let Some(fees) = &mut self.fees {

@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::iter;
 use std::ops::Bound::{Excluded, Included};
+use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use jonquil_types::{Address, Timestamp, ValidatorIndex};
 
 use super::containers::{Slot, SumKey, SumTable};
@@ -15,6 +16,10 @@ use super::entry::{Entry, SortKey};
 
 /// A hash of a signer. Signers that share one only share their order.
 type SignerKey = SumKey;
+
+/// Limit on the lookups of one cursor for signers whose first entry has expired, because the whole set can expire between
+/// two commits. Any further such signer waits for the removal of that entry.
+const MAX_EXPIRED_LOOKUP_COUNT: usize = 16_384;
 
 /// Has copies, so that passing over an entry does not read it.
 #[derive(Clone, Copy)]
@@ -24,9 +29,52 @@ struct Item {
     expires_at: Timestamp,
 }
 
+#[derive(Default)]
+struct Origin {
+    /// The `expires_at` of each entry. The first one of each signer has the time of its key in `turns` instead.
+    entries: BTreeMap<(SignerKey, SortKey), Timestamp>,
+    /// Each signer with the `expires_at` of its first entry. The key is that entry's, but no earlier than the removal of
+    /// the previous one, so the least recently served signer is first.
+    turns: BTreeMap<SortKey, (SignerKey, Timestamp)>,
+}
+
+impl Origin {
+    /// Gives `signer` a turn at `min_time` or later, unless it has no entry.
+    fn add_turn(&mut self, signer: SignerKey, min_time: Timestamp) {
+        if let Some(((_, (valid_from, index)), time)) = self.entries.range_mut(get_key_range(signer)).next() {
+            let expires_at = std::mem::replace(time, min_time.max(*valid_from));
+            self.turns.insert((*time, *index), (signer, expires_at));
+        }
+    }
+
+    fn insert_entry(&mut self, signer: SignerKey, sort_key: SortKey, expires_at: Timestamp) {
+        let first = self.entries.range_mut(get_key_range(signer)).next();
+        let is_first = first.as_ref().is_none_or(|((_, first_key), _)| sort_key < *first_key);
+        if let Some(((_, (_, index)), time)) = first.filter(|_| is_first) {
+            *time = self.turns.remove(&(*time, *index)).expect("a first entry has a turn").1;
+        }
+        self.entries.insert((signer, sort_key), expires_at);
+        if is_first {
+            self.add_turn(signer, Timestamp(0));
+        }
+    }
+
+    fn remove_entry(&mut self, signer: SignerKey, sort_key: SortKey, committed_time: Timestamp) {
+        let time = self.entries.remove(&(signer, sort_key)).expect("the entry is in the map of its origin");
+        // No other entry has this arrival index.
+        if self.turns.remove(&(time, sort_key.1)).is_some() {
+            self.add_turn(signer, committed_time);
+        }
+    }
+}
+
+fn get_key_range(signer: SignerKey) -> RangeInclusive<(SignerKey, SortKey)> {
+    (signer, SortKey::default())..=(signer, (Timestamp(u64::MAX), u64::MAX))
+}
+
 pub struct PostDatedSet {
-    /// The signer and the `expires_at` of each entry. No map is empty.
-    origins: BTreeMap<ValidatorIndex, BTreeMap<SortKey, (SignerKey, Timestamp)>>,
+    /// None is empty.
+    origins: BTreeMap<ValidatorIndex, Origin>,
     items: BTreeMap<(SignerKey, SortKey), Item>,
     /// It and `entry_count` also cover the post-dated entries in `Location::Dependent`, which no cursor visits.
     signer_weights: SumTable,
@@ -64,15 +112,19 @@ impl PostDatedSet {
     pub fn insert_slot(&mut self, slot: Slot, entry: &Entry) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
         let item = Item { slot, work: entry.get_work() as u32, expires_at: entry.expires_at };
-        self.origins.entry(entry.origin).or_default().insert(entry.get_sort_key(), (key, item.expires_at));
+        self.origins.entry(entry.origin).or_default().insert_entry(
+            key,
+            entry.get_sort_key(),
+            item.expires_at,
+        );
         self.items.insert((key, entry.get_sort_key()), item);
     }
 
-    pub fn remove_entry(&mut self, entry: &Entry) {
+    pub fn remove_entry(&mut self, entry: &Entry, committed_time: Timestamp) {
         let key = self.signer_weights.hash_key(entry.transaction.get_signer());
-        let signers = self.origins.get_mut(&entry.origin).expect("entry is in the map of its origin");
-        signers.remove(&entry.get_sort_key());
-        if signers.is_empty() {
+        let origin = self.origins.get_mut(&entry.origin).expect("entry is in the map of its origin");
+        origin.remove_entry(key, entry.get_sort_key(), committed_time);
+        if origin.entries.is_empty() {
             self.origins.remove(&entry.origin);
         }
         self.items.remove(&(key, entry.get_sort_key()));
@@ -96,7 +148,7 @@ pub struct MaturedCursor<'a> {
     last_keys: HashMap<SignerKey, SortKey, FixedState>,
 }
 
-impl MaturedCursor<'_> {
+impl<'a> MaturedCursor<'a> {
     fn take_item(&mut self, signer: SignerKey) -> Option<Item> {
         let max_key = (self.time, u64::MAX);
         let start = match self.last_keys.get(&signer) {
@@ -111,17 +163,16 @@ impl MaturedCursor<'_> {
     }
 
     /// Returns the remaining slots. The origin that has had the least work goes next. It gives each of its signers a
-    /// first turn, earliest `valid_from` first, and then serves the signer that has had the least work.
-    /// An expired entry costs no lookup, because the whole set can expire between two commits.
+    /// first turn, in the order of `Origin::turns`, and then serves the signer that has had the least work.
     pub fn into_slots(mut self) -> impl Iterator<Item = Slot> {
-        let time = self.time;
-        let create_schedule = |entries| {
-            let mut visited_signers = HashSet::with_hasher(FixedState::default());
-            let new_signers = BTreeMap::range(entries, ..=(time, u64::MAX)).filter_map(
-                move |(_, &(signer, expires_at)): (&SortKey, &(SignerKey, Timestamp))| {
-                    (time < expires_at && visited_signers.insert(signer)).then_some(Reverse((0, signer)))
-                },
-            );
+        let (time, max_expired_count) = (self.time, MAX_EXPIRED_LOOKUP_COUNT / self.set.origins.len().max(1));
+        let create_schedule = |origin: &'a Origin| {
+            let mut expired_count = 0;
+            let new_signers =
+                origin.turns.range(..=(time, u64::MAX)).filter_map(move |(_, &(signer, expires_at))| {
+                    expired_count += usize::from(expires_at <= time);
+                    (time < expires_at || expired_count <= max_expired_count).then_some(Reverse((0, signer)))
+                });
             (new_signers, BinaryHeap::new())
         };
         let mut schedules: Vec<_> = self.set.origins.values().map(create_schedule).collect();

@@ -1,5 +1,5 @@
 //! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, within
-//! a share per origin, and the matured post-dated transactions get what it leaves.
+//! a share per origin. The matured post-dated transactions get half of the block before it, and then what it leaves.
 //! Then priority, arrival and `valid_from` decide the order. Each client session is selected, and listed, in ascending
 //! `valid_from`.
 
@@ -35,9 +35,8 @@ const MAX_BLOCKED_MATURED_COUNT: usize = 16_384;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
 const READ_AHEAD_COUNT: usize = 8;
-/// Matured transactions that precede the round robin, so that a few scheduled ones do not expire while all blocks
-/// are full. They take at most one in this many transactions of a small block.
-const MATURED_RESERVE_COUNT: usize = 16;
+/// The fraction of the block in which matured transactions precede the round robin, so that neither starves the other.
+const MATURED_SHARE: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SelectionRequest<'a> {
@@ -130,15 +129,14 @@ impl Mempool {
         };
         let mut matured_slots =
             self.prefetch_entries(self.post_dated.create_cursor(request.block_time).into_slots());
-        let reserve_count = MATURED_RESERVE_COUNT.min(request.max_count / MATURED_RESERVE_COUNT);
-        let waiting_slots = selection.add_matured(&mut matured_slots, reserve_count);
+        let waiting_slots = selection.add_matured(&mut matured_slots, MATURED_SHARE);
         let account_count = selection.allocate_space(self.iter_scheduled_entries(&deferred_lanes));
         // A queue that has used up its search steps may have an entry before its predecessor.
         selection.blocked_sessions.dedup();
         for key in std::mem::take(&mut selection.blocked_sessions) {
-            selection.add_queued_successors(key, request.max_count);
+            selection.add_queued_successors(key, 1.0);
         }
-        selection.add_matured(waiting_slots.into_iter().chain(matured_slots), request.max_count);
+        selection.add_matured(waiting_slots.into_iter().chain(matured_slots), 1.0);
         let transactions = selection.into_transactions(account_count);
         if account_count < self.queues.get_account_count() + deferred_account_count {
             self.deferred.backlog_arrival_index = self.arrival_count;
@@ -185,12 +183,21 @@ impl<'a> Selection<'a> {
             && self.oversized_count < MAX_OVERSIZED_COUNT
     }
 
-    /// Takes from `slots` until `extra_entries` has `max_count` entries. Returns the blocked and postponed ones.
-    fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) -> Vec<Slot> {
+    /// Whether the block has space, and has less than `share` of each of its limits.
+    fn has_share(&self, share: f64) -> bool {
+        let SelectionRequest { max_count, max_bytes, max_work, .. } = self.request;
+        self.has_space()
+            && (self.get_selected_count() + 1) as f64 <= max_count as f64 * share
+            && (self.selected_bytes as f64) < max_bytes as f64 * share
+            && (self.selected_work as f64) < max_work as f64 * share
+            && f64::from(self.selected_cost) < f64::from(MAX_BLOCK_COST) * share
+    }
+
+    /// Takes from `slots` until the block has `share` of a limit. Returns the blocked and postponed ones.
+    fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, share: f64) -> Vec<Slot> {
         let mut waiting_slots = Vec::new();
-        while self.extra_entries.len() < max_count
-            && waiting_slots.len() < MAX_BLOCKED_MATURED_COUNT
-            && self.has_space()
+        while waiting_slots.len() < MAX_BLOCKED_MATURED_COUNT
+            && self.has_share(share)
             && let Some(slot) = slots.next()
         {
             let entry = &self.mempool.queues.entries[slot];
@@ -198,7 +205,7 @@ impl<'a> Selection<'a> {
                 Offer::Selected => {
                     self.extra_entries.push(entry);
                     if entry.is_in_session {
-                        self.add_queued_successors(entry.nonce_key, max_count);
+                        self.add_queued_successors(entry.nonce_key, share);
                     }
                 }
                 Offer::Skipped => {}
@@ -212,11 +219,11 @@ impl<'a> Selection<'a> {
         waiting_slots
     }
 
-    /// Continues the client session `key` while its next entry is queued, until `extra_entries` has `max_count` entries.
-    fn add_queued_successors(&mut self, key: NonceKey, max_count: usize) {
+    /// Continues the client session `key` while its next entry is queued, until the block has `share` of a limit.
+    fn add_queued_successors(&mut self, key: NonceKey, share: f64) {
         let mempool = self.mempool;
         let find_next = |floor| mempool.find_next_slot(key, floor).map(|slot| &mempool.queues.entries[slot]);
-        while self.extra_entries.len() < max_count && self.has_space() {
+        while self.has_share(share) {
             let next =
                 iter::successors(find_next(self.find_branch_floor(key)), |it| find_next(Some(it.valid_from)))
                     .take(MAX_DEPENDENT_COUNT + 1)

@@ -5,7 +5,6 @@ mod deferred;
 mod dependents;
 mod fees;
 mod fixture;
-mod known_issues;
 mod random_operations;
 mod random_sessions;
 mod selection;

@@ -125,7 +125,7 @@ fn blocks_list_the_transactions_of_a_signer_by_valid_from() {
 }
 
 #[test]
-fn matured_transactions_use_spare_capacity() {
+fn matured_transactions_use_half_of_a_block_and_its_spare_capacity() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     (0..300)
         .for_each(|account| fixture.insert_new(&sign_with_window(account, account, NORMAL, 5000..60_000)));
@@ -135,9 +135,10 @@ fn matured_transactions_use_spare_capacity() {
     assert_eq!(fixture.mempool.get_selectable_count(), 41);
     assert_eq!(
         get_nonces(&fixture.commit_next_block(32)),
-        Vec::from_iter([0, 1000, 1].into_iter().chain(1001..1030))
+        Vec::from_iter([0, 1000].into_iter().chain(1..16).chain(1001..1016))
     );
-    assert_eq!(get_nonces(&fixture.commit_next_block(32)), Vec::from_iter((2..23).chain(1030..1041)));
+    assert_eq!(get_nonces(&fixture.commit_next_block(32)), Vec::from_iter((16..32).chain(1016..1032)));
+    assert_eq!(get_nonces(&fixture.commit_next_block(32)), Vec::from_iter((32..55).chain(1032..1041)));
 }
 
 #[test]
@@ -265,4 +266,32 @@ fn matured_and_queued_transactions_of_one_session_keep_their_order_across_full_b
         positions.sort_by_key(|position| (position % ACCOUNT_COUNT, *position));
         assert_eq!(committed_positions, positions, "seed {seed}");
     }
+}
+
+const BLOCK_CAPACITY: usize = 100;
+
+#[test]
+fn flood_of_one_account_displaces_no_matured_transaction_of_others() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (1..=50)
+        .for_each(|account| fixture.insert_new(&sign_with_window(account, account, NORMAL, 1000..60_000)));
+    fixture.time_ms = 2000;
+    (1000..2000).for_each(|nonce| fixture.insert_new(&sign_payload(0, nonce, NORMAL)));
+    let nonces = get_nonces(&fixture.commit_next_block(BLOCK_CAPACITY));
+    let matured_count = nonces.iter().filter(|nonce| **nonce <= 50).count();
+    assert_eq!(matured_count, 50, "the flood has displaced matured transactions");
+}
+
+#[test]
+fn matured_backlogs_of_many_accounts_starve_no_later_payment_of_their_origin() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    for nonce in 0..10 * BLOCK_CAPACITY as u64 {
+        let account = 1 + nonce % BLOCK_CAPACITY as u64;
+        fixture.insert_new(&sign_with_window(account, nonce, NORMAL, 1000..60_000));
+    }
+    let payment = sign_with_window(0, 0, NORMAL, 1001..60_000);
+    fixture.insert_new(&payment);
+    fixture.time_ms = 2000;
+    (0..5).for_each(|_| _ = fixture.commit_next_block(BLOCK_CAPACITY));
+    assert!(!fixture.is_pending(&payment), "the payment is in none of five blocks");
 }
