@@ -8,6 +8,6 @@
 
 **With [client sessions](client-sessions-chain.md).** Version 1 transactions no longer wait, and that load refused 0 of 140. Within one session they must wait, and 103 of 140 were refused. The script now uses one session.
 
-**Fix.** Another client [overdraws the window](fair-queue.md) up to an equal share. The other signers of the same client can still be refused.
+**Fix.** Another client [overdraws the window](fair-queue.md) up to an equal share. The other signers of the same client [now can too](bug-signers-take-credit-of-their-client.md).
 
 **Tests.** `session_behind_its_matured_backlog_leaves_credit_to_another_client`, and `checks/reproductions/matured-backlog-holds-admission-credit`.

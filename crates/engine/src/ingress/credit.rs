@@ -53,7 +53,13 @@ pub(super) struct Credit {
 }
 
 fn build_holding(ticket: Ticket) -> Holding {
-    Holding { client: ticket.client, kind: ticket.credit_kind, work: ticket.charge.work, signer_index: None }
+    Holding {
+        client: ticket.client,
+        kind: ticket.credit_kind,
+        work: ticket.charge.work,
+        signer_index: None,
+        is_signer_specific: false,
+    }
 }
 
 impl Credit {
@@ -208,7 +214,7 @@ impl Credit {
         &mut self,
         transaction: &Transaction,
         ticket: Ticket,
-        arrival_count: u64,
+        mempool: &Mempool,
         release_at: Option<MonotonicTime>,
         now: MonotonicTime,
     ) {
@@ -216,7 +222,11 @@ impl Credit {
         self.unpublished_space -= ticket.charge.space;
         self.record_space(ticket.charge.space, now);
         self.record_demand(self.own_index, ticket.charge.work, 1, now);
-        let holding = self.holdings.assign_signer(build_holding(ticket), transaction.get_signer());
+        let signer = transaction.get_signer();
+        let is_specific = mempool.is_removal(transaction)
+            || release_at.is_none() && transaction.is_in_session() && mempool.has_post_dated_signer(signer);
+        let holding = self.holdings.assign_signer(build_holding(ticket), signer, is_specific);
+        let arrival_count = mempool.get_arrival_count();
         self.publications.push(Publication { id: transaction.get_id(), arrival_count, holding, release_at });
     }
 
@@ -265,7 +275,13 @@ mod tests {
                 credit.record_demand(ValidatorIndex(origin), 1 << 20, 1, MonotonicTime(0))
             });
             let (client, kind) = (Default::default(), CreditKind::Common);
-            credit.holdings.add_holding(Holding { client, kind, work, signer_index: None });
+            credit.holdings.add_holding(Holding {
+                client,
+                kind,
+                work,
+                signer_index: None,
+                is_signer_specific: false,
+            });
             for commit_index in 0..20 {
                 let now = MonotonicTime(0) + Duration::from_millis(100 * commit_index);
                 credit.compute_available_work(999.0, usize::from(commit_index < 2), 0, true, now);

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership, ProposalSlot};
-use jonquil_mempool::{FairQueue, Mempool, PostDatedShares};
+use jonquil_mempool::{ClientId, FairQueue, Mempool, PostDatedShares};
 use jonquil_types::{
     Address, Counters, Height, MonotonicTime, SigningKey, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
@@ -91,7 +91,9 @@ pub(crate) struct Ingress {
     calls: OpenCalls,
     /// The submissions that wait for credit and a signature job, by signer and weighted by work.
     queue: FairQueue<Address, Submission>,
-    /// Whether the next of them has credit, and lacks only the job.
+    /// The flows of `queue` that have grown since the last grant of credit. The turn of a flow without credit blocks its client.
+    grown_flows: Vec<(ClientId, Address)>,
+    /// Whether the next submission has credit, and lacks only the job.
     awaits_verifier: bool,
     refused_sessions: RefusedSessions,
     post_dated_shares: PostDatedShares,
@@ -153,6 +155,7 @@ impl Ingress {
             ),
             calls: OpenCalls::default(),
             queue: FairQueue::new(TYPICAL_WORK),
+            grown_flows: Vec::new(),
             awaits_verifier: false,
             refused_sessions: RefusedSessions::default(),
             post_dated_shares: PostDatedShares::default(),

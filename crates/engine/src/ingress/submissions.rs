@@ -115,6 +115,9 @@ impl Ingress {
             self.queue.push_urgent_item(client, signer, submission, work, max_work);
         } else {
             self.queue.push_item(client, signer, submission, work);
+            if self.grown_flows.len() < MAX_CHECKED_COUNT {
+                self.grown_flows.push((client, signer));
+            }
         }
     }
 
@@ -147,7 +150,7 @@ impl Ingress {
 
     pub(super) fn start_signature_jobs(&mut self, conditions: &Conditions, context: &mut Context) {
         self.awaits_verifier = false;
-        if self.queue.peek_item().is_some() {
+        if self.queue.peek_item().is_some() || !self.grown_flows.is_empty() {
             self.grant_credit(false, conditions, context);
         }
     }
@@ -192,19 +195,48 @@ impl Ingress {
             let draft = &mut drafts[usize::from(is_isolated)];
             match self.credit.get_holdings().select_credit(&next, allowance) {
                 Some(credit_kind) if !draft.is_full() => {
-                    allowance.subtract_work(credit_kind, next.item.get_work());
                     let submission = self.queue.pop_item().expect("the queue has a next item");
-                    for (ticket, transaction) in submission.into_items() {
-                        let ticket = Ticket { credit_kind, ..ticket };
-                        self.credit.charge_work(ticket);
-                        draft.push_transaction(ticket, transaction);
-                    }
+                    self.draft_submission(submission, credit_kind, draft, allowance);
                 }
                 Some(_) if !is_isolated => return true,
                 _ => self.queue.suspend_next_client(),
             }
         }
+        self.serve_grown_flows(&mut drafts[0], allowance)
+    }
+
+    /// Takes a submission for each of `grown_flows` that may overdraw. Returns whether `draft` lacks space for one.
+    fn serve_grown_flows(&mut self, draft: &mut JobDraft, allowance: &mut Allowance) -> bool {
+        while let Some(&(client, signer)) = self.grown_flows.last().filter(|_| !self.queue.is_empty()) {
+            if self.credit.get_holdings().can_pass_signers(client, signer, allowance)
+                && !self.signature_jobs.is_isolated(client)
+            {
+                if draft.is_full() {
+                    return true;
+                }
+                if let Some(submission) = self.queue.pop_flow_item(client, signer) {
+                    self.draft_submission(submission, CreditKind::Overdraft, draft, allowance);
+                }
+            }
+            self.grown_flows.pop();
+        }
+        self.grown_flows.clear();
         false
+    }
+
+    fn draft_submission(
+        &mut self,
+        submission: Submission,
+        credit_kind: CreditKind,
+        draft: &mut JobDraft,
+        allowance: &mut Allowance,
+    ) {
+        allowance.subtract_work(credit_kind, submission.get_work());
+        for (ticket, transaction) in submission.into_items() {
+            let ticket = Ticket { credit_kind, ..ticket };
+            self.credit.charge_work(ticket);
+            draft.push_transaction(ticket, transaction);
+        }
     }
 
     /// Runs after each commit, and on each tick while none comes.
@@ -393,7 +425,7 @@ impl Ingress {
         self.credit.record_publication(
             &transaction,
             ticket,
-            self.mempool.get_arrival_count(),
+            &self.mempool,
             release_at,
             context.now.monotonic,
         );

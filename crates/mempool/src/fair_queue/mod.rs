@@ -108,7 +108,18 @@ impl<Key: Copy + Eq + Hash, Item> FairQueue<Key, Item> {
 
     /// Returns `None` if every client that has items is suspended.
     pub fn pop_item(&mut self) -> Option<Item> {
-        let position @ (client_slot, flow_slot) = self.find_next()?;
+        let position = self.find_next()?;
+        self.pop_at(position)
+    }
+
+    /// Returns the first item of one flow out of its turn, even if `client` is suspended.
+    pub fn pop_flow_item(&mut self, client: ClientId, key: Key) -> Option<Item> {
+        let client_slot = self.clients.find_slot(client)?;
+        let flow_slot = self.clients.get_value(client_slot).flows.find_slot(key)?;
+        self.pop_at((client_slot, flow_slot))
+    }
+
+    fn pop_at(&mut self, position @ (client_slot, flow_slot): Position) -> Option<Item> {
         let flow = self.get_flow(position);
         let (item, weight) = flow.items.pop_front()?;
         flow.urgent_weight = flow.urgent_weight.saturating_sub(weight);

@@ -57,6 +57,10 @@ impl<Key: Copy + Eq + Hash, Value: Default> Round<Key, Value> {
         *self.slots.entry(key).or_insert_with(insert_member)
     }
 
+    pub fn find_slot(&self, key: Key) -> Option<usize> {
+        self.slots.get(&key).copied()
+    }
+
     pub fn remove_member(&mut self, slot: usize) {
         self.slots.remove(&self.members.remove(slot).key);
         self.turns.remove_slot(slot);

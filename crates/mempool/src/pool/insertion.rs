@@ -144,6 +144,9 @@ impl Mempool {
             quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })
         };
         if lead > POST_DATING_MARGIN {
+            if self.post_dated_quota.is_reserved_for_others(origin) {
+                return Err(AdmissionError::MempoolFull);
+            }
             check_usage(&self.post_dated_quota, self.post_dated.get_signer_weight(signer))?;
             return Ok(Location::PostDated);
         }

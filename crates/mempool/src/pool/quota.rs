@@ -3,7 +3,7 @@
 //! An account or origin may hold a fixed multiple of the space that is still *free*. A flood therefore
 //! stops before the pool is full, however many senders take part, and a sender that holds less gets in.
 
-use jonquil_types::{Now, Transaction, ValidatorIndex};
+use jonquil_types::{Address, Now, Transaction, ValidatorIndex};
 
 use super::insertion::POST_DATING_MARGIN;
 use super::unverified::UNVERIFIED_SLOT_OFFSET;
@@ -17,6 +17,9 @@ const ORIGIN_MULTIPLIER: usize = 8;
 const HEADROOM_DIVISOR: usize = 10;
 /// When gossip has filled the headroom, local clients still see the free space divided by this.
 const LOCAL_RESERVE_DIVISOR: usize = 64;
+/// Once less than the post-dated capacity divided by this is free, an origin holds at most the free space divided by this.
+/// With `ORIGIN_MULTIPLIER` alone, seven origins would fill the default capacity to its last entry.
+const ORIGIN_RESERVE_DIVISOR: usize = 32;
 
 /// Counts weights. A transaction weighs its size, but at least `min_weight`, so that one sum enforces both
 /// `max_bytes` and `max_count`.
@@ -85,6 +88,13 @@ impl Quota {
         free_weight.saturating_sub(self.capacity / HEADROOM_DIVISOR).max(free_weight / LOCAL_RESERVE_DIVISOR)
     }
 
+    /// Whether the free space is reserved for origins that hold less than `origin`.
+    pub fn is_reserved_for_others(&self, origin: ValidatorIndex) -> bool {
+        let free_weight = self.capacity.saturating_sub(self.used_weight);
+        free_weight < self.capacity / ORIGIN_RESERVE_DIVISOR
+            && self.get_origin_weight(origin) > free_weight / ORIGIN_RESERVE_DIVISOR
+    }
+
     pub fn check_usage(&self, usage: Usage) -> Result<(), AdmissionError> {
         let free_weight = self.capacity.saturating_sub(self.used_weight);
         let available_weight = if usage.is_local { self.get_local_weight() } else { free_weight };
@@ -104,6 +114,11 @@ impl Mempool {
     pub fn get_post_dated_weight(&self, transaction: &Transaction, now: Now) -> Option<usize> {
         let lead = transaction.get_window().valid_from - now.wall.max(self.replay_set.get_committed_time());
         (lead > POST_DATING_MARGIN).then(|| self.post_dated_quota.get_weight(transaction.get_size()))
+    }
+
+    /// Whether `signer` has a post-dated transaction, matured or not.
+    pub fn has_post_dated_signer(&self, signer: Address) -> bool {
+        self.post_dated.get_count() > 0 && self.post_dated.get_signer_weight(signer) > 0
     }
 
     /// Returns the weight of the local clients' post-dated transactions, and how much they can add at least.

@@ -1,6 +1,7 @@
 //! What one client can take from the others.
 
 use jonquil_mempool::AdmissionError;
+use jonquil_types::testing::sign_session_transaction;
 
 use super::*;
 
@@ -106,4 +107,66 @@ fn successor_is_accepted_if_another_node_has_admitted_the_refused_transaction() 
     fixture.commit_block(&session[..2]);
     let token = fixture.submit_transactions(&session[2..]);
     assert_eq!(fixture.answers[&token], [NEW]);
+}
+
+impl Fixture {
+    /// Submits a payment of account 0. Every 200 ms until the answer, a block commits what is pending of `flood`.
+    pub(super) fn submit_payment_during(&mut self, flood: &[Transaction]) -> Result<Inserted, Refusal> {
+        let token = self.submit_transactions(&sign_payloads(0, 0..1, b""));
+        while !self.answers.contains_key(&token) {
+            self.advance_time(Duration::from_millis(200));
+            self.commit_block(&self.list_pending(flood));
+        }
+        self.answers[&token][0]
+    }
+}
+
+#[test]
+fn session_behind_its_matured_backlog_leaves_credit_to_another_signer_of_its_client() {
+    let (mut fixture, mut after) = (Fixture::new(10), None);
+    let session = Vec::from_iter((2_000_000..2_000_030).map(Timestamp).map(|valid_from| {
+        let position = SessionPosition { session_id: 0, after: after.replace(valid_from) };
+        sign_session_transaction(ChainId::default(), 1, position, valid_from, b"order")
+    }));
+    fixture.submit_transactions(&session[..10]);
+    fixture.advance_time(Duration::from_secs(3));
+    fixture.commit_block(&session[..1]);
+    fixture.submit_transactions(&session[10..]);
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.commit_block(&session[1..2]);
+    assert_eq!(fixture.submit_payment_during(&session[2..10]), NEW, "the session holds the credit");
+}
+
+#[test]
+fn cancels_of_many_accounts_leave_credit_to_a_payment_of_their_client() {
+    let mut fixture = Fixture::new(10);
+    let flood = Vec::from_iter((1..=200).flat_map(|account| sign_payloads(account, 0..1, CANCEL_PAYLOAD)));
+    fixture.submit_transactions(&flood);
+    assert_eq!(fixture.submit_payment_during(&flood), NEW, "the cancels have taken the credit");
+}
+
+#[test]
+fn post_dated_gossip_leaves_space_to_a_local_submission() {
+    let mut fixture = Fixture::new(10_000);
+    let config = MempoolConfig { max_post_dated_count: 500, ..MempoolConfig::default() };
+    fixture.ingress.mempool = Mempool::new(config, |_| Priority::Normal, 0);
+    fixture.ingress.mempool.set_local_origin(ValidatorIndex(0));
+    let sign_post_dated =
+        |account| sign_transaction(ChainId::default(), account, 0, Timestamp(60_000_000), b"");
+    for origin in 1..VALIDATOR_COUNT {
+        let first_account = 100 * u64::from(origin);
+        let batch = Vec::from_iter((first_account..first_account + 100).map(sign_post_dated));
+        fixture.deliver_transactions(origin, &batch);
+        fixture.run_jobs();
+    }
+    let token = fixture.submit_transactions(&[sign_post_dated(0)]);
+    assert_eq!(fixture.answers[&token], [NEW], "the gossip has taken the space");
+}
+
+#[test]
+fn signers_beside_the_cancels_of_their_client_overdraw_a_quarter_of_a_share() {
+    let (mut fixture, payments) = (Fixture::new(100), sign_for_accounts(1000..1100, b""));
+    fixture.submit_transactions(&sign_for_accounts(1..400, CANCEL_PAYLOAD));
+    payments.chunks(10).for_each(|call| _ = fixture.submit_transactions(call));
+    assert_eq!(fixture.list_pending(&payments).len(), 25);
 }
