@@ -330,8 +330,8 @@ impl Forwarder {
     fn send_batch(&mut self, mut batch: Batch, ranks: AcceptanceRanks) {
         let mut items = batch.items.clone();
         if batch.is_retry {
-            // The fair queue of an upstream keeps the order only within one client, and copies name none.
-            items.iter_mut().for_each(|item| item.client = Default::default());
+            // The fair queue of an upstream keeps the order only within one client, and the copies have this one.
+            items.iter_mut().for_each(|item| item.client = self.unconfirmed.get_resend_client(item));
         }
         let delivery = self.dispatcher.clone().deliver_transactions(
             items,

@@ -410,10 +410,10 @@ async fn an_upstream_is_not_suspended_for_a_superseded_or_blocked_transaction() 
 }
 
 /// Returns the nonce and the client of each resend of the transactions 1 to 3, each of which had its own client.
-fn list_resends_of_several_clients() -> Vec<(u64, jonquil_mempool::ClientId)> {
+fn list_resends_of_several_clients(accounts: [u64; 3]) -> Vec<(u64, jonquil_mempool::ClientId)> {
     let mut set = UnconfirmedSet::new(2);
-    for nonce in 1..=3 {
-        let transaction = sign_transaction(ChainId::default(), 0, nonce, SESSION_START, b"");
+    for (nonce, account) in (1..).zip(accounts) {
+        let transaction = sign_transaction(ChainId::default(), account, nonce, SESSION_START, b"");
         let item =
             Item { client: jonquil_mempool::ClientId::from_address_hash(nonce as u32), ..transaction.into() };
         set.begin_delivery(&item, SESSION_START);
@@ -427,15 +427,16 @@ fn list_resends_of_several_clients() -> Vec<(u64, jonquil_mempool::ClientId)> {
 
 #[test]
 fn transactions_of_several_clients_are_resent_in_order_as_those_of_one() {
-    assert_eq!(list_resends_of_several_clients(), [1, 2, 3].map(|nonce| (nonce, Default::default())));
+    assert_eq!(
+        list_resends_of_several_clients([0; 3]),
+        [1, 2, 3].map(|nonce| (nonce, ClientId::from_address_hash(1)))
+    );
 }
 
-/// Known issue: an upstream keeps the order only within one client, so all resends have the same client.
 #[test]
-#[should_panic(expected = "the resends have one share")]
 fn resends_of_several_clients_keep_their_shares() {
-    let resends = list_resends_of_several_clients();
-    assert_ne!(resends[0].1, resends[1].1, "the resends have one share");
+    let expected = [1, 2, 3].map(|nonce| (nonce, ClientId::from_address_hash(nonce as u32)));
+    assert_eq!(list_resends_of_several_clients([0, 1, 2]), expected, "the resends have one share");
 }
 
 /// Answers every open attempt, until none is left. `decide_result` takes the index of the upstream.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::PostDatedShares;
-use jonquil_types::{Backoff, Block, Height, Timestamp, TransactionId, is_within_dependent_limits};
+use jonquil_mempool::{ClientId, PostDatedShares};
+use jonquil_types::{Address, Backoff, Block, Height, Timestamp, TransactionId, is_within_dependent_limits};
 
 use super::item::{DeliveryKey, Item};
 use super::known_nonces::KnownNonces;
@@ -39,7 +39,7 @@ pub(super) enum Tracking {
 struct Entry {
     /// The first accepted delivery, or a later one whose skip has lowered the required floor. Once accepted, it names no
     /// predecessor: its client has heard `pending`, and an expired or invalid one would get every resend refused.
-    /// Nor does it name a client, because the fair queue of an upstream keeps the order only within one client.
+    /// Its client is that in `UnconfirmedSet::signer_clients`.
     item: Item,
     /// The position in the order of submission.
     number: u64,
@@ -71,6 +71,9 @@ pub(super) struct UnconfirmedSet {
     deliveries: BTreeSet<DeliveryKey>,
     schedule: BTreeMap<Deadline, TransactionId>,
     pub known_nonces: KnownNonces,
+    /// The client under which each signer's transactions are resent, and the number of its entries. The fair queue of an
+    /// upstream keeps the order only within one client.
+    signer_clients: HashMap<Address, (ClientId, usize)>,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
     byte_counts: [usize; 2],
@@ -90,6 +93,7 @@ impl UnconfirmedSet {
             deliveries: BTreeSet::new(),
             schedule: BTreeMap::new(),
             known_nonces: KnownNonces::new(),
+            signer_clients: HashMap::default(),
             next_number: 0,
             byte_counts: [0; 2],
             post_dated_shares: PostDatedShares::default(),
@@ -122,6 +126,7 @@ impl UnconfirmedSet {
         }
         *byte_count += item.get_charged_size();
         self.next_number += 1;
+        self.signer_clients.entry(item.transaction.get_signer()).or_insert((item.client, 0)).1 += 1;
         let entry = Entry {
             item: item.clone(),
             number: self.next_number,
@@ -145,6 +150,7 @@ impl UnconfirmedSet {
         let item = Item { removals: Vec::new(), ..item };
         let (id, valid_from) = (item.transaction.get_id(), item.transaction.get_window().valid_from);
         self.deliveries.remove(&item.get_key());
+        let client = self.get_resend_client(&item);
         let Some(entry) = self.entries.get_mut(&id) else { return };
         if entry.is_post_dated && entry.upstream.is_none() && upstream.is_some() {
             self.post_dated_shares.add_bytes(
@@ -157,7 +163,7 @@ impl UnconfirmedSet {
         if entry.upstream.is_none() || has_new_skip {
             let byte_count = &mut self.byte_counts[usize::from(entry.is_post_dated)];
             *byte_count = *byte_count + item.get_charged_size() - entry.item.get_charged_size();
-            entry.item = Item { predecessor: None, client: Default::default(), ..item };
+            entry.item = Item { predecessor: None, client, ..item };
         }
         entry.upstream = upstream.or(entry.upstream);
         upstream.inspect(|upstream| entry.ranks.record_acceptance(*upstream));
@@ -226,6 +232,10 @@ impl UnconfirmedSet {
         }
     }
 
+    pub fn get_resend_client(&self, item: &Item) -> ClientId {
+        self.signer_clients.get(&item.transaction.get_signer()).map_or(item.client, |it| it.0)
+    }
+
     pub fn get_ranks(&self, item: &Item) -> AcceptanceRanks {
         self.entries.get(&item.transaction.get_id()).map(|entry| entry.ranks).unwrap_or_default()
     }
@@ -267,6 +277,10 @@ impl UnconfirmedSet {
     fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         self.known_nonces.remove_unconfirmed(&entry.item.transaction);
+        let signer = entry.item.transaction.get_signer();
+        if let Some((client, count @ 2..)) = self.signer_clients.remove(&signer) {
+            self.signer_clients.insert(signer, (client, count - 1));
+        }
         self.byte_counts[usize::from(entry.is_post_dated)] -= entry.item.get_charged_size();
         entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
         Some(entry)
@@ -324,7 +338,6 @@ impl UnconfirmedSet {
 
 #[cfg(test)]
 mod tests {
-    use jonquil_mempool::ClientId;
     use jonquil_types::testing::sign_transaction;
     use jonquil_types::{BlockPosition, ChainId};
     use rand::{RngExt, SeedableRng};
@@ -370,6 +383,7 @@ mod tests {
         }
         assert_eq!(committed_count, accepted_count, "seed {seed}");
         assert_eq!((set.entries.len(), set.schedule.len(), set.byte_counts), (0, 0, [0; 2]), "seed {seed}");
+        assert!(set.signer_clients.is_empty(), "seed {seed}");
         (resent_count, is_blamed)
     }
 
