@@ -82,7 +82,6 @@ Jobs are now limited by work, and each computes the credit anew.
 ## Open
 
 - A flood from many addresses, or a feed that invents clients, gets a turn for each.
-- A follower verifies signatures on one thread, and does not isolate a source of forged ones.
 - The gains of spacing small jobs, of the isolation and of refusing doomed successors early were not measured.
 
 ## Resends lost their order

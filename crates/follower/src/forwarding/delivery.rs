@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::AdmissionError;
+use jonquil_mempool::{AdmissionError, ClientId};
 use jonquil_rpc::{Admission, Inserted, Refusal, RefusalMeaning};
-use jonquil_types::{Height, TokenBucket};
+use jonquil_types::Height;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -14,22 +14,15 @@ use tokio_util::sync::DropGuard;
 
 use super::item::Item;
 use super::ranks::AcceptanceRanks;
+use super::retry_budget::RetryBudget;
 use crate::Upstreams;
 
 /// The timeout is below half of the client's request timeout, so that the answer of a second upstream is still in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
-/// Retrying all that an overloaded network refuses would multiply the overload, so each retried
-/// transaction costs this much of a budget.
-const OVERLOAD_RETRY_COST: Duration = Duration::from_millis(5);
-const OVERLOAD_RETRY_BURST: Duration = Duration::from_secs(1);
-/// A retry that succeeds shows that only its upstream is overloaded or faulty, so it earns further retries. At most this
-/// many are saved.
-const MAX_EARNED_RETRY_COUNT: usize = 4096;
 
 pub(super) struct Dispatcher {
     pub upstreams: Arc<Upstreams>,
-    overload_budget: Mutex<TokenBucket<Instant>>,
-    earned_retry_count: Mutex<usize>,
+    retry_budget: Mutex<RetryBudget>,
     /// The end of the newest attempt on each upstream.
     last_attempts: Mutex<HashMap<usize, AttemptEnd>>,
 }
@@ -142,12 +135,7 @@ fn add_dependent_indexes(
 
 impl Dispatcher {
     pub fn new(upstreams: Arc<Upstreams>) -> Self {
-        Self {
-            upstreams,
-            last_attempts: Mutex::default(),
-            overload_budget: Mutex::new(TokenBucket::new(Instant::now())),
-            earned_retry_count: Mutex::default(),
-        }
+        Self { upstreams, last_attempts: Mutex::default(), retry_budget: Mutex::new(RetryBudget::new()) }
     }
 
     /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
@@ -179,13 +167,19 @@ impl Dispatcher {
                     admission.as_ref().is_some_and(|it| lacks_only_predecessors(iter_sent(), it));
                 let (open_indexes, accepted_count) = self.record_attempt(
                     upstream,
-                    attempt.indexes.clone(),
+                    attempt.indexes.iter().map(|index| (*index, items[*index].client)).collect(),
                     admission,
                     &expected_refusals,
                     &mut delivery,
                 );
                 let open_indexes = add_dependent_indexes(&items, &attempt.indexes, open_indexes, &delivery);
-                self.record_accepted_retries(accepted_count, retry_count);
+                if retry_count > 0 && !is_unanswered {
+                    let is_last =
+                        |index: &usize| order.len() == 0 || open_indexes.binary_search(index).is_err();
+                    for index in attempt.indexes.iter().copied().filter(is_last) {
+                        self.record_retries(items[index].client, &delivery.results[index], retry_count);
+                    }
+                }
                 retry_count += 1;
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
@@ -245,7 +239,7 @@ impl Dispatcher {
     fn record_attempt(
         &self,
         upstream: usize,
-        indexes: Vec<usize>,
+        indexes: Vec<(usize, ClientId)>,
         admission: Option<Admission>,
         expected_refusals: &HashMap<usize, Refusal>,
         delivery: &mut Delivery,
@@ -253,13 +247,13 @@ impl Dispatcher {
         let Some(admission) = admission else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
             // They may commit, so a client must not hear that they were refused.
-            for index in &indexes {
+            for (index, _) in &indexes {
                 delivery.results[*index] = Ok((upstream, Inserted::New));
             }
-            return (indexes, 0);
+            return (indexes.into_iter().map(|it| it.0).collect(), 0);
         };
         let (mut open_indexes, mut accepted_count) = (Vec::new(), 0);
-        for (index, verdict) in indexes.into_iter().zip(admission.results) {
+        for ((index, client), verdict) in indexes.into_iter().zip(admission.results) {
             let result = &mut delivery.results[index];
             let refusal = match verdict {
                 Ok(inserted) => {
@@ -269,7 +263,7 @@ impl Dispatcher {
                 Err(refusal) => refusal,
             };
             let is_expected = expected_refusals.get(&index) == Some(&refusal);
-            if !is_expected && (!is_overload(&refusal) || self.take_retry_token()) {
+            if !is_expected && (!is_overload(&refusal) || self.retry_budget.lock().take_retry(client)) {
                 open_indexes.push(index);
             }
             // This node has verified the signature.
@@ -282,26 +276,18 @@ impl Dispatcher {
         (open_indexes, accepted_count)
     }
 
-    /// Each of `accepted_count` transactions has taken `retry_count` retries. It returns those, and earns one more.
-    fn record_accepted_retries(&self, accepted_count: usize, retry_count: usize) {
-        if retry_count > 0 {
-            let mut earned_count = self.earned_retry_count.lock();
-            *earned_count = MAX_EARNED_RETRY_COUNT.min(*earned_count + accepted_count * (retry_count + 1));
+    /// `result` is that of a transaction of `client` after the last of its `retry_count` retries.
+    fn record_retries(
+        &self,
+        client: ClientId,
+        result: &Result<(usize, Inserted), Refusal>,
+        retry_count: usize,
+    ) {
+        match result {
+            Ok(_) => self.retry_budget.lock().record_acceptance(client, retry_count),
+            Err(refusal) if is_overload(refusal) => self.retry_budget.lock().record_failure(client),
+            Err(_) => {}
         }
-    }
-
-    fn take_retry_token(&self) -> bool {
-        let mut earned_count = self.earned_retry_count.lock();
-        if *earned_count > 0 {
-            *earned_count -= 1;
-            return true;
-        }
-        let (mut budget, now) = (self.overload_budget.lock(), Instant::now());
-        let is_available = budget.get_debt(now) < OVERLOAD_RETRY_BURST;
-        if is_available {
-            budget.add_cost(OVERLOAD_RETRY_COST, now);
-        }
-        is_available
     }
 }
 
@@ -319,7 +305,7 @@ mod tests {
         held_indexes: &[usize],
     ) -> (Delivery, Vec<usize>) {
         let (indexes, expected_refusals) = (
-            (0..results.len()).collect(),
+            (0..results.len()).map(|index| (index, ClientId::default())).collect(),
             held_indexes.iter().map(|index| (*index, AdmissionError::InsufficientFee.into())).collect(),
         );
         let mut delivery =
@@ -346,7 +332,7 @@ mod tests {
         let admission = Some(Admission { height: Height(1), results });
         build_forwarder().dispatcher.record_attempt(
             0,
-            indexes,
+            vec![(indexes[0], ClientId::default())],
             admission,
             &HashMap::default(),
             &mut delivery,
@@ -395,7 +381,7 @@ mod tests {
         let admission = Some(Admission { height: Height(9), results: vec![Err(Refusal::Overloaded)] });
         build_forwarder().dispatcher.record_attempt(
             1,
-            vec![0],
+            vec![(0, ClientId::default())],
             admission,
             &HashMap::default(),
             &mut delivery,
@@ -408,7 +394,13 @@ mod tests {
         let (dispatcher, refusal) = (build_forwarder().dispatcher, AdmissionError::InsufficientFee.into());
         let mut delivery = Delivery { results: vec![Ok((0, Inserted::New)); 2], ..Delivery::default() };
         let admission = Admission { height: Height(1), results: vec![Err(refusal), Ok(Inserted::New)] };
-        dispatcher.record_attempt(1, vec![0, 1], Some(admission), &HashMap::default(), &mut delivery);
+        dispatcher.record_attempt(
+            1,
+            vec![(0, ClientId::default()), (1, ClientId::default())],
+            Some(admission),
+            &HashMap::default(),
+            &mut delivery,
+        );
         assert_eq!(delivery.results, [Ok((0, Inserted::New)), Ok((1, Inserted::New))]);
     }
 
@@ -419,7 +411,7 @@ mod tests {
         let admission = Some(Admission { height: Height(9), results: vec![used; 2] });
         build_forwarder().dispatcher.record_attempt(
             1,
-            vec![0, 1],
+            vec![(0, ClientId::default()), (1, ClientId::default())],
             admission,
             &HashMap::default(),
             &mut delivery,

@@ -5,10 +5,12 @@
 //! and resends in the order of submission.
 
 mod delivery;
+mod isolation;
 mod item;
 mod known_nonces;
 mod queue;
 mod ranks;
+mod retry_budget;
 mod unconfirmed;
 
 use std::collections::BTreeMap;
@@ -22,12 +24,13 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, QueuedCall, Refusal, SubmissionSource};
-use jonquil_types::{Block, CachingVerifier, Height, Timestamp, VerifiedTransaction};
+use jonquil_types::{Block, CachingVerifier, Height, Timestamp};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::delivery::{Delivery, Dispatcher};
+use self::isolation::IsolatingVerifier;
 use self::item::{DeliveryKey, Item};
 pub use self::queue::SubmissionQueue;
 use self::ranks::AcceptanceRanks;
@@ -96,7 +99,7 @@ struct OpenDelivery {
 pub struct Forwarder {
     queue: Arc<SubmissionQueue>,
     unanswered_bytes: usize,
-    verifier: CachingVerifier,
+    verifier: IsolatingVerifier,
     publisher: Publisher,
     dispatcher: Arc<Dispatcher>,
     unconfirmed: UnconfirmedSet,
@@ -171,7 +174,7 @@ impl Forwarder {
         Self {
             queue: Arc::default(),
             unanswered_bytes: 0,
-            verifier,
+            verifier: IsolatingVerifier::new(verifier),
             publisher,
             unconfirmed: UnconfirmedSet::new(upstreams.get_count()),
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
@@ -249,13 +252,14 @@ impl Forwarder {
     }
 
     fn forward_batch(&mut self, submissions: Vec<QueuedCall>) {
-        let transactions = submissions.iter().flat_map(|item| item.transactions.iter().cloned()).collect();
-        let verdicts = self.verifier.verify_transactions(transactions).into_iter();
-        let mut verdicts = verdicts.map(|verdict| verdict.ok().map(VerifiedTransaction::into_inner));
+        let submissions = self.verifier.verify_calls(submissions);
+        if submissions.is_empty() {
+            return;
+        }
         let (mut batch, now) = (Batch::default(), (self.read_clock)());
-        for submission in submissions {
+        for (submission, verdicts) in submissions {
             self.unanswered_bytes += submission.byte_count;
-            let mut verdicts = verdicts.by_ref().take(submission.transactions.len()).peekable();
+            let mut verdicts = verdicts.into_iter().peekable();
             let (mut results, mut skip) = (Vec::with_capacity(submission.transactions.len()), None);
             while let Some(verdict) = verdicts.next() {
                 let result = match (verdict, verdicts.peek()) {

@@ -531,9 +531,49 @@ async fn only_retries_that_fail_are_limited() {
     }
 }
 
-/// Known issue: the failing retries of all clients share one budget.
+/// The transaction names a predecessor.
+fn submit_as_client(
+    forwarder: &mut Forwarder,
+    address_hash: u32,
+    transaction: Transaction,
+) -> oneshot::Receiver<Admission> {
+    let (client, predecessors) =
+        (ClientId::from_address_hash(address_hash), vec![Some(PredecessorId::from_nonce(u64::MAX))]);
+    let (arrival, (sender, receiver)) =
+        (CallArrival { client, predecessors, ..CallArrival::default() }, oneshot::channel());
+    forwarder.forward_batch(vec![QueuedCall::new(
+        SubmissionSource::Client,
+        arrival,
+        vec![transaction],
+        sender,
+    )]);
+    receiver
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the flood has used up the retries with 1000")]
+async fn forged_signatures_are_verified_at_a_bounded_rate_that_limits_no_other_client() {
+    let mut forwarder = build_connected_forwarder(1);
+    let mut sessions = connect_sessions(&forwarder);
+    let mut submit_nonce = async |address_hash, chain_id, nonce| {
+        let transaction = sign_transaction(chain_id, 0, nonce, Timestamp(1 << 40), b"");
+        let mut reply = submit_as_client(&mut forwarder, address_hash, transaction);
+        answer_attempts(&mut forwarder, &mut sessions, Height(0), |_, _| ACCEPTED).await;
+        reply.try_recv().unwrap().results[0]
+    };
+    let mut verified_count = 0;
+    for nonce in 0..300 {
+        verified_count +=
+            usize::from(submit_nonce(0, ChainId([1; 32]), nonce).await == Err(Refusal::InvalidSignature));
+        assert_eq!(submit_nonce(1, ChainId::default(), nonce).await, ACCEPTED);
+    }
+    assert_eq!(verified_count, 129);
+    tokio::time::advance(Duration::from_secs(5)).await;
+    for nonce in 300..600 {
+        assert_eq!(submit_nonce(0, ChainId::default(), nonce).await, ACCEPTED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn flood_that_all_upstreams_refuse_leaves_retries_to_a_valid_transaction() {
     for flood_count in [0, 1000] {
         let mut forwarder = build_connected_forwarder(2);
@@ -542,7 +582,8 @@ async fn flood_that_all_upstreams_refuse_leaves_retries_to_a_valid_transaction()
             if index == 1 && transaction.get_nonce() == flood_count { ACCEPTED } else { MISSING }
         };
         for nonce in 0..=flood_count {
-            let mut reply = submit_nonces(&mut forwarder, &[(nonce, Some(u64::MAX))]);
+            let transaction = sign_transaction(ChainId::default(), 0, nonce, Timestamp(1 << 40), b"");
+            let mut reply = submit_as_client(&mut forwarder, u32::from(nonce == flood_count), transaction);
             answer_attempts(&mut forwarder, &mut sessions, Height(0), decide_result).await;
             let is_refused = nonce == flood_count && reply.try_recv().unwrap().results != [ACCEPTED];
             assert!(!is_refused, "the flood has used up the retries with {flood_count} transactions");
