@@ -11,4 +11,14 @@ The timeout for a gap has moved there too, and the wait before the admission nee
 
 **Test.** `a_burst_spends_its_allowance_on_the_first_call_of_the_sequence`.
 
-**Cost.** The tokens that accrue between the first refusal and the end of the burst still go to transactions without their predecessors.
+## Tokens for transactions without their predecessors
+
+**Symptom.** The tokens that accrued after the first refusal went to its successors, which could only get `PredecessorMissing`. The resend then found the bucket empty.
+
+**Fix.** For 500 ms after a lack of tokens, a connection remembers the last refused `valid_from` of up to 256 sessions. A transaction that follows it gets the same `RateLimited`, and takes no token.
+
+**Rejected.** Refunding each `PredecessorMissing` would make the signature checks of a flood free.
+
+**Test.** `successors_of_a_rate_limited_transaction_take_no_tokens`.
+
+**Cost.** Refused transactions are decoded on every connection, and the others twice during those 500 ms. A successor is refused in that time even if another node has accepted its predecessor.

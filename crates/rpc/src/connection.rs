@@ -19,6 +19,7 @@ use crate::memory::{Json, MemoryAccount};
 use crate::message::Message;
 use crate::outbox::{Outbox, Priority};
 use crate::quota::{ClientQuota, ConnectionPermit};
+use crate::submission::RateGaps;
 
 const NOTIFICATION_END: &str = "}}";
 
@@ -29,6 +30,7 @@ pub struct Connection {
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
     pub decoding_permits: Semaphore,
+    pub rate_gaps: Mutex<RateGaps>,
     /// Set by each HTTP request, the last of which may open a WebSocket.
     options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
@@ -73,6 +75,7 @@ impl Connection {
             memory,
             outbox: Outbox::default(),
             decoding_permits: Semaphore::new(MAX_CONNECTION_DECODINGS),
+            rate_gaps: Mutex::default(),
             options: Mutex::default(),
             subscriptions: Mutex::default(),
             sequences: watch::Sender::default(),

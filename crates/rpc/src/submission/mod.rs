@@ -6,6 +6,7 @@ mod confirmations;
 mod decoding;
 mod fee_hold;
 mod large_receipts;
+mod rate_gaps;
 mod refusals;
 mod refused;
 mod status;
@@ -33,6 +34,7 @@ pub use self::certificates::ExecutionNumber;
 use self::decoding::DecodingSlots;
 use self::fee_hold::{FeeHold, HoldCapacity, build_hold_error, hold_dependents};
 use self::large_receipts::ItemStatus;
+pub use self::rate_gaps::RateGaps;
 use self::refusals::PossibleResend;
 pub use self::refusals::RefusalMeaning;
 use self::tracker::{Registration, Subscriber, Tracker};
@@ -169,29 +171,29 @@ impl Submissions {
         let subscriber = connection.has_confirmation_subscription().then(|| Subscriber::new(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
         // A later call must not use up the rate limit, because its transactions would lack their predecessors.
-        let charge_rate = || connection.get_quota().charge_transactions(encoded.len());
-        let rate_result = match sequence {
+        let mut charge_rate =
+            || connection.rate_gaps.lock().charge_call(encoded, connection.get_quota(), &mut results);
+        match sequence {
             Some(sequence) => connection.start_sequence(sequence, charge_rate).await,
             None => charge_rate(),
-        };
-        let encoded = match rate_result {
-            Ok(()) => encoded,
-            Err((admitted_count, error)) => {
-                results[admitted_count..].fill(Some(Err(error)));
-                if subscriber.is_some() {
-                    let refused = encoded[admitted_count..].iter().flat_map(decode_transaction);
-                    refused.for_each(|transaction| self.tracker.register_refused(&transaction, connection));
-                }
-                &encoded[..admitted_count]
+        }
+        if subscriber.is_some() {
+            let refused = encoded.iter().zip(&results).filter(|it| it.1.is_some());
+            for transaction in refused.flat_map(|it| decode_transaction(it.0)) {
+                self.tracker.register_refused(&transaction, connection);
             }
-        };
+        }
+        let charged_count = results.iter().filter(|result| result.is_none()).count();
         let slot = match sequence {
-            Some(_) => self.decoding_slots.acquire_slot(encoded.len(), connection).await,
+            Some(_) => self.decoding_slots.acquire_slot(charged_count, connection).await,
             None => None,
         };
         let (mut indexes, mut transactions) =
             (Vec::with_capacity(encoded.len()), Vec::with_capacity(encoded.len()));
         for (index, item) in encoded.iter().enumerate() {
+            if results[index].is_some() {
+                continue;
+            }
             match decode_transaction(item) {
                 Ok(transaction) => {
                     indexes.push(index);

@@ -3,14 +3,18 @@
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_client::ErrorKind;
 use jonquil_rpc::RpcLimits;
+use jonquil_types::testing::sign_session_transaction;
+use jonquil_types::{SessionPosition, Timestamp, Transaction};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_tungstenite::{MaybeTlsStream, client_async, tungstenite};
 
+use crate::client_shares::stop_clock;
 use crate::mock_chain::*;
 use crate::protocol::{encode_transaction, post_request};
 use crate::proxy::RawConnection;
@@ -238,4 +242,33 @@ async fn empty_lines_before_a_request_of_an_exempt_address_are_no_proxy_header()
         stream.write_all("\r\n".repeat(line_count).as_bytes()).await.unwrap();
         client_async("ws://node", stream).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn successors_of_a_rate_limited_transaction_take_no_tokens() {
+    let (chain, node) =
+        start_limited_node(|limits| limits.client_transactions_per_second = NonZeroU32::new(10)).await;
+    let (payment, mut after) = (chain.sign_transfer(1), None);
+    let session = Vec::from_iter((0..13).map(|offset| {
+        let valid_from = Timestamp(payment.get_window().valid_from.0 + offset);
+        let position = SessionPosition { session_id: 0, after: after.replace(valid_from) };
+        sign_session_transaction(
+            chain.genesis.compute_chain_id(),
+            0,
+            position,
+            valid_from,
+            payment.get_payload(),
+        )
+    }));
+    let (mut connection, _guard) = (RawConnection::connect_to(&node.get_endpoint()).await, stop_clock());
+    // The third call repeats the first refused transaction.
+    for (sequence, call) in [&session[..11], &session[11..], &session[10..]].into_iter().enumerate() {
+        let transactions = Vec::from_iter(call.iter().map(encode_transaction));
+        connection
+            .call_method("sendTransactions", json!({"transactions": transactions, "sequence": sequence}))
+            .await;
+        // The limit uses the real clock, and gains at least three tokens.
+        std::thread::sleep(Duration::from_millis(300));
+    }
+    assert_eq!(*node.backend.submitted_ids.lock(), Vec::from_iter(session.iter().map(Transaction::get_id)));
 }
