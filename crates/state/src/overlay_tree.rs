@@ -1,7 +1,8 @@
 //! Executes chains of undecided blocks.
 //!
 //! Execution reads one flat state, which keeps its lookups fast. A block whose parent is undecided therefore runs
-//! on a private copy of the state, to which the overlays of its ancestors are applied. Nothing else can read it.
+//! on a private copy of the state, to which the overlays of its ancestors are applied. Only a proposer's fee check
+//! also reads it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use jonquil_types::{Block, BlockId, Certificate, ExecutionOutput};
 use crate::execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
 use crate::parallel::run_with_helpers;
 use crate::state::{ApplyError, State};
+use crate::{BlockDebits, FeeVerdict};
 
 /// The overlays of the descendants of one committed state, which every call must pass.
 #[derive(Default)]
@@ -91,6 +93,24 @@ impl OverlayTree {
         committed: &State,
     ) -> Result<Arc<ExecutionOutput>, ParentMismatch> {
         Ok(self.find_or_execute::<A>(block, committed)?.committed_output.output.clone())
+    }
+
+    /// As [`Application::find_unpaid`], but executes only those of `ancestors` that have no overlay, and keeps theirs. Returns
+    /// `None` unless the speculative state exists, and `ancestors` continue `committed`.
+    pub fn find_unpaid<A: Application>(
+        &mut self,
+        ancestors: &[(&Block, &BlockDebits)],
+        draft: &Block,
+        committed: &State,
+    ) -> Option<Vec<FeeVerdict>> {
+        self.speculative.as_ref()?;
+        for (ancestor, _) in ancestors {
+            self.find_or_execute::<A>(ancestor, committed).ok()?;
+        }
+        let branch = self.list_branch(ancestors.last()?.0.get_id());
+        let speculative = self.speculative.as_mut()?;
+        speculative.move_to(&branch, committed);
+        Some(A::find_unpaid(&speculative.state, &[], draft))
     }
 
     /// Returns the output of an executed block, which may never be committed, and the tree of its receipts.

@@ -267,8 +267,8 @@ pub fn boot_workers<A: Application>(
             parameters.seed,
         ),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
+        fees: FeeWorker::new(committed_state.clone(), execution.share_overlays()),
         execution,
-        fees: FeeWorker::new(committed_state.clone()),
         serving: ServingWorker::new(
             block_reader.clone(),
             headers,

@@ -12,7 +12,7 @@ use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange, RulesVersion,
 };
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 use crate::checkpoint::CheckpointSchedule;
 use crate::replay_work::ReplayWork;
@@ -67,7 +67,8 @@ struct Restore {
 pub struct ExecutionWorker<A> {
     committed: SharedState,
     accumulator: AccumulatorStore,
-    overlays: OverlayTree,
+    /// The fee worker shares it. Lock it before `committed`.
+    overlays: Arc<Mutex<OverlayTree>>,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
     /// Without it, `checkpoint_interval` is constant.
@@ -124,7 +125,7 @@ impl<A: Application> ExecutionWorker<A> {
                 height: Arc::new(committed.state.get_height().0.into()),
                 committed: Arc::new(RwLock::new(committed)),
             },
-            overlays: OverlayTree::default(),
+            overlays: Arc::default(),
             restore: None,
             checkpoint_interval,
             schedule: None,
@@ -142,8 +143,12 @@ impl<A: Application> ExecutionWorker<A> {
         &self.committed
     }
 
-    pub fn get_overlays(&self) -> &OverlayTree {
-        &self.overlays
+    pub fn get_overlays(&self) -> MutexGuard<'_, OverlayTree> {
+        self.overlays.lock()
+    }
+
+    pub(crate) fn share_overlays(&self) -> Arc<Mutex<OverlayTree>> {
+        self.overlays.clone()
     }
 
     pub fn handle_job(&mut self, job: ExecutionJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
@@ -153,7 +158,7 @@ impl<A: Application> ExecutionWorker<A> {
                 let output = self.execute_block(&block)?;
                 outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
             }
-            ExecutionJob::Discard(block_id) => self.overlays.discard_block(block_id),
+            ExecutionJob::Discard(block_id) => self.overlays.lock().discard_block(block_id),
             ExecutionJob::Commit(certified) => {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
@@ -205,7 +210,7 @@ impl<A: Application> ExecutionWorker<A> {
 
     /// Shortens the next execution, and affects no result. Call it once the outcomes of a job have been delivered.
     pub fn prepare_next_block(&mut self) {
-        self.overlays.prepare_next_block(&self.committed.read_committed().state);
+        self.overlays.lock().prepare_next_block(&self.committed.read_committed().state);
     }
 
     fn get_fee(&self) -> u64 {
@@ -244,7 +249,8 @@ impl<A: Application> ExecutionWorker<A> {
     fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
         let CertifiedBlock { block, certificate } = certified;
         let output = self.execute_block(&block)?;
-        let commit = self.overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
+        let mut overlays = self.overlays.lock();
+        let commit = overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
         let certified = Arc::new(CertifiedHeader {
             header: block.get_header().clone(),
             result: output.result,
@@ -264,6 +270,7 @@ impl<A: Application> ExecutionWorker<A> {
             }
             Ok::<_, WorkerError>(receipt_tree)
         })?;
+        drop(overlays);
         let entry_count = self.committed.read_committed().state.get_entry_count() as u64;
         self.replay_work.record_block(
             &certified.header,
@@ -282,14 +289,15 @@ impl<A: Application> ExecutionWorker<A> {
         if version > RulesVersion::LATEST {
             return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
         }
-        Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state)?)
+        Ok(self.overlays.lock().execute_block::<A>(block, &self.committed.read_committed().state)?)
     }
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
         let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;
         let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
-        self.overlays = OverlayTree::default();
+        let mut overlays = self.overlays.lock();
+        *overlays = OverlayTree::default();
         self.accumulator.set_accumulator(state.read_accumulator())?;
         (self.checkpoint_height, self.replay_work) = (state.get_height(), ReplayWork::default());
         if let Some(schedule) = &self.schedule {

@@ -1,4 +1,4 @@
-//! The worker for `Action::CheckFees`. It only reads the committed state.
+//! The worker for `Action::CheckFees`. It reads the committed state, and the overlays if a fee of a draft is uncertain.
 
 use std::collections::HashMap;
 use std::iter::repeat;
@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, State};
+use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayTree, State};
 use jonquil_types::{Block, BlockId, Height, TransactionId};
+use parking_lot::Mutex;
 
 use crate::SharedState;
 
@@ -18,6 +19,8 @@ const MAX_CHECK_COUNT: usize = 3;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
+    /// Those of the execution worker. Lock them before `committed`.
+    overlays: Arc<Mutex<OverlayTree>>,
     /// The debits of the ancestors of the last job that had any.
     debits: HashMap<BlockId, BlockDebits>,
     /// Those of `debits`.
@@ -26,8 +29,14 @@ pub struct FeeWorker<A> {
 }
 
 impl<A: Application> FeeWorker<A> {
-    pub(crate) fn new(committed: SharedState) -> Self {
-        Self { committed, debits: HashMap::new(), rates: DebitRates::default(), application: PhantomData }
+    pub(crate) fn new(committed: SharedState, overlays: Arc<Mutex<OverlayTree>>) -> Self {
+        Self {
+            committed,
+            overlays,
+            debits: HashMap::new(),
+            rates: DebitRates::default(),
+            application: PhantomData,
+        }
     }
 
     pub fn handle_job(&mut self, job: FeeJob) -> Event {
@@ -39,11 +48,9 @@ impl<A: Application> FeeWorker<A> {
             };
             self.sum_debits(ancestors, height, rates);
         }
-        let committed = self.committed.clone();
-        let state = &committed.read_committed().state;
-        let read_funding = |transactions: &[_]| FundingList {
-            height: state.get_height(),
-            items: A::read_funding(state, transactions),
+        let read_funding = |transactions: &[_]| {
+            let state = &self.committed.read_committed().state;
+            FundingList { height: state.get_height(), items: A::read_funding(state, transactions) }
         };
         Event::FeesChecked(match job {
             FeeJob::Submission(transactions) => {
@@ -51,7 +58,13 @@ impl<A: Application> FeeWorker<A> {
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Preparation(_) => FeeReport::Preparation,
-            FeeJob::Proposal { ancestors, draft } => self.check_draft(state, &ancestors, draft),
+            FeeJob::Proposal { ancestors, draft } if self.is_certain(&ancestors, &draft) => {
+                FeeReport::Proposal { draft_id: draft.get_id(), block: draft, unpaid_ids: Vec::new() }
+            }
+            FeeJob::Proposal { ancestors, draft } => {
+                let (overlays, committed) = (self.overlays.clone(), self.committed.clone());
+                self.check_draft(&mut overlays.lock(), &committed.read_committed().state, &ancestors, draft)
+            }
         })
     }
 
@@ -67,22 +80,47 @@ impl<A: Application> FeeWorker<A> {
         }
     }
 
-    fn check_draft(&mut self, state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
+    /// Returns those of `ancestors` that `state` lacks. It is `None` if `state` does not precede `draft`, because a snapshot
+    /// is replacing it.
+    fn list_ancestors<'a>(
+        &'a mut self,
+        state: &State,
+        ancestors: &'a [Arc<Block>],
+        draft: &Block,
+    ) -> Option<Vec<(&'a Block, &'a BlockDebits)>> {
         self.sum_debits(ancestors, state.get_height(), A::read_debit_rates(state));
         let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
         let ancestors = Vec::from_iter(ancestors.map(|block| (&**block, &self.debits[&block.get_id()])));
+        (state.get_height() + ancestors.len() as u64 + 1 == draft.get_height()).then_some(ancestors)
+    }
+
+    /// Whether all of `draft` pays, whatever the outcomes are. It does not wait for the execution worker.
+    fn is_certain(&mut self, ancestors: &[Arc<Block>], draft: &Block) -> bool {
+        let committed = self.committed.clone();
+        let state = &committed.read_committed().state;
+        self.list_ancestors(state, ancestors, draft)
+            .is_some_and(|ancestors| !A::find_uncertain(state, &ancestors, draft).contains(&true))
+    }
+
+    fn check_draft(
+        &mut self,
+        overlays: &mut OverlayTree,
+        state: &State,
+        ancestors: &[Arc<Block>],
+        draft: Arc<Block>,
+    ) -> FeeReport {
         let (draft_id, mut block, mut unpaid_ids) = (draft.get_id(), draft, Vec::new());
-        // The state does not precede the draft while a snapshot replaces it. The block is then empty.
-        if state.get_height() + ancestors.len() as u64 + 1 != block.get_height() {
+        let Some(ancestors) = self.list_ancestors(state, ancestors, &block) else {
             return FeeReport::Proposal {
                 draft_id,
                 block: remove_transactions(&block, repeat(true)),
                 unpaid_ids,
             };
-        }
+        };
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
-            let verdicts = A::find_unpaid(state, &ancestors, &block);
+            let verdicts = (overlays.find_unpaid::<A>(&ancestors, &block, state))
+                .unwrap_or_else(|| A::find_unpaid(state, &ancestors, &block));
             if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
                 return FeeReport::Proposal { draft_id, block, unpaid_ids };
             }

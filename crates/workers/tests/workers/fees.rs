@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use jonquil_engine::Event;
+use jonquil_engine::{Event, ExecutionJob};
 use jonquil_mempool::{FeeJob, FeeReport};
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::testing::{sign_session_transaction, sign_transaction};
-use jonquil_types::{Block, ChainId, SessionPosition, Timestamp};
+use jonquil_types::{Block, BlockPosition, ChainId, SessionPosition, Timestamp};
 
-use crate::harness::{Chain, DEPENDENT_PAYLOAD};
+use crate::harness::{Chain, DEPENDENT_PAYLOAD, DRAINING_PAYLOAD};
 
 #[test]
 fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
@@ -100,4 +100,40 @@ fn successors_of_an_unpaid_transaction_leave_the_block_and_are_not_reported_as_u
     };
     assert_eq!(block.get_transactions(), &transactions[4..6]);
     assert_eq!(unpaid_ids, [transactions[0].get_id()]);
+}
+
+/// `TestApplication::find_unpaid` executes no ancestor, so it finds the drain only in the state.
+#[test]
+fn uncertain_draft_is_checked_on_the_overlays_of_its_ancestors() {
+    let chain = Chain::new(1, 1);
+    let mut workers = chain.boot_node(&SimulatedDisk::new()).workers;
+    let build_child = |parent: &Block, payloads: &[&[u8]]| {
+        let (height, parent_id) = (parent.get_height() + 1, parent.get_id());
+        let position = BlockPosition { height, parent_id, ..parent.get_header().get_position() };
+        let sign_payload =
+            |payload: &&[u8]| sign_transaction(ChainId::default(), height.0, 0, Timestamp(0), payload);
+        Arc::new(Block::new(
+            position,
+            parent.get_metadata().clone(),
+            payloads.iter().map(sign_payload).collect(),
+        ))
+    };
+    let first = chain.build_block(1, &[0]);
+    let second = build_child(&first, &[]);
+    for block in [&first, &second] {
+        workers.execution.handle_job(ExecutionJob::Execute(block.clone())).unwrap();
+    }
+    for (payload, expected_count) in [(DRAINING_PAYLOAD, 2), (&[0], 0)] {
+        let parent = build_child(&second, &[payload]);
+        let draft = build_child(&parent, &[&[0], DEPENDENT_PAYLOAD]);
+        let ancestors = vec![first.clone(), second.clone(), parent.clone()];
+        let Event::FeesChecked(FeeReport::Proposal { unpaid_ids, .. }) =
+            workers.fees.handle_job(FeeJob::Proposal { ancestors, draft })
+        else {
+            panic!("expected FeeReport::Proposal");
+        };
+        assert_eq!(unpaid_ids.len(), expected_count);
+        // The execution worker finds the overlay, and executes no block twice.
+        assert!(workers.execution.get_overlays().get_unproven_receipts(parent.get_id()).is_some());
+    }
 }

@@ -17,6 +17,8 @@ use jonquil_workers::*;
 pub const BLOCK_SPACING: Duration = Duration::from_secs(20);
 
 pub const DEPENDENT_PAYLOAD: &[u8] = b"dependent";
+/// No transaction pays on a state that has executed it.
+pub const DRAINING_PAYLOAD: &[u8] = b"drain";
 
 pub type TestResult<T = ()> = Result<T, WorkerError>;
 
@@ -45,11 +47,14 @@ impl Application for TestApplication {
     }
 
     /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
-    fn find_unpaid(_state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
+    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
         let sum_debits =
             |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
         let get_verdict = |(index, item): (usize, &Transaction)| {
-            if sum_debits(item.get_signer()) >= 10 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD {
+            if sum_debits(item.get_signer()) >= 10
+                || state.get_value(DRAINING_PAYLOAD).is_some()
+                || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD
+            {
                 FeeVerdict::Unpaid
             } else {
                 FeeVerdict::Paid
@@ -58,8 +63,11 @@ impl Application for TestApplication {
         block.get_transactions().iter().enumerate().map(get_verdict).collect()
     }
 
-    fn find_uncertain(_state: &State, _ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
-        block.get_transactions().iter().map(|item| item.get_payload() == DEPENDENT_PAYLOAD).collect()
+    fn find_uncertain(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        let pairs = block.get_transactions().iter().zip(Self::find_unpaid(state, ancestors, block));
+        pairs
+            .map(|(item, verdict)| verdict != FeeVerdict::Paid || item.get_payload() == DEPENDENT_PAYLOAD)
+            .collect()
     }
 }
 
