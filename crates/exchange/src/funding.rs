@@ -1,6 +1,8 @@
 //! Tells origins and proposers, from committed state, which transactions can pay their fee. Nothing here affects
 //! the validity or the result of a block.
 
+mod ceilings;
+
 use foldhash::{HashMap, HashMapExt};
 use jonquil_state::{
     ACCUMULATOR_KEY, Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State,
@@ -10,6 +12,7 @@ use jonquil_types::{
     hash_parts,
 };
 
+use self::ceilings::BalanceCeilings;
 use crate::budget::MAX_PAID_STEPS;
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
@@ -69,12 +72,16 @@ fn compute_max_charges(operation: &Operation, rates: &DebitRates) -> u128 {
 fn add_debit(
     debits: &mut BlockDebits,
     rates: &DebitRates,
+    ceilings: &BalanceCeilings,
     Request { signer, payload, is_skip, .. }: &Request,
 ) {
     if *is_skip {
         return;
     }
-    let items = payload.iter().flat_map(|payload| payload.operation.get_items());
+    let items = payload.iter().flat_map(|payload| {
+        let account = payload.delegation.map_or(*signer, |delegation| delegation.account);
+        payload.operation.get_items().iter().filter(move |item| !ceilings.is_overdraft(&account, item))
+    });
     let charges =
         u128::from(rates.fee) + payload.as_ref().map_or(0, |it| compute_max_charges(&it.operation, rates));
     let amount = charges + items.map(|item| compute_max_debit(item, rates)).sum::<u128>();
@@ -114,14 +121,45 @@ fn iter_requests(block: &Block) -> impl Iterator<Item = Request<'_>> {
 }
 
 pub(crate) fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
+    sum_possible_debits(block, rates, &BalanceCeilings::default())
+}
+
+fn sum_possible_debits(block: &Block, rates: &DebitRates, ceilings: &BalanceCeilings) -> BlockDebits {
     let mut debits = BlockDebits::for_block(block);
-    iter_requests(block).for_each(|request| add_debit(&mut debits, rates, &request));
+    iter_requests(block).for_each(|request| add_debit(&mut debits, rates, ceilings, &request));
     debits
 }
 
 /// Returns for each transaction of `block` whether it pays its fee even if every earlier operation takes the most that
 /// it can, and nothing is credited.
 fn check_bounds(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+    let covered_flags = check_debits(state, ancestors, block, &BalanceCeilings::default());
+    if !covered_flags.contains(&false) {
+        return covered_flags;
+    }
+    let uncovered = block.get_transactions().iter().zip(&covered_flags).filter(|it| !it.1);
+    let blocks = ancestors.iter().map(|it| it.0);
+    let ceilings = BalanceCeilings::compute_for(
+        uncovered.map(|it| it.0.get_signer()),
+        state,
+        blocks.clone().chain([block]),
+    );
+    if ceilings.is_empty() {
+        return covered_flags;
+    }
+    let rates = read_debit_rates(state);
+    let debits =
+        Vec::from_iter(blocks.clone().map(|ancestor| sum_possible_debits(ancestor, &rates, &ceilings)));
+    check_debits(state, &Vec::from_iter(blocks.zip(&debits)), block, &ceilings)
+}
+
+/// [`check_bounds`] for the debits of `ancestors`, and those of `block` that `ceilings` allow.
+fn check_debits(
+    state: &State,
+    ancestors: &[(&Block, &BlockDebits)],
+    block: &Block,
+    ceilings: &BalanceCeilings,
+) -> Vec<bool> {
     let (transaction_count, mut debits) = (block.get_transactions().len(), BlockDebits::for_block(block));
     let (rates, mut overlay) = (&read_debit_rates(state), OverlayBuilder::new(state));
     let ledger = &mut Ledger::new(&mut overlay);
@@ -147,7 +185,7 @@ fn check_bounds(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Blo
         let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
         let min_balance = if request.is_skip { 0 } else { debits.get_amount(&payer) + u128::from(rates.fee) };
         let is_certain = is_allowed && !delegation.is_some_and(is_grant_changed);
-        add_debit(&mut debits, rates, &request);
+        add_debit(&mut debits, rates, ceilings, &request);
         is_certain.then_some((payer_index, min_balance))
     };
     let requirements = Vec::from_iter(iter_requests(block).map(compute_requirement));
@@ -277,8 +315,16 @@ pub(crate) fn find_unpaid(
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
     let mut verdicts = DraftVerdicts::new(Exchange::is_removal);
+    // The transactions after the last uncovered one pay, and their effects change no verdict.
+    let mut remaining_count = covered_flags
+        .iter()
+        .rposition(|is_covered| !is_covered || !is_fee_current(ancestors))
+        .map_or(0, |index| index + 1);
     Exchange::execute_filtered_block(block, &mut overlay, |transaction, execute_transaction| {
-        verdicts.check_transaction(transaction, execute_transaction);
+        verdicts.check_transaction(transaction, || {
+            if remaining_count > 0 { execute_transaction() } else { FeeVerdict::Paid }
+        });
+        remaining_count = remaining_count.saturating_sub(1);
     });
     verdicts.into_list()
 }

@@ -96,10 +96,8 @@ fn paid_successor_covers_at_most_16_unpaid_removals_and_skips() {
     }
 }
 
-/// A proposer executes all undecided blocks again before it proposes a draft with an uncertain transaction.
-/// Known issue: beside large sweeps, overdrafts therefore slow every proposal.
+/// A draft with an uncertain transaction waits for the execution of its parent, and for its own.
 #[test]
-#[should_panic(expected = "the fee after an overdraft is uncertain")]
 fn overdraft_leaves_no_later_fee_in_doubt() {
     let chain = Chain::new(FEE, [(1, 0, 100)]);
     let draft = build_draft(&chain, 1, vec![(1, build_transfer(2, u64::MAX)); 2]);
@@ -108,4 +106,56 @@ fn overdraft_leaves_no_later_fee_in_doubt() {
         [false; 2],
         "the fee after an overdraft is uncertain"
     );
+}
+
+#[test]
+fn transaction_that_is_not_uncertain_pays_whatever_credits_an_overdraft_gets() {
+    let mut overdraft_count = 0;
+    for seed in 0..3000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = Chain::new(FEE, [(1, 0, 60), (1, 1, 9), (2, 0, 1000)]);
+        let orders = [build_order(1, Side::Buy, 1, 20), build_order(2, Side::Sell, 30, 1)];
+        orders.get(rng.random_range(0..4)).inspect(|order| _ = chain.commit_timed(1, 0, (*order).clone()));
+        let mut draw_block = |start| {
+            let draw_request = |_| {
+                let amount = 10 * rng.random_range(3..12);
+                let requests = [
+                    (1, build_transfer(2, amount)),
+                    (1, build_transfer(2, amount)),
+                    (1, build_cancel(1)),
+                    (1, build_order(3, Side::Sell, 30, 1)),
+                    (2, build_transfer(1, 30)),
+                    (2, build_order(4, Side::Buy, 30, 1)),
+                ];
+                requests[rng.random_range(0..6)].clone()
+            };
+            build_draft(&chain, start, (0..3).map(draw_request).collect())
+        };
+        let (parent, draft) = (draw_block(10), draw_block(20));
+        let debits = chain.sum_debits(&parent);
+        let uncertain_flags = Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft);
+        let verdicts = Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft);
+        chain.commit_block(&parent);
+        let draft = chain.build_raw_block(draft.get_transactions().to_vec());
+        for (index, receipt) in chain.commit_block(&draft).into_iter().enumerate() {
+            let is_unpaid = receipt == Receipt::Failure { reason: FailureReason::InsufficientFee };
+            assert!(uncertain_flags[index] || !is_unpaid, "seed {seed}");
+            assert_eq!(verdicts[index] == Unpaid, is_unpaid, "seed {seed}");
+            let is_own = draft.get_transactions()[index].get_signer() == get_address(1);
+            overdraft_count +=
+                usize::from(is_own && !uncertain_flags[index] && debits.get_amount(&get_address(1)) > 60);
+        }
+    }
+    assert!(overdraft_count > 100, "{overdraft_count} transactions were certain after an overdraft");
+}
+
+/// Known issue: an order can credit its account, so only the execution of the sweeps before an overdraft shows that it fails.
+#[test]
+#[should_panic(expected = "the fee after an overdraft is uncertain")]
+fn overdraft_beside_an_order_leaves_no_later_fee_in_doubt() {
+    let mut chain = Chain::new(FEE, [(1, 0, 100), (1, 1, 1)]);
+    chain.commit_timed(1, 0, build_order(1, Side::Sell, 1000, 1));
+    let draft = build_draft(&chain, 1, vec![(1, build_transfer(2, 1000)); 2]);
+    let uncertain_flags = Exchange::find_uncertain(&chain.state, &[], &draft);
+    assert_eq!(uncertain_flags, [false; 2], "the fee after an overdraft is uncertain");
 }
