@@ -12,4 +12,15 @@ A flood that draws the whole burst within that second still gets it.
 
 **Test.** `relay_ends_a_burst_that_no_commit_repays_after_one_second`.
 
-**Status.** Open. In five simultaneous runs on a busy machine after that change, 0, 21, 5, 3,538 and 766 expired, so two still failed. That shows no certain gain, and the burst may not be the only cause.
+**Result.** In five simultaneous runs on a busy machine after that change, 0, 21, 5, 3,538 and 766 expired, so two still failed. That shows no certain gain, and the burst may not be the only cause.
+
+## The limit grew with the gaps between commits
+
+**Cause.** The recent refunds and the surplus decayed by a sixteenth per commit. When the flood or a busy host made commits rarer and larger, the same load gave a larger sum, up to the whole 32 MiB.
+The flood so raised its own limit, which explains why runs either passed or lost seconds.
+
+**Fix.** Both decay by time, with the 640 ms that 16 blocks take by default. An overdue debt is limited by the recent refunds themselves, and no longer by four times as much.
+
+**Test.** `rare_commits_of_the_same_load_give_a_flood_no_larger_burst`. Without the fix the relay uploads 23.2 MB, against a limit of 15.5.
+
+**Cost.** An honest origin whose debt outlasts a commit by 1 s is served by pulls once it owes about 2.5 s of the chain's load, beside the surplus.

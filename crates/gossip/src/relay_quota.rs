@@ -15,14 +15,13 @@ const BASE_BYTES_PER_SECOND_AND_ORIGIN: u64 = 8 << 10;
 /// An origin may owe what all origins have left of this and of the surplus. It covers a burst before its first commit.
 const SHARED_DEBT_BYTES: u64 = 32 << 20;
 /// Commits repay an honest debt within this time. For an older one that has outlasted a commit, the recent refunds
-/// must justify the shared limit.
+/// are the shared limit.
 const REPAYMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The shared limit for an older debt, as a multiple of the recent refunds.
-const OVERDUE_LIMIT_FACTOR: u64 = 4;
 /// An origin may always owe this much.
 const RESERVED_DEBT_BYTES: u64 = 256 << 10;
-/// Each commit removes the surplus and the recent refunds divided by this.
-const SURPLUS_DECAY_DIVISOR: u64 = 16;
+/// The time constant of the surplus and the recent refunds. With a decay per commit, a flood that slows the chain would
+/// raise its own limit.
+const DECAY_TIME: Duration = Duration::from_millis(640);
 
 pub(crate) struct RelayQuota {
     /// The debts are in bytes, and indexed by origin.
@@ -55,7 +54,7 @@ impl RelayQuota {
             *since = now;
         }
         let shared_bytes = match self.refunded_at > Some(*since) && now - *since > REPAYMENT_TIMEOUT {
-            true => SHARED_DEBT_BYTES.min(OVERDUE_LIMIT_FACTOR * self.recent_refunds),
+            true => SHARED_DEBT_BYTES.min(self.recent_refunds),
             false => SHARED_DEBT_BYTES,
         };
         let limit = (shared_bytes + self.surplus).saturating_sub(self.total_debt).max(RESERVED_DEBT_BYTES);
@@ -80,9 +79,8 @@ impl RelayQuota {
             self.total_debt -= share;
             remaining_bytes -= share;
         }
-        self.recent_refunds =
-            self.recent_refunds - self.recent_refunds / SURPLUS_DECAY_DIVISOR + earned_bytes;
-        self.surplus =
-            self.surplus - self.surplus / SURPLUS_DECAY_DIVISOR + remaining_bytes.min(earned_bytes);
+        let decay_bytes = |bytes: u64| (bytes as f64 * (-elapsed.div_duration_f64(DECAY_TIME)).exp()) as u64;
+        self.recent_refunds = decay_bytes(self.recent_refunds) + earned_bytes;
+        self.surplus = decay_bytes(self.surplus) + remaining_bytes.min(earned_bytes);
     }
 }

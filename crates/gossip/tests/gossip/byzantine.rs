@@ -202,6 +202,23 @@ fn relay_ends_a_burst_that_no_commit_repays_after_one_second() {
 }
 
 #[test]
+fn rare_commits_of_the_same_load_give_a_flood_no_larger_burst() {
+    let mut network = Network::new(16, 40);
+    for digest in 0..300 {
+        let batch = sign_batch(&network, BYZANTINE_INDEX, Some(digest), &[u64::MAX; 320]);
+        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Publish(Arc::new(batch)));
+        network.run_for(Duration::from_millis(50));
+        if digest % 20 == 0 {
+            network.nodes[0].refund_relay_bytes(1000 * 250, network.time);
+        }
+    }
+    // The flood asks for 4.8 MB/s during 15 s. It gets that for 1 s, and then at most the refunds of 1.26 MB/s.
+    // The origin's own copy is charged and not sent, so two thirds of those 22.4 MB are uploaded.
+    let upload_bytes: usize = network.link_bytes[0].iter().sum();
+    assert!(upload_bytes < 15_500_000, "{upload_bytes}");
+}
+
+#[test]
 fn relay_serves_one_origin_whose_large_load_commits() {
     let mut network = Network::new(16, 40);
     for _ in 0..50 {
