@@ -114,6 +114,8 @@ export class Submitter {
       });
       this.#scheduleFlush();
     }
+    // A restored copy may have been sent elsewhere. A repeated submission of the same object shares its outcome.
+    submission.mayHaveSpread ||= mayHaveSpread && transaction !== submission.transaction;
     return submission;
   }
 

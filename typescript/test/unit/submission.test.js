@@ -120,6 +120,19 @@ describe("refused", () => {
     },
   );
 
+  test("is not reported for a restored copy that joins the first submission", async () => {
+    const node = await startInterceptingNode(() => INVALID);
+    const client = createClient([node]);
+    const transaction = await client.openSession(key).signOperation(transfer);
+    const verifySignature = vi.spyOn(transaction, "verifySignature");
+    const outcomes = [transaction, Transaction.fromBase64(transaction.toBase64())].map((item) =>
+      client.submitTransaction(item),
+    );
+    await Promise.race([outcomes[1], waitUntil(() => verifySignature.mock.calls.length > 0)]);
+    endWindows();
+    expect((await outcomes[1]).status).toBe("expired");
+  });
+
   test.each(["a lost response", "an unknown error kind", "an internal error", "a restart"])(
     "is not reported after %s",
     async (cause) => {
