@@ -41,12 +41,12 @@ Trailing cancels got the matching rule in [their own fix](bug-trailing-cancel-re
 ## Check
 
 `crates/client/tests/vectors/renamings` runs random programs on the real exchange, with a node that drops or delays any transaction and any receipt. One half draws all IDs from five, with batches, failures and a second process.
-The other steps the clock, and interleaves the sessions. The oracle knows no former ID. `vectors/renamings.json` has 24 of the programs, which TypeScript must sign in the same way.
+The other steps the clock, and interleaves the sessions. The oracle knows no former ID. It passed 100,000 programs, and the test runs 2,000. `vectors/renamings.json` has 24 of the programs, which TypeScript must sign in the same way.
 
 **Wrong guesses.** A former ID first reached the aliases at its own time. The model showed that this includes one which a later item of the same batch creates, and one microsecond earlier, one which an earlier item ends.
-It now needs both times. Five more failures were the oracle's: it lacked rules of aliases for an ID that names two orders, and required an ID that the program had given up by using the old one again.
+It now needs both times. Six more failures were the oracle's: it lacked rules of aliases for an ID that names two orders, and required an ID that the program had given up by using an earlier one again.
 
-The simulator no longer exempts renamed orders, unless a restart has lost the renaming or the `valid_from` of an order that was signed ahead.
+The simulator no longer exempts renamed orders, unless a restart has lost a renaming for which the chain has no alias: one that has not executed, or whose order was signed ahead.
 
 ## Cost
 

@@ -66,6 +66,12 @@ fn final_cancel_needs_one_attempt_if_no_validator_is_faulty() {
     });
 }
 
+/// In these seeds a block holds four transactions, so each exceeds the work up to which a cancel has priority.
+#[test]
+fn final_cancel_is_confirmed_in_the_seeds_that_once_refused_it() {
+    assert_passing(2, |index| build_options([795, 1162][index as usize], &[]), &["sessions: final cancels"]);
+}
+
 #[test]
 fn sessions_survive_all_faults_of_validators() {
     assert_passing(

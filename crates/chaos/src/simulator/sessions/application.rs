@@ -41,8 +41,9 @@ pub(super) struct Application {
     /// The last number of an invoice or an order.
     last_number: u64,
     open_order_ids: Vec<OrderId>,
-    /// The replacements with a new ID since the last restart, each with the old ID.
-    renamings: Vec<(Transaction, OrderId)>,
+    /// The replacements with a new ID since the last restart, each with the old ID, and with whether the order has a later
+    /// `valid_from`. The chain then stores no alias.
+    renamings: Vec<(Transaction, OrderId, bool)>,
     /// The highest `valid_from` with which each order was placed or replaced, and the same as of the last restart.
     order_times: BTreeMap<OrderId, Timestamp>,
     inherited_order_times: BTreeMap<OrderId, Timestamp>,
@@ -171,8 +172,8 @@ impl Application {
         }
         if context.draw_event(Duration::from_secs(6)) {
             context.write_trace(format_args!("the application of {} restarts", self.address));
-            for (renaming, order_id) in self.renamings.drain(..) {
-                if context.checker.get_inclusion_height(renaming.get_id()).is_none() {
+            for (renaming, order_id, is_ahead) in self.renamings.drain(..) {
+                if is_ahead || context.checker.get_inclusion_height(renaming.get_id()).is_none() {
                     context.history.record_lost_renaming(self.address, order_id);
                 }
             }
@@ -267,7 +268,7 @@ impl Application {
             *time = valid_from.max(*time);
             if matches!(payload.operation, Operation::Replace { new_order_id, .. } if new_order_id != order_id)
             {
-                self.renamings.push((transaction.clone(), order_id));
+                self.renamings.push((transaction.clone(), order_id, *time > valid_from));
                 // This process does not know that the previous one has signed the order ahead.
                 if self.inherited_order_times.get(&key) >= Some(&valid_from) {
                     context.history.record_lost_renaming(self.address, order_id);

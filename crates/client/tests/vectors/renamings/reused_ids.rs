@@ -74,8 +74,8 @@ impl Oracle {
                 let keeps_ids = !order.has_alias && order.order_id != order_id;
                 order.required_ids.retain(|id| *id != new_order_id && keeps_ids);
                 order.required_ids.push(new_order_id);
-            } else if is_ambiguous && order.has_alias && order.allowed_ids.contains(&order_id) {
-                // Its alias may move on.
+            } else if order.allowed_ids.contains(&order_id) {
+                // The program continues an ID that it has given up, so the newest one is in doubt.
                 order.required_ids.clear();
             }
             if order.order_id == order_id || order.allowed_ids.contains(&order_id) {
