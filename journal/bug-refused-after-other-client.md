@@ -12,3 +12,6 @@ resubmission does. A rule in the session was considered first, but it would miss
 **Test:** `transaction_that_another_client_has_confirmed_is_not_refused` in `crates/rpc/tests/end_to_end/partitioned_nodes.rs`.
 
 **Cost:** One allocation and one map entry per first submission. A transaction that two clients submit, and that all nodes refuse, is `Unknown` in both.
+
+**Later:** A model tester saw `Refused` and a confirmation from two clients that submitted 0.2 to 2 ms apart. In 500 such trials behind a logging proxy, each of the 378 `Refused` was for a refusal that the node had given
+before the second submission began, and in 23 of those the program had not read it yet. That is the documented resubmission after `Refused`, and no library can exclude it while an outcome is on its way to the caller.

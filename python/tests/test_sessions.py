@@ -14,7 +14,7 @@ import pytest
 import jonquil
 import vectors
 from jonquil import Cancel, Client, Confirmation, Place, Replace, Signer, Transaction, Transfer
-from lib.faults import compile_clock_offset
+from lib.faults import CLOCK_SOURCE, compile_clock_offset, compile_library
 from localnet import BINARY, ENDPOINT_INDEXES, Localnet
 from test_concurrency import run_script
 from transactions import decode_envelope
@@ -238,3 +238,41 @@ def test_command_cancels_an_order_that_was_signed_with_a_fast_clock(
     (cancel,) = (entry.transaction for entry in entries if entry.transaction.id == cancel_id)
     assert cancel.valid_from_us < order.valid_from_us
     assert client.get_open_orders(command_line.key.address).orders == ()
+
+
+def test_trailing_cancel_follows_a_renaming_only_if_that_has_not_kept_the_order(
+    localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = CLOCK_SOURCE.replace(
+        "OFFSET_SECONDS", '({ char *getenv(const char *); getenv("FAST") ? 7 : 0; })'
+    )
+    monkeypatch.setenv("LD_PRELOAD", str(compile_library(tmp_path / "clock_step.so", source)))
+    script = f"""
+signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
+bids = [Place(market=5, order_id=order_id, side="buy", price=1, quantity=1) for order_id in (1, 3)]
+client.submit_transaction(signer.sign_operation(bids[0]))
+os.environ["FAST"] = "1"
+ahead = list(map(signer.sign_operation, [Replace(market=5, order_id=1, price=1, quantity=2), bids[1]]))
+del os.environ["FAST"]
+for order_id in (1, 3):
+    renaming = Replace(market=5, order_id=order_id, new_order_id=9, price=1, quantity=10**15)
+    print(client.submit_transaction(signer.sign_operation(renaming)).failure_reason)
+client.submit_transactions(ahead)
+while len(client.get_account_history(signer.address).entries) < 6:
+    pass
+print([(order.order_id, order.quantity) for order in client.get_open_orders(signer.address).orders])
+"""
+    assert run_script(localnet, script) == ["insufficient_balance", "order_not_found", "[(1, 2)]"]
+
+
+def test_expiry_of_a_presigned_payment_names_its_missing_predecessor(
+    localnet: Localnet, client: Client, recipient: str
+) -> None:
+    script = f"""
+signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
+payments = [signer.sign_operation(Transfer(to="{recipient}", amount=1), lifetime=5) for _ in range(2)]
+print(payments[1].to_bytes().hex())
+"""
+    [encoded] = run_script(localnet, script)
+    with pytest.raises(jonquil.TransactionExpiredError, match="previous transaction of its session"):
+        client.submit_transaction(Transaction.from_bytes(bytes.fromhex(encoded)))

@@ -16,8 +16,11 @@ use crate::client::Context;
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, RouteId, Router};
-use crate::session::registry::find_session;
-use crate::{Delivery, SubmissionTrace};
+use crate::session::Session;
+use crate::{Delivery, ErrorKind, FOREIGN_PREDECESSOR_ADVICE, SubmissionTrace};
+
+/// A few such answers are usual when a restarted process submits its stored transactions.
+const MISSING_PREDECESSOR_WARNING_COUNT: u32 = 8;
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
 type QueuedCall = (CallId, Vec<Transaction>);
@@ -31,6 +34,8 @@ pub(crate) struct Driver {
 struct State {
     router: Router,
     waiters: HashMap<TransactionId, SmallVec<[oneshot::Sender<Completion>; 1]>>,
+    /// The `PredecessorMissing` answers to each unresolved transaction whose session is in another process.
+    missing_predecessor_counts: HashMap<TransactionId, u32>,
     /// The send window of the router bounds each queue.
     call_queues: HashMap<EndpointIndex, mpsc::UnboundedSender<QueuedCall>>,
     active_endpoints: HashMap<RouteId, watch::Sender<EndpointIndex>>,
@@ -52,6 +57,7 @@ impl Driver {
         let state = State {
             router,
             waiters: HashMap::default(),
+            missing_predecessor_counts: HashMap::default(),
             call_queues: HashMap::default(),
             active_endpoints: HashMap::default(),
             deadline: watch::Sender::new(None),
@@ -73,6 +79,21 @@ impl Driver {
 
     pub fn is_unresolved(&self, id: TransactionId) -> bool {
         self.state.lock().waiters.contains_key(&id)
+    }
+
+    fn count_missing_predecessors(&self, transactions: &[Transaction], replies: &[Reply]) {
+        for (transaction, reply) in transactions.iter().zip(replies) {
+            if let Reply::Failed(error) = reply
+                && error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::PredecessorMissing)
+                && let Some(count) =
+                    self.state.lock().missing_predecessor_counts.get_mut(&transaction.get_id())
+            {
+                *count += 1;
+                if *count == MISSING_PREDECESSOR_WARNING_COUNT {
+                    tracing::warn!(id = %transaction.get_id(), "a transaction waits: {FOREIGN_PREDECESSOR_ADVICE}");
+                }
+            }
+        }
     }
 
     fn read_time(&self) -> MonotonicTime {
@@ -104,14 +125,19 @@ impl Context {
         self: &Arc<Self>,
         route: RouteId,
         transaction: Transaction,
+        session: Option<Session>,
         observer: Option<oneshot::Sender<Completion>>,
     ) -> oneshot::Receiver<Completion> {
         let id = transaction.get_id();
-        let event = match find_session(&transaction, self.registration.process_id) {
+        let is_foreign = session.is_none() && transaction.get_after().is_some();
+        let event = match session {
             Some(session) => Event::SubmittedInSession { route, transaction, session },
             None => Event::Submitted { route, transaction },
         };
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
+        if is_foreign {
+            state.missing_predecessor_counts.entry(id).or_default();
+        }
         state.waiters.entry(id).or_default().extend(observer.into_iter().chain([sender]));
         self.apply_event(&mut state, event, None);
         receiver
@@ -156,10 +182,14 @@ impl Context {
             Action::Resolve { id, resolution, accepted_at } => {
                 let accepted_at = accepted_at.map(|time| convert_time(self.driver.started_at, time).into());
                 let waiters = state.waiters.remove(&id).unwrap_or_default();
-                let completions = std::iter::repeat_n(
-                    (resolution, SubmissionTrace { accepted_at, delivery }),
-                    waiters.len(),
-                );
+                let awaited_foreign_predecessor = state.missing_predecessor_counts.remove(&id) > Some(0);
+                let trace = SubmissionTrace {
+                    accepted_at,
+                    delivery,
+                    abandonment_reason: None,
+                    awaited_foreign_predecessor,
+                };
+                let completions = std::iter::repeat_n((resolution, trace), waiters.len());
                 waiters
                     .into_iter()
                     .zip(completions)
@@ -241,6 +271,7 @@ async fn start_calls(
                     Err(error) => Err(error),
                 };
                 let replies = result.unwrap_or_else(|error| vec![Reply::Failed(error); transactions.len()]);
+                endpoint.context.driver.count_missing_predecessors(&transactions, &replies);
                 endpoint.context.handle_event(Event::Replied { call, replies });
             });
         }

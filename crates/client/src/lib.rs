@@ -68,7 +68,7 @@ pub use signing::{
     build_next_window, reserve_lifetime, reserve_window,
 };
 pub use stream::Stream;
-pub use submission::{Delivery, Outcome, SubmissionTrace};
+pub use submission::{Delivery, FOREIGN_PREDECESSOR_ADVICE, Outcome, SubmissionTrace};
 pub use topics::AccountFill;
 pub use unsent::record_signing;
 pub use verification::{

@@ -6,6 +6,7 @@ use futures_util::FutureExt;
 use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
+use crate::session::registry::find_session;
 use crate::trailing_cancels::OrderTracking;
 use crate::unsent::{FirstSubmission, register_submission};
 use crate::{Client, ClientError, Confirmation, ErrorKind};
@@ -24,6 +25,10 @@ pub enum Outcome {
     Unknown(ClientError),
 }
 
+/// Explains [`SubmissionTrace::awaited_foreign_predecessor`].
+pub const FOREIGN_PREDECESSOR_ADVICE: &str = "nodes lacked the previous transaction of its session, which only the \
+    signing process can skip; submit a session in order, or sign each transaction for a worker in its own session";
+
 /// The steps of a submission before its outcome. None of them is verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -32,6 +37,10 @@ pub struct SubmissionTrace {
     pub accepted_at: Option<Instant>,
     /// `None` unless a notification brought the confirmation.
     pub delivery: Option<Delivery>,
+    /// Why its session has abandoned it, unless it is confirmed: a `kind` of `vectors/abandonment.json`.
+    pub abandonment_reason: Option<&'static str>,
+    /// Another process has signed it, and a node has lacked its predecessor. See [`FOREIGN_PREDECESSOR_ADVICE`].
+    pub awaited_foreign_predecessor: bool,
 }
 
 /// The arrival of a notification, before its verification.
@@ -105,10 +114,13 @@ impl Client {
         let mut trailing_cancels = tracking.as_ref().map(|it| it.sign_first_cancels()).unwrap_or_default();
         context.submit_trailing_cancels(self.route.id, &trailing_cancels);
         let observer = tracking.clone().map(|tracking| self.spawn_tracking(tracking));
-        let (client, completion) =
-            (self.clone(), context.start_submission(self.route.id, transaction.clone(), observer));
+        let session = find_session(&transaction, context.registration.process_id);
+        let (client, completion) = (
+            self.clone(),
+            context.start_submission(self.route.id, transaction.clone(), session.clone(), observer),
+        );
         async move {
-            let (resolution, trace) = completion.await.expect("the client outlives its submissions");
+            let (resolution, mut trace) = completion.await.expect("the client outlives its submissions");
             // The rare paths are boxed, because they would otherwise set the size of every submission.
             let outcome = match resolution {
                 Resolution::Confirmed(confirmation) => Outcome::from_confirmation(&transaction, confirmation),
@@ -126,6 +138,10 @@ impl Client {
                 client.context.submit_trailing_cancels(client.route.id, &further_cancels);
                 trailing_cancels.extend(further_cancels);
                 Box::pin(client.wait_for_trailing_cancels(&trailing_cancels)).await;
+            }
+            if let Some(session) = session.filter(|_| !matches!(outcome, Outcome::Confirmed(_))) {
+                trace.abandonment_reason =
+                    session.take_abandonment_reason(transaction.get_window().valid_from);
             }
             (outcome, trace)
         }

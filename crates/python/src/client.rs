@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use jonquil_client::set_proposals::list_warnings;
 use jonquil_client::{
-    BlockDetail, Client, ClientConfig, ClientError, HistoryRange, Outcome, Verified, changes,
+    BlockDetail, Client, ClientConfig, ClientError, FOREIGN_PREDECESSOR_ADVICE, HistoryRange, Verified,
+    changes,
 };
 use jonquil_exchange::Position;
 use jonquil_types::{Address, Committee, Genesis, Height, Timestamp, read_json_file, write_json_file};
@@ -140,13 +141,15 @@ impl NativeClient {
     }
 }
 
-fn start_submission<F: Future<Output = Outcome>>(
+fn start_submission(
     client: &Client,
     Transaction(transaction): Transaction,
-    submit: fn(&Client, jonquil_types::Transaction) -> F,
-) -> impl Future<Output = Submitted> + use<F> {
-    let (id, outcome) = (transaction.get_id(), submit(client, transaction));
-    async move { Submitted(id, outcome.await) }
+) -> impl Future<Output = Submitted> + use<> {
+    let (id, submission) = (transaction.get_id(), client.submit_traced_transaction(transaction));
+    async move {
+        let (outcome, trace) = submission.await;
+        Submitted(id, outcome, trace.awaited_foreign_predecessor.then_some(FOREIGN_PREDECESSOR_ADVICE))
+    }
 }
 
 #[pymethods]
@@ -191,22 +194,23 @@ impl NativeClient {
     ///
     /// A failed operation is confirmed too: check `failure_reason`. Interrupting the call recalls nothing.
     fn submit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
-        self.start_call(py, |client| start_submission(&client, transaction, Client::submit_transaction))
+        self.start_call(py, |client| start_submission(&client, transaction))
     }
 
     /// `submit_transaction` for a transaction that another process or another channel may have sent.
     ///
     /// A refusal says nothing about that submission, so it raises `OutcomeUnknownError`.
     fn resubmit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
-        self.start_call(py, |client| start_submission(&client, transaction, Client::resubmit_transaction))
+        self.start_call(py, |client| {
+            let (id, outcome) = (transaction.0.get_id(), client.resubmit_transaction(transaction.0));
+            async move { Submitted(id, outcome.await, None) }
+        })
     }
 
     /// Send all of `transactions` at once, in order, and return a confirmation or an exception for each.
     fn submit_transactions(&self, py: Python<'_>, transactions: Vec<Transaction>) -> PyResult<Call> {
         self.start_call(py, |client| {
-            let submissions = transactions
-                .into_iter()
-                .map(|item| start_submission(&client, item, Client::submit_transaction));
+            let submissions = transactions.into_iter().map(|item| start_submission(&client, item));
             let outcomes = futures_util::future::join_all(submissions);
             async { outcomes.await.into_iter().map(Returned).collect::<Vec<_>>() }
         })
@@ -216,7 +220,7 @@ impl NativeClient {
     fn resolve_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
         let Transaction(transaction) = transaction;
         self.start_call(py, async move |client| {
-            Submitted(transaction.get_id(), client.resolve_transaction(&transaction).await)
+            Submitted(transaction.get_id(), client.resolve_transaction(&transaction).await, None)
         })
     }
 

@@ -8,8 +8,8 @@ use crate::conversion::{PythonResult, ToPython, build_value_error};
 
 const MODULE_NAME: &str = "jonquil.errors";
 
-/// Converts to a `Confirmation`, or raises a `SubmissionError`.
-pub struct Submitted(pub TransactionId, pub Outcome);
+/// Converts to a `Confirmation`, or raises a `SubmissionError`. The text explains an expiry.
+pub struct Submitted(pub TransactionId, pub Outcome, pub Option<&'static str>);
 
 /// Converts to a `Confirmation` or to a `SubmissionError`, without raising it.
 pub struct Returned(pub Submitted);
@@ -120,14 +120,15 @@ impl<T: ToPython> ToPython for anyhow::Result<T> {
 
 impl Submitted {
     fn convert_outcome<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        let Self(id, outcome) = self;
+        let Self(id, outcome, advice) = self;
         let (class_name, summary, cause) = match outcome {
             Outcome::Confirmed(confirmation) => return confirmation.to_python(py),
             Outcome::Expired => ("TransactionExpiredError", "expired and can never execute", None),
             Outcome::Refused(cause) => ("TransactionRefusedError", "was refused", Some(cause)),
             Outcome::Unknown(cause) => ("OutcomeUnknownError", "may or may not have executed", Some(cause)),
         };
-        let detail = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
+        let detail = cause.map(ToString::to_string).or(advice.map(String::from));
+        let detail = detail.map(|detail| format!(": {detail}")).unwrap_or_default();
         let exception = build_exception(py, class_name, &format!("transaction {id} {summary}{detail}"))?;
         exception.setattr("transaction_id", id.to_python(py)?)?;
         if let Some(cause) = cause {

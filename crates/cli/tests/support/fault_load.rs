@@ -8,8 +8,6 @@ use super::{Workspace, parse_output};
 
 /// The argument of `check --history`.
 pub const HISTORY_FILES: &str = "sessions.history nonces.history";
-/// A cancel abandons its unaccepted predecessors after 400 ms, less one tick of the client.
-const MIN_ABANDONMENT_DELAY_MS: f64 = 375.0;
 
 pub struct FaultLoad([Child; 2]);
 
@@ -24,8 +22,8 @@ impl FaultLoad {
         }))
     }
 
-    /// Every transaction must be confirmed. Only in a session, and only if a cancel was overdue, may an order or a
-    /// payment end as `Refused` or `Expired` instead.
+    /// Every transaction must be confirmed, unless an overdue cancel of its own session has made the library abandon it. At
+    /// most 1% may be.
     pub fn assert_outcomes(self) {
         let [sessions, nonces] = self.0.map(|process| process.wait_with_output().unwrap()).map(parse_output);
         for report in [&sessions, &nonces] {
@@ -39,7 +37,9 @@ impl FaultLoad {
         let [offered, confirmed] = ["offered", "confirmed"].map(|name| sessions[name].as_u64().unwrap());
         let max_cancel_latency_ms = cancel_latency["max"].as_f64();
         println!("{confirmed} of {offered} confirmed, max_cancel_latency_ms {max_cancel_latency_ms:?}");
-        let has_overdue_cancel = max_cancel_latency_ms >= Some(MIN_ABANDONMENT_DELAY_MS);
-        assert!(offered - confirmed <= if has_overdue_cancel { offered / 100 } else { 0 }, "{sessions}");
+        let causes = ["abandoned: unaccepted", "abandoned: omitted"];
+        let abandoned_count: u64 = causes.iter().filter_map(|cause| sessions["causes"][cause].as_u64()).sum();
+        assert_eq!(offered - confirmed, abandoned_count, "{sessions}");
+        assert!(abandoned_count <= offered / 100, "{sessions}");
     }
 }

@@ -50,6 +50,19 @@ pub(super) struct TransactionStatus {
 }
 
 impl Reason {
+    /// Returns its `kind` in the vectors.
+    pub(super) fn get_kind(self) -> &'static str {
+        match self {
+            Self::Ended { .. } => "ended",
+            Self::Margin { .. } => "margin",
+            Self::Unsubmitted => "unsubmitted",
+            Self::Refused => "refused",
+            Self::Unaccepted => "unaccepted",
+            Self::Omitted { .. } => "omitted",
+            Self::Blocking { .. } => "blocking",
+        }
+    }
+
     pub(super) fn applies_to(self, status: TransactionStatus) -> bool {
         let TransactionStatus { is_removal, is_submitted, is_accepted, has_submitted_successor, expires_at } =
             status;
@@ -127,6 +140,7 @@ mod tests {
                 }
                 kind => panic!("unknown kind {kind}"),
             };
+            assert_eq!(reason.get_kind(), case["reason"]["kind"]);
             let status = serde_json::from_value(case["transaction"].clone()).unwrap();
             assert_eq!(reason.applies_to(status), case["expected"], "{}", case["name"]);
         }

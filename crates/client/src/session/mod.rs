@@ -15,7 +15,7 @@ pub(crate) mod registry;
 mod renamings;
 mod submissions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
@@ -40,6 +40,9 @@ use crate::small_map::SmallMap;
 /// A default session without any submission ends after this time. Another process submits its transactions and cannot
 /// sign skips, so a lost one would otherwise block all later ones.
 const MAX_UNSUBMITTED_AGE: Duration = Duration::from_secs(1);
+
+/// Beyond it, a session forgets the oldest reasons of abandonments.
+const MAX_REASON_COUNT: usize = 1024;
 
 /// The smallest distance of two positions.
 pub(crate) const POSITION_STEP: Duration = Duration::from_micros(1);
@@ -87,6 +90,8 @@ struct State {
     last_copied: Timestamp,
     /// The `valid_from` of each abandoned order above the floor that a node may have.
     abandoned_orders: BTreeSet<Timestamp>,
+    /// The kind of the reason of each abandonment, by `valid_from`, until the outcome of that transaction takes it.
+    abandonment_reasons: BTreeMap<Timestamp, &'static str>,
 }
 
 struct Slot {
@@ -153,6 +158,7 @@ impl State {
 
     fn insert_slot(&mut self, valid_from: Timestamp, slot: Slot) {
         self.expiries.min_expires_at = self.expiries.min_expires_at.min(slot.expires_at);
+        self.abandonment_reasons.remove(&valid_from);
         self.retained.insert(valid_from, slot);
     }
 
@@ -184,6 +190,10 @@ impl State {
         tracing::debug!(valid_from = valid_from.0, ?reason, "a session abandons a transaction");
         let slot = self.retained.remove(&valid_from).expect("the slot is retained");
         self.abandonment_count += 1;
+        self.abandonment_reasons.insert(valid_from, reason.get_kind());
+        if self.abandonment_reasons.len() > MAX_REASON_COUNT {
+            self.abandonment_reasons.pop_first();
+        }
         self.last_abandoned = self.last_abandoned.max(valid_from);
         if slot.router_count > 0 && slot.has_order() {
             self.abandoned_orders.insert(valid_from);

@@ -129,6 +129,10 @@ impl Session {
         }
     }
 
+    pub(crate) fn take_abandonment_reason(&self, valid_from: Timestamp) -> Option<&'static str> {
+        self.0.state.lock().abandonment_reasons.remove(&valid_from)
+    }
+
     pub(crate) fn get_abandonment_count(&self) -> u64 {
         self.0.state.lock().abandonment_count
     }

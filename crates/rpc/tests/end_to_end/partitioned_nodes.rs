@@ -84,6 +84,8 @@ async fn transaction_that_another_client_has_confirmed_is_not_refused() {
     let payment = signer.open_session().sign_operation(build_transfer(1), b"").unwrap();
     let outcomes = join_all([0; 2].map(|_| primary.submit_transaction(payment.clone()))).await;
     assert!(matches!(outcomes[..], [Outcome::Refused(_), Outcome::Unknown(_)]), "{outcomes:?}");
+    let (_, trace) = primary.submit_traced_transaction(chain.sign_transfer(1)).await;
+    assert_eq!(trace.abandonment_reason, Some("refused"));
 }
 
 #[tokio::test]

@@ -264,7 +264,10 @@ impl Dispatcher {
             let accepted_at_us = trace.accepted_at.map(convert_time);
             let delivery =
                 trace.delivery.map(|delivery| (delivery.endpoint, convert_time(delivery.received_at)));
-            let resolution = Resolution { id, outcome, submitted_at_us, accepted_at_us, delivery };
+            // A refusal has its own cause.
+            let abandonment_reason = trace.abandonment_reason.filter(|reason| *reason != "refused");
+            let resolution =
+                Resolution { abandonment_reason, id, outcome, submitted_at_us, accepted_at_us, delivery };
             dispatcher.report_resolution(key, endpoint, resolution);
         }
     }

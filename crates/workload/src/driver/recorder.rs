@@ -35,6 +35,7 @@ pub(super) struct Resolution {
     pub accepted_at_us: Option<u64>,
     /// See [`ClientTrace::delivery`].
     pub delivery: Option<(usize, u64)>,
+    pub abandonment_reason: Option<&'static str>,
 }
 
 pub(super) enum Step {
@@ -103,7 +104,17 @@ impl Recorder {
                 self.write_event(HistoryEvent::Signed { id, sequence: key.sequence })?;
             }
             Step::Dropped => self.tallies.count_cause("not sent: too many outstanding requests".into()),
-            Step::Resolved(Resolution { id, outcome, submitted_at_us, accepted_at_us, delivery }) => {
+            Step::Resolved(Resolution {
+                id,
+                outcome,
+                submitted_at_us,
+                accepted_at_us,
+                delivery,
+                abandonment_reason,
+            }) => {
+                if let Some(reason) = abandonment_reason {
+                    self.tallies.count_cause(format!("abandoned: {reason}"));
+                }
                 if let Outcome::Confirmed(confirmation) = &outcome {
                     let Header { height, proposer, time: block_time, .. } = confirmation.header.header;
                     self.sampler.offer_trace(ClientTrace {

@@ -302,7 +302,8 @@ impl Connection {
             return;
         };
         let delivery = Some((self.target.node_index, self.received_at_us));
-        let resolution = Resolution { id, outcome, submitted_at_us, accepted_at_us, delivery };
+        let resolution =
+            Resolution { abandonment_reason: None, id, outcome, submitted_at_us, accepted_at_us, delivery };
         self.dispatcher.report_resolution(key, endpoint, resolution);
     }
 
