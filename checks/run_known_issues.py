@@ -1,17 +1,20 @@
 """Runs the expected-failure test of each open bug, and tells a bug that shows from a test that could not run.
 
-Run it from the project's root after `cargo build --release`, with a Python that has the `jonquil` package and
-checks/requirements.txt. No verdict changes the exit code, because some depend on timing.
-With --fixed it runs the scripts of fixed bugs in checks/reproductions, each of which must pass.
+Run it from the root of the project after `cargo build --release` or with JONQUIL_BINARY set, with a Python
+that has the `jonquil` package and checks/requirements.txt. A script in checks/known_issues must fail, and one
+of a fixed bug, in checks/reproductions, must pass. Any other verdict gives the exit code 1.
 """
 
 import argparse
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CHECKS_DIRECTORY = Path(__file__).parent
+OPEN_DIRECTORY, FIXED_DIRECTORY = CHECKS_DIRECTORY / "known_issues", CHECKS_DIRECTORY / "reproductions"
+CI_LIST_PATH = CHECKS_DIRECTORY / "ci_scripts.txt"
 
 
 def classify_output(output: str, is_fixed: bool) -> str:
@@ -25,28 +28,41 @@ def classify_output(output: str, is_fixed: bool) -> str:
             return f"COULD NOT RUN ({' '.join(lines)})"
 
 
-def run_script(path: Path, is_fixed: bool) -> str:
+def find_script(name: str) -> Path:
+    for path in (OPEN_DIRECTORY / name, FIXED_DIRECTORY / name):
+        if path.is_file():
+            return path
+    sys.exit(f"neither {OPEN_DIRECTORY} nor {FIXED_DIRECTORY} has the script {name}")
+
+
+def run_script(path: Path) -> str:
+    """Prints the verdict, and returns the output of the script if the verdict is unexpected."""
+    start_time = time.monotonic()
     result = subprocess.run([sys.executable, path], capture_output=True, text=True)
-    return classify_output(result.stdout or result.stderr, is_fixed)
+    verdict = classify_output(result.stdout or result.stderr, is_fixed=path.parent == FIXED_DIRECTORY)
+    print(f"{path.name}: {verdict} after {time.monotonic() - start_time:.0f} s\n", end="", flush=True)
+    is_expected = verdict.startswith(("passed", "expected failure"))
+    return "" if is_expected else f"\n{path.name}: {verdict}\n{result.stdout}{result.stderr}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="names of scripts; default: all")
+    parser.add_argument("names", nargs="*", help="names of scripts; default: all of open bugs")
     parser.add_argument(
         "--jobs", type=int, default=1, help="scripts that run at a time, each on about 4 cores"
     )
-    parser.add_argument("--fixed", action="store_true", help="exit with 1 unless every script passes")
+    selection = parser.add_mutually_exclusive_group()
+    selection.add_argument("--fixed", action="store_true", help="default to all scripts of fixed bugs")
+    selection.add_argument("--ci", action="store_true", help=f"default to those of {CI_LIST_PATH.name}")
     arguments = parser.parse_args()
-    directory = CHECKS_DIRECTORY / ("reproductions" if arguments.fixed else "known_issues")
-    names = arguments.names or sorted(path.name for path in directory.iterdir() if path.is_file())
-    has_failure = False
+    if arguments.ci:
+        names = [line for line in CI_LIST_PATH.read_text().splitlines() if line and not line.startswith("#")]
+    else:
+        directory = FIXED_DIRECTORY if arguments.fixed else OPEN_DIRECTORY
+        names = sorted(path.name for path in directory.iterdir() if path.is_file())
+    paths = [find_script(name) for name in arguments.names or names]
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        verdicts = executor.map(lambda name: run_script(directory / name, arguments.fixed), names)
-        for name, verdict in zip(names, verdicts, strict=True):
-            print(f"{name}: {verdict}", flush=True)
-            has_failure |= arguments.fixed and not verdict.startswith("passed")
-    sys.exit(has_failure)
+        sys.exit("".join(executor.map(run_script, paths)) or 0)
 
 
 if __name__ == "__main__":

@@ -23,6 +23,14 @@ def require_equal(description: str, actual: object, expected: object) -> None:
     print(f"ok: {description}", flush=True)
 
 
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"FAILED: {description}, within {TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+
+
 @dataclass
 class Node:
     home: Path
@@ -53,6 +61,11 @@ class Node:
         if "error" in response:
             raise SystemExit(f"FAILED: {method} {parameters} on {self.home.name}: {response['error']}")
         return response["result"]
+
+    def wait_for_height(self, height: int) -> None:
+        wait_until(
+            f"{self.home.name} has {height=}", lambda: self.call_method("getStatus")["height"] >= height
+        )
 
     def fetch_readiness(self) -> str:
         with closing(HTTPConnection(HOST, self.monitoring_port, TIMEOUT_SECONDS)) as connection:
