@@ -12,3 +12,13 @@ confirmation rose from 37 ms to between 116 and 175 ms.
 **Test:** `source_that_forges_bodies_at_few_heights_is_replaced`.
 
 **Cost:** Frequent failed rounds can also replace an honest source, which costs a few blocks their early execution.
+
+## The debt went to the next source
+
+**Found by** a model tester's reading of this fix, and reproduced in the simulation of a follower.
+
+**Cause.** A discarded body was charged to the source at its commit. A source that forged bodies for eight heights at once was replaced after three, and its honest successor got the rest of the debt, and was replaced too.
+
+**Fix.** Each pushed body keeps the source at its arrival. **Test:** `forged_bodies_of_a_replaced_source_are_no_debt_of_the_next`.
+
+**Not changed.** An honest follower relays the forged bodies that it executes, so its downstream can rank it last. Those bodies do waste the downstream's time, and the debt ends with them.

@@ -54,10 +54,10 @@ pub struct Follower {
     sync: Sync,
     upstreams: Upstreams,
     phase: PhaseTracker,
-    /// The pushed bodies in the pipeline, in order of arrival.
-    pushed_keys: VecDeque<BlockKey>,
+    /// The pushed bodies in the pipeline, in order of arrival, each with the source at that time.
+    pushed_keys: VecDeque<(BlockKey, Option<ValidatorIndex>)>,
     /// The children of the tip that were executed without a certificate.
-    speculated_keys: Vec<BlockKey>,
+    speculated_keys: Vec<(BlockKey, Option<ValidatorIndex>)>,
     pushed_block_count: u64,
     cost_function: fn(&[u8]) -> u32,
     faulty_upstreams: Vec<ValidatorIndex>,
@@ -232,23 +232,27 @@ impl Follower {
             self.pushed_keys.pop_front();
             self.discard_unneeded_blocks();
         }
-        self.pushed_keys.push_back(BlockKey::from_block(&block));
+        self.pushed_keys.push_back((BlockKey::from_block(&block), self.upstreams.get_body_source()));
         self.pipeline.insert_unvalidated_block(block, &mut self.context);
     }
 
     fn execute_pushed_bodies(&mut self) {
-        for &key in &self.pushed_keys {
+        for &(key, sender) in &self.pushed_keys {
             if self.speculated_keys.len() < MAX_SPECULATIONS_PER_HEIGHT
                 && self.pipeline.try_speculate(key, &mut self.context)
             {
-                self.speculated_keys.push(key);
+                self.speculated_keys.push((key, sender));
             }
         }
     }
 
     fn discard_unneeded_blocks(&mut self) {
-        self.pushed_keys.retain(|key| key.height >= self.pipeline.get_next_height());
-        self.pipeline.retain_blocks(|_| false, |key| self.pushed_keys.contains(&key), &mut self.context);
+        self.pushed_keys.retain(|(key, _)| key.height >= self.pipeline.get_next_height());
+        self.pipeline.retain_blocks(
+            |_| false,
+            |key| self.pushed_keys.iter().any(|it| it.0 == key),
+            &mut self.context,
+        );
     }
 
     /// Performs one step that needs no further event, and returns whether there was one.
@@ -280,11 +284,13 @@ impl Follower {
 
     fn finish_height(&mut self, Commit { certified, output, .. }: Commit) {
         let key = BlockKey::from_block(&certified.block);
-        let is_pushed = self.pushed_keys.contains(&key);
+        let is_pushed = self.pushed_keys.iter().any(|it| it.0 == key);
         self.pushed_block_count += u64::from(is_pushed);
-        let discarded_count = self.speculated_keys.iter().filter(|other| **other != key).count();
-        self.upstreams.record_commit(key.height, is_pushed && discarded_count == 0, &self.context);
-        self.upstreams.record_discarded_bodies(discarded_count, &self.context);
+        self.speculated_keys.retain(|it| it.0 != key);
+        self.upstreams.record_commit(key.height, is_pushed && self.speculated_keys.is_empty(), &self.context);
+        for sender in self.speculated_keys.iter().filter_map(|it| it.1) {
+            self.upstreams.record_discarded_body(sender, &self.context);
+        }
         self.append_block(certified, output);
         self.pipeline.execute_decided_block(&mut self.context);
     }

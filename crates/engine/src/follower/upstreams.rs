@@ -103,11 +103,9 @@ impl Upstreams {
         };
     }
 
-    pub(super) fn record_discarded_bodies(&mut self, body_count: usize, context: &Context) {
-        if let Some(source) = self.body_source {
-            self.discard_debts[source.to_usize()]
-                .add_cost(DISCARDED_BODY_COST * body_count as u32, context.now.monotonic);
-        }
+    /// `sender` may no longer be the source, because bodies are pushed several heights ahead.
+    pub(super) fn record_discarded_body(&mut self, sender: ValidatorIndex, context: &Context) {
+        self.discard_debts[sender.to_usize()].add_cost(DISCARDED_BODY_COST, context.now.monotonic);
     }
 
     fn exceeds_discard_debt(&self, upstream: ValidatorIndex, context: &Context) -> bool {

@@ -349,6 +349,22 @@ fn change_proof_voids_the_higher_certificate_of_retired_keys() {
 }
 
 #[test]
+fn forged_bodies_of_a_replaced_source_are_no_debt_of_the_next() {
+    let chain = Chain::new(12, 100);
+    let options = build_options(&[Honest, EarlyFalseBodies, Honest], 1000);
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), options);
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    let mut sources = vec![simulation.follower.get_body_source()];
+    for height in 1..=12 {
+        simulation.follow_source(&mut source, height);
+        sources.push(simulation.follower.get_body_source());
+    }
+    sources.dedup();
+    assert_eq!(sources, [1, 0].map(|index| Some(ValidatorIndex(index))));
+}
+
+#[test]
 fn source_that_forges_bodies_at_few_heights_is_replaced() {
     let chain = Chain::new(60, 100);
     let options = build_options(&[Honest, OccasionalFalseBodies], 1000);

@@ -29,6 +29,8 @@ pub enum Behavior {
     FalseBodies,
     /// Pushes those at every eighth height, and the true body at the others.
     OccasionalFalseBodies,
+    /// Pushes two bodies that never commit for each of the first eight heights at once, and nothing else.
+    EarlyFalseBodies,
     /// Pushes only bodies whose execution time has no bound.
     ExpensiveBodies,
     FalsePruning,
@@ -179,6 +181,10 @@ impl<'a> Simulation<'a> {
             Behavior::OccasionalFalseBodies if block.get_height().0.is_multiple_of(8) => {
                 self.list_pushed_bodies(Behavior::FalseBodies, block)
             }
+            Behavior::EarlyFalseBodies => (1..=8)
+                .filter(|_| block.get_height() == Height(1))
+                .flat_map(|height| [[0], [1]].map(|payload| self.chain.build_block(height, &payload)))
+                .collect(),
             Behavior::FalseBodies => {
                 let metadata = BlockMetadata { rules_version: RulesVersion(99), ..BlockMetadata::default() };
                 let unsupported = Block::new(block.get_header().get_position(), metadata, Vec::new());
