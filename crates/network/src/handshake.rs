@@ -1,8 +1,8 @@
 //! From a TCP connection to one authenticated half of a session.
 //!
 //! 1. TLS: both keys are proven, and ALPN agrees on the wire version, the chain ID and the channel.
-//! 2. The dialer sends a random session ID, the same on both channels.
-//! 3. Once it holds both channels of that session, the listener confirms it with one byte on each. TLS 1.3
+//! 2. The dialer sends a random session ID, the same on both channels, and `PADDING`.
+//! 3. Once it holds both channels of that session, the listener confirms it with `PADDING` on each. TLS 1.3
 //!    itself does not tell a client that its key was accepted.
 //! 4. The confirmation of the side with the lower index selects the session. If that side is the dialer, it
 //!    therefore answers with a confirmation of its own.
@@ -17,7 +17,7 @@ use jonquil_dial::{HostDialer, connect_socket};
 use jonquil_types::{ChainId, Channel, Epoch, PublicKey, ValidatorIndex};
 use rustls::ServerConfig;
 use rustls::server::NoClientAuth;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
@@ -26,7 +26,10 @@ use crate::introduction::{Introductions, build_introduction_protocol};
 use crate::tls::{PinnedKeys, TlsIdentity};
 
 /// Changes with the framing or with the encoding of any peer message.
-pub(crate) const WIRE_VERSION: u32 = 5;
+pub(crate) const WIRE_VERSION: u32 = 6;
+/// It needs a packet above the usual MTU, or one of the full size. A path that drops those would otherwise connect again
+/// after each timeout, and count as a working link.
+const PADDING: [u8; 1500] = [0; 1500];
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 
@@ -65,6 +68,10 @@ async fn limit_duration<T>(
 ) -> io::Result<T> {
     let build_error = |_| io::Error::new(ErrorKind::TimedOut, format!("{step} took more than {limit:?}"));
     tokio::time::timeout(limit, future).await.map_err(build_error)?
+}
+
+async fn skip_padding(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    stream.read_exact(&mut vec![0; PADDING.len()]).await.map(drop)
 }
 
 impl Dialer {
@@ -140,9 +147,9 @@ impl Dialer {
             if stream.get_ref().1.alpn_protocol().is_none() {
                 return Err(io::Error::other("the peer selected no ALPN protocol"));
             }
-            stream.write_u64_le(session_id).await?;
+            stream.write_all(&[&session_id.to_le_bytes()[..], &PADDING].concat()).await?;
             stream.flush().await?;
-            stream.read_u8().await?;
+            skip_padding(&mut stream).await?;
             Ok(Box::new(stream.into()))
         };
         limit_duration("the handshake", timeout, handshake).await
@@ -194,6 +201,7 @@ impl Acceptor {
                 .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol or key"))?;
             let peer = self.clients.find_validator(raw_key).map_err(io::Error::other)?;
             let session_id = stream.read_u64_le().await?;
+            skip_padding(&mut stream).await?;
             Ok(Some(AcceptedConnection { peer, channel, session_id, stream: Box::new(stream.into()) }))
         };
         limit_duration("the handshake", timeout, handshake).await
@@ -203,7 +211,7 @@ impl Acceptor {
 pub(crate) async fn send_confirmation(streams: &mut [Stream; 2], timeout: Duration) -> io::Result<()> {
     let confirmation = async {
         for stream in streams {
-            stream.write_u8(1).await?;
+            stream.write_all(&PADDING).await?;
             stream.flush().await?;
         }
         Ok(())
@@ -214,7 +222,7 @@ pub(crate) async fn send_confirmation(streams: &mut [Stream; 2], timeout: Durati
 pub(crate) async fn receive_confirmation(streams: &mut [Stream; 2], timeout: Duration) -> io::Result<()> {
     let confirmation = async {
         for stream in streams {
-            stream.read_u8().await?;
+            skip_padding(stream).await?;
         }
         Ok(())
     };

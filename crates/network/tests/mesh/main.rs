@@ -544,3 +544,58 @@ fn flood_from_another_address_evicts_no_pending_handshake() {
 fn flood_from_many_addresses_evicts_no_pending_handshake() {
     assert_handshake_outlasts_flood(200);
 }
+
+/// Forwards to `target`. In one direction, a connection carries nothing more after a read above 1,000 bytes, as on a path that
+/// drops large packets. Returns the number of connections that were stopped so.
+fn start_black_hole_proxy(address: SocketAddr, target: SocketAddr, is_toward_target: bool) -> Arc<AtomicU32> {
+    let (listener, stopped_count) = (TcpListener::bind(address).unwrap(), Arc::new(AtomicU32::new(0)));
+    let shared_count = stopped_count.clone();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            for (source, sink, is_limited) in
+                [(&client, &server, is_toward_target), (&server, &client, !is_toward_target)]
+            {
+                let (mut source, mut sink, count) =
+                    (source.try_clone().unwrap(), sink.try_clone().unwrap(), shared_count.clone());
+                thread::spawn(move || {
+                    let mut buffer = [0; 4096];
+                    while let Ok(length @ 1..) = source.read(&mut buffer) {
+                        if is_limited && length > 1000 {
+                            count.fetch_add(1, Ordering::Relaxed);
+                            break;
+                        }
+                        _ = sink.write_all(&buffer[..length]);
+                    }
+                });
+            }
+        }
+    });
+    stopped_count
+}
+
+#[test]
+fn path_that_drops_large_packets_in_one_direction_carries_no_session() {
+    for (dialer_index, listener_index) in [(FIRST, SECOND), (SECOND, FIRST)] {
+        for is_toward_listener in [true, false] {
+            let addresses = ports::reserve_addresses(3);
+            let stopped_count = start_black_hole_proxy(
+                addresses[2],
+                addresses[listener_index.to_usize()],
+                is_toward_listener,
+            );
+            let [mut dialer, mut listener] =
+                [dialer_index, listener_index].map(|index| build_config(&addresses[..2], index));
+            dialer.peers[listener_index.to_usize()].addresses = vec![addresses[2].to_string()];
+            listener.peers[dialer_index.to_usize()].addresses.clear();
+            let [_listener, dialer] = [listener, dialer].map(TestNode::start_validator);
+            wait_until("both connections are stopped", || {
+                assert!(
+                    dialer.events.is_empty(),
+                    "{dialer_index} is connected; is_toward_listener {is_toward_listener}"
+                );
+                stopped_count.load(Ordering::Relaxed) >= 2
+            });
+        }
+    }
+}
