@@ -27,7 +27,7 @@ With all three, the followers were `active` after 5 s and one restore.
 | 8 busy loops per core | 14 of 15 follower tests passed. In the other, a validator with an empty disk did not vote within 60 s, at 25 blocks a second |
 | 2 per core, with the RPC and the follower tests at once | All follower tests passed. 2 of 178 RPC tests timed out, both on chains of over 4,000 blocks in `retired_sets.rs` |
 
-These were not traced. The likely cause is that a validator's execution, the index writer and the disk reads of RPC calls have lower priorities, which they keep so that no replay or
+The first had [another cause](bug-starved-validator-never-catches-up.md). The others were not traced. Their likely cause is that a validator's execution, the index writer and the disk reads of RPC calls have lower priorities, which they keep so that no replay or
 rebuild delays a vote. A thread at nice 10 gets about 1% of a core beside 8 busy loops. A replay of 900 headers still ran at 75 to 117 heights a second there, so reading ahead was not
 added. A replay of an account reads and hashes whole blocks, and has missed the 30 s of the black-box check at such a load.
 

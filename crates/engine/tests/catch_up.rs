@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use jonquil_engine::{
     Action, ChallengeAnswer, EngineConfig, Event, ExecutionJob, Message, Progress, SyncRequest, SyncResponse,
+    Verifier,
 };
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedBlock, Decision, ExecutionOutput,
@@ -175,4 +176,42 @@ fn peer_that_is_catching_up_is_unreachable_until_a_heartbeat_or_a_new_vote() {
         fixture.deliver_message(from, message);
         assert_eq!(fixture.engine.get_status().reachable_validator_count, expected_count, "step {step}");
     }
+}
+
+/// With one job per answer of the execution thread, a host with busy cores would sync more slowly than it can vote.
+#[test]
+fn synced_blocks_of_one_window_are_executed_without_waiting_for_each_other() {
+    let mut fixture = Fixture::new(4);
+    fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 21, BlockId([1; 32]))));
+    let (mut block_ids, now) = (vec![fixture.committee.chain_id.to_genesis_block_id()], Now::default());
+    let mut certified_blocks = Vec::new();
+    for height in 1..=6 {
+        let position = BlockPosition {
+            height: Height(height),
+            parent_id: block_ids[height as usize - 1],
+            ..Default::default()
+        };
+        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
+        block_ids.push(block.get_id());
+        certified_blocks
+            .push(CertifiedBlock { certificate: sign_commit(&fixture, height, block.get_id()), block });
+    }
+    let list_executed_heights = |fixture: &mut Fixture| {
+        Vec::from_iter(fixture.engine.drain_actions().into_iter().filter_map(|action| match action {
+            Action::Execute(ExecutionJob::Execute(block)) => Some(block.get_height().0),
+            _ => None,
+        }))
+    };
+    for certified in certified_blocks.into_iter().rev() {
+        let message = (ValidatorIndex(1), Message::SyncResponse(SyncResponse::Block(certified)));
+        let mut events = Verifier::new(fixture.committee.clone()).verify_messages(vec![message]);
+        fixture.engine.handle_event(events.remove(0), now);
+    }
+    assert_eq!(list_executed_heights(&mut fixture), [1, 2, 3]);
+    for &block_id in &block_ids[1..=3] {
+        let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+        fixture.engine.handle_event(Event::Executed { block_id, output }, now);
+    }
+    assert_eq!(fixture.engine.get_status().height, Height(3));
+    assert_eq!(list_executed_heights(&mut fixture), [4, 5, 6]);
 }

@@ -41,6 +41,7 @@ impl BlockPipeline {
         }
         self.record_decision(BlockKey::from_block(&certified.block), &certified.certificate, context.now);
         self.insert_unvalidated_block(certified.block.clone(), context);
+        self.execute_decided_descendants(context);
     }
 
     /// Returns when the first of the heights above the tip was decided.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_propagation::BlockKey;
-use jonquil_types::{Block, Certificate, RulesVersion};
+use jonquil_types::{Block, Certificate, Height, RulesVersion};
 
 use super::BlockPipeline;
 use crate::context::Context;
@@ -13,6 +13,45 @@ impl BlockPipeline {
         self.propagator.insert_block(block.clone());
         self.track_candidate(BlockKey::from_block(&block), context.now).set_block(block, context.now);
         self.execute_decided_block(context);
+    }
+
+    /// Returns the keys of the decided blocks from the next height on, as far as their children may be executed before
+    /// they commit. Only a validator does that, within one window of its present epoch.
+    fn list_decided_parents(&self, context: &Context) -> Vec<BlockKey> {
+        let next_height = self.get_next_height();
+        let is_enabled = self.is_participating(context)
+            && context.config.consensus.pipelining
+            && !context.is_retired_height(next_height);
+        let heights =
+            (0..context.height_window - 1).filter(|_| is_enabled).map(|offset| next_height + offset);
+        let keys = heights.map_while(|height| Some(self.decisions.get(&height)?.key));
+        keys.take_while(|key| {
+            self.get_block(*key).is_some_and(|it| it.get_metadata().validator_change.is_none())
+        })
+        .collect()
+    }
+
+    /// Returns the height of the next block that the pipeline takes from sync.
+    pub(crate) fn find_sync_height(&self, context: &Context) -> Height {
+        self.get_next_height() + self.list_decided_parents(context).len() as u64
+    }
+
+    /// Executes decided blocks on the overlays of their parents. Sync would otherwise gain one block for each wake-up
+    /// of two threads, which on busy cores is slower than the chain.
+    pub(super) fn execute_decided_descendants(&mut self, context: &mut Context) {
+        for parent_key in self.list_decided_parents(context) {
+            let key = self.decisions.get(&(parent_key.height + 1)).map(|decided| decided.key);
+            // Unknown rules stop the node, which must first commit the blocks below.
+            let is_executable = |block: &Arc<Block>| {
+                BlockKey::from_parent_of(block) == parent_key
+                    && block.get_rules_version() <= RulesVersion::LATEST
+            };
+            if let Some(key) = key.filter(|key| self.get_block(*key).is_some_and(is_executable))
+                && self.candidates[&parent_key].has_overlay
+            {
+                self.start_execution(key, context);
+            }
+        }
     }
 
     pub(crate) fn insert_commit_certificate(&mut self, certificate: &Certificate, context: &mut Context) {

@@ -135,6 +135,15 @@ impl BlockPipeline {
                 context.metrics.discarded_overlays += u64::from(std::mem::take(&mut candidate.has_overlay));
                 (candidate.verdict, candidate.output) = (Verdict::Unchecked, None);
             }
+            // A block from sync has an overlay without a verdict.
+            let parent =
+                self.get_block(key).and_then(|block| self.candidates.get(&BlockKey::from_parent_of(block)));
+            if key.height > self.get_next_height()
+                && parent.is_none_or(|parent| !parent.has_overlay)
+                && let Some(candidate) = self.candidates.get_mut(&key)
+            {
+                (candidate.has_overlay, candidate.output) = (false, None);
+            }
         }
     }
 

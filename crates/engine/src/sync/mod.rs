@@ -520,7 +520,7 @@ impl Sync {
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) -> Option<CertifiedBlock> {
-        let height = pipeline.get_next_height();
+        let height = pipeline.find_sync_height(context);
         if get_target_height(context) < height || self.is_restoring() {
             return None;
         }
