@@ -264,7 +264,7 @@ impl Routes {
             _ if self.is_overtaken(health) => Rank::Silent,
             true if is_region_failing => Rank::InFailingRegion,
             true if health.height > active.height => Rank::Ahead,
-            true if health.height + 2 * self.height_spread >= active.height => Rank::Responsive,
+            true if health.height + self.height_spread.saturating_mul(2) >= active.height => Rank::Responsive,
             true => Rank::Behind,
             false => Rank::Untested,
         }
