@@ -12,7 +12,7 @@
 
 An earlier entry rejected own field arithmetic. Three things make it acceptable here. It handles no secret. It cannot reject, because a failed batch goes to `ed25519-zebra`. And an arithmetic mistake would have to turn a
 randomly weighted sum into the identity; the one easy way, an all-zero point, is excluded. The field is compared with big integers at its limb bounds, the sums and the decompression with `curve25519-dalek`, torsion included,
-and the hashes with `sha2`. It passes the ZIP-215 cases, and is part of the differential fuzz target, which has not had a long run with it. **It is unaudited.** It replaces the `dalek` verifier, which commit 1eb01b4e has beside it.
+and the hashes with `sha2`. It passes the ZIP-215 cases, and is part of the differential fuzz target, which has not had a long run with it. `crates/ed25519/tests/differential.rs` has: 60,000 random batches of up to 4,096 signatures, with mixed and small orders, each also with four single flipped bits, and no differing verdict. **It is unaudited.** It replaces the `dalek` verifier, which commit 1eb01b4e has beside it.
 
 In the bucket method each lane has another window of the same term, so lanes never share a bucket.
 

@@ -9,6 +9,8 @@ costs suffice for 432 ms; the measured 571 ms remain unexplained.
 
 **Why it stays open.** A lower match limit would end the documented sweep of 50,000. The alternative is faster matching.
 
+With the later cost model the script measures 404 ms.
+
 **Test.** `checks/known_issues/commit-gap-at-sweep`.
 
 **Cost.** None, since nothing was changed.

@@ -26,3 +26,14 @@ It therefore checks each block against the true parent, prevotes early only if t
 the next height: rotations are shuffled. Only that turn's parent could move it in time, on the word of one proposer, and a Byzantine one could then pass the turn to its accomplices for good.
 
 **Cost:** The gossip is aligned to the earlier proposers until the retry commits. A Byzantine proposer that fails its round displaces another skipped validator for about two windows, and its own suspension doubles each time.
+
+## A silent region
+
+`silent_region_keeps_the_commit_gap_within_400_ms` still fails, with five failed rounds and gaps of 468 to 599 ms in four seeds. With only a quorum left, a block takes 290 to 360 ms from its proposal to its commit,
+and a failed round adds one exchange of nil prevotes. Three changes were considered, and none was built:
+
+| Change | Why not |
+|---|---|
+| Nil prevotes above the next height, for an unreachable proposer | By estimate it hides that exchange, but not in the first failure, which must wait for the silence. It gives up the votes for a proposal that others relay in a one-way partition |
+| A failure suspends the proposer's whole region | One Byzantine member could then move the turns of an honest region |
+| The retry suspends whoever its certificate lacks | Its proposer could then skip any `f` validators |

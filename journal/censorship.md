@@ -69,3 +69,18 @@ Each commit looks up 512 transactions instead of 64; that CPU time was not measu
 - **Escalating the rest of a large deficit.** The part from the farthest holder always came from the proposer. It now waits 250 ms more.
 - **Escalating up to 512 transactions after 280 or 170 ms.** Four or two rounds still failed, four honest validators were skipped, and at 170 ms a shared miss crossed regions eight times.
 - **The processing time included the wait for the parent's repair.** `private-gossip` got three validators skipped as slow.
+
+## What no complaint rule can do
+
+Each of these expected failures asks an observer to tell two runs apart in which it receives the same messages.
+
+| Test | The proposer is Byzantine | The proposer is honest |
+|---|---|---|
+| `block_that_omits_the_cancels_of_one_origin_is_blamed` | It omits the cancels of one origin | That origin is Byzantine, and has sent it a batch without them |
+| `proposers_that_force_a_repair_of_each_block_are_skipped` | It includes private transactions, and serves them promptly | A Byzantine origin has given them only to it, as in `private-gossip` |
+
+A rule that blames the first column lets each Byzantine origin get an honest proposer skipped. Those then fill the `f` positions of the election, and shelter every real censor. Telling the runs apart needs evidence that the protocol
+lacks: a proposal would have to carry the signed batches from which it was selected, so that an origin's two versions, or a transaction without an origin, become proofs. That is a new protocol, and was not built.
+
+`large_private_gossip_gets_no_honest_proposer_skipped` is the reverse case, and is open. A proposer's upload is limited, so a large private set must come from the fragment holders, and Byzantine holders make that as slow as a proposer that withholds it.
+Excusing slow repairs would excuse that proposer too. A larger repair budget only moves the threshold, and a cap on transactions that other proposers have passed over does not cover a burst just before the turn. Neither was built.

@@ -31,7 +31,7 @@ The runs are short, so they include the time until slow validators are skipped, 
 
 The later commit is worse in all six pairs, and repairs 1.4 to 1.9 times as many transactions. With seed 0 it failed no round, and gave 348 / 569 and 322 / 594.
 
-**The cause is not isolated.** Each run of the table with a failed round has a p99 above 850 ms, and each other one below 720. So the first suspect is now 704abb6, which
+**The cause is not isolated,** and [the suspect of this paragraph](#the-silence-timeout-is-not-the-cause) was later cleared at 20 validators. Each run of the table with a failed round has a p99 above 850 ms, and each other one below 720. So the first suspect is now 704abb6, which
 [ends the wait for a proposer after a measured silence](failure-detection.md), and may treat a starved proposer as a failed one. The next experiment is these six runs without that timeout.
 
 ## Options tried
@@ -48,3 +48,14 @@ No default changed.
 The signature jobs and the wait for batches were not tested separately.
 
 `--loss-per-mille 1` gave 434 / 688, far above real machines. That option models TCP's congestion window, and validators use datagrams between regions, so the runs above have no loss.
+
+## The silence timeout is not the cause
+
+A temporary trace recorded which timeout expired, in 36 runs of `predict` with 20 validators at 3,000 tx/s: four hosts at a speed of 0.2 or 0.1, or `contention_factor=6`.
+All 86 rounds in which more than `f` validators timed out ended by the propose timeout, and none by the silence timeout. The runs with 100 validators above were not repeated.
+
+In the two failures of `slow_validators_fail_no_round`, the proposer's heartbeats kept arriving. It had received its parent 400 to 500 ms late, and proposed at once.
+Where on that host the parent waited was not traced.
+
+No timeout separates such a proposer from a Byzantine one that is late on purpose, and for any timeout there is a slower host, so the test stays an expected failure. A validator that gives up its turns when it falls behind was
+not built: the election needs about 20 heights to skip it. A failed proposer now [gets no second turn](bug-frozen-proposer-keeps-turns.md).
