@@ -51,7 +51,7 @@ class Replay:
         self.fills: dict[str, list[Position]] = defaultdict(list)
         """Each height and market with a trade or an order end of an account, oldest first, by address."""
         self.past_items: dict[str, list[tuple[Origin, Json]]] = defaultdict(list)
-        """The order operations of the authorized, well-formed transactions, by signer."""
+        """The order operations of the authorized, well-formed and paid transactions, by signer."""
         self.heights, self.states = [0], [genesis or State()]
         self.expired_order_count = 0
         blocks = {
@@ -109,7 +109,8 @@ class Replay:
             sender = account
             items = operation.get("items", [operation])
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
-            past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
+            if receipt != encode_failure("insufficient_fee"):
+                past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
         sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None
         if sponsor:
             self.sponsored_account_refunds[transaction.id] = old_deposits[account] - state.sum_deposits(
