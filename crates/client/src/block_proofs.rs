@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use jonquil_api::{
     BlockProofResult, GetBlockProofParameters, GetValidatorChangesParameters, ValidatorChangesResult, methods,
 };
@@ -103,7 +104,22 @@ impl Endpoint {
         self.verify_answer(|_| add_proof()).await
     }
 
+    /// This node could serve one proof per call, each just within the timeout, so a further endpoint joins after each
+    /// `request_timeout`. Only an error of this node fails the call.
     async fn fetch_earlier_changes(&self) -> Result<(), ClientError> {
+        let fetch_from_other = async |(turn, index): (u32, usize)| {
+            sleep(self.context.config.request_timeout.saturating_mul(turn)).await;
+            self.context.get_endpoint(index).fetch_earlier_pages().await.is_ok()
+        };
+        let others = (0..self.context.endpoints.len()).filter(|index| *index != self.index);
+        let fetches = FuturesUnordered::from_iter((1..).zip(others).map(fetch_from_other));
+        tokio::select! {
+            result = self.fetch_earlier_pages() => result,
+            true = fetches.any(std::future::ready) => Ok(()),
+        }
+    }
+
+    async fn fetch_earlier_pages(&self) -> Result<(), ClientError> {
         let verifier = &self.context.chain.verifier;
         let trusted = verifier.get_history().get_committees()[0].clone();
         let mut history = ValidatorHistory::from_committee(self.context.genesis_committee.clone());

@@ -1,6 +1,7 @@
 //! What a client with a trusted checkpoint reads of the heights before it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use jonquil_api::BlockDetail;
@@ -10,6 +11,7 @@ use jonquil_types::testing::{approve_change, build_added_validator};
 use jonquil_types::*;
 
 use crate::mock_chain::*;
+use crate::proxy::start_proxy;
 
 struct CheckpointedChain {
     chain: Arc<Chain>,
@@ -129,4 +131,36 @@ async fn change_after_the_checkpoint_retires_a_set_before_it() {
     let result = read_block(1).await;
     let Err(ClientError::Verification { error, .. }) = result else { panic!("{result:?}") };
     assert_eq!(error, VerificationError::Certificate(CertificateError::BeforeCheckpoint(Height(1))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_node_does_not_hold_the_changes_before_the_checkpoint() {
+    const CHANGE_COUNT: usize = 100;
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    *chain.rules_version.lock() = RulesVersion::V4;
+    for index in 1..=CHANGE_COUNT as u64 {
+        let committee = chain.history.lock().get_latest().clone();
+        let parameters = ParameterChange { block_interval_us: Some(100_000 + index), ..Default::default() };
+        let change = ValidatorChange::from_parameters(&committee, parameters);
+        node.backend.submit_validator_change(Arc::new(approve_change(chain.seed, &committee, change)));
+        chain.commit_block(Vec::new());
+    }
+    chain.commit_block(Vec::new());
+    let trusted_checkpoint = Some(Committee::clone(chain.history.lock().get_latest()));
+    let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+    let (page_count, delay) = (Arc::new(AtomicUsize::new(0)), config.request_timeout / 30);
+    let proxy_page_count = page_count.clone();
+    let delay_proofs = move |result: &mut serde_json::Value| {
+        if let Some(proofs) = result.get_mut("proofs").and_then(|it| it.as_array_mut()) {
+            proofs.truncate(1);
+            proxy_page_count.fetch_add(1, Ordering::Relaxed);
+            tokio::task::block_in_place(|| std::thread::sleep(delay));
+        }
+    };
+    let proxy = start_proxy(node.get_endpoint(), |_| {}, delay_proofs).await;
+    let client = Client::new(&chain.genesis, &[proxy, node.get_endpoint()], config).unwrap();
+    client.get_block(Some(Height(1)), BlockDetail::Header).await.unwrap();
+    let page_count = page_count.load(Ordering::Relaxed);
+    assert!(page_count < CHANGE_COUNT, "the slow node has served {page_count} pages");
 }
