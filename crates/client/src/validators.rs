@@ -13,7 +13,9 @@ use jonquil_api::{
     ValidatorChangesResult, methods,
 };
 use jonquil_exchange::ChainParameters;
-use jonquil_types::{CertificateError, ChangeProof, Committee, Epoch, SignedChange, ValidatorHistory};
+use jonquil_types::{
+    CertificateError, ChangeProof, Committee, Epoch, Height, SignedChange, ValidatorHistory,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Purpose;
@@ -22,6 +24,7 @@ use crate::{Client, ClientError, ErrorKind, VerificationError, Verified, Verifie
 
 /// A change is sent again at this interval until it is committed, since validators do not store it.
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 fn add_proofs(verifier: &Verifier, result: &ValidatorChangesResult) -> Result<(), VerificationError> {
     result.proofs.iter().try_for_each(|proof| verifier.add_change_proof(&proof.decode_value()?))
@@ -101,9 +104,27 @@ impl Endpoint {
 impl Client {
     /// Returns the validator sets up to that of the block after the latest one, which may be outdated.
     pub async fn get_validator_history(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
-        self.get_block(None, BlockDetail::Header).await?;
+        let height = self.get_block(None, BlockDetail::Header).await?.header.get_height();
         // That block may itself be the last of its epoch.
-        self.fetch_changes_from_first().await
+        let history = self.fetch_changes_from_first().await?;
+        if history.get_decided_height() >= height || self.route.order.len() == 1 {
+            return Ok(history);
+        }
+        // One node can withhold that proof, but a later block needs it.
+        tokio::select! {
+            history = Box::pin(self.fetch_validator_changes()) => history,
+            Ok(()) = Box::pin(self.wait_for_block_above(height)) => Ok(self.get_verifier().get_history()),
+        }
+    }
+
+    /// Polls instead of requiring the height of a node, which would count as behind.
+    async fn wait_for_block_above(&self, height: Height) -> Result<(), ClientError> {
+        loop {
+            sleep(BLOCK_POLL_INTERVAL).await;
+            if self.get_block(None, BlockDetail::Header).await?.header.get_height() > height {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the current set, for `ClientConfig::trusted_checkpoint`. Fails if the latest block is outdated.

@@ -11,7 +11,7 @@ use jonquil_types::*;
 use serde_json::json;
 
 use crate::mock_chain::*;
-use crate::proxy::RawConnection;
+use crate::proxy::{RawConnection, start_proxy};
 
 /// Replaces the first validator with the derived key number `key_index`.
 pub fn sign_rotation(chain: &Chain, key_index: u16) -> SignedChange {
@@ -202,4 +202,20 @@ async fn halted_node_returns_no_proof_above_its_state_and_keeps_serving_reads() 
     assert_eq!(response["result"], json!({"epoch": 0, "proofs": []}));
     let response = connection.call_until_admitted("getParameters", json!({})).await;
     assert_eq!(response["result"]["height"], 1, "{response}");
+}
+
+#[tokio::test]
+async fn history_has_the_next_set_although_the_first_node_withholds_its_proof() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let (faulty_node, node) = (chain.start_node().await, chain.start_node().await);
+    let withhold_proofs = |result: &mut serde_json::Value| {
+        if result.get("proofs").is_some() {
+            *result = json!({"epoch": 0, "proofs": []});
+        }
+    };
+    let proxy = start_proxy(faulty_node.get_endpoint(), |_| {}, withhold_proofs).await;
+    commit_rotation(&chain, &node, 4);
+    let client = chain.build_client(&[proxy, node.get_endpoint()]);
+    assert_eq!(client.get_validator_history().await.unwrap().get_epoch(), Epoch(1));
 }
