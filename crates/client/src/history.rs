@@ -310,6 +310,18 @@ impl Client {
         let is_before = |entry: &E| range.starts_after(&entry.get_header().header);
         let is_after = |entry: &E| range.ends_before(&entry.get_header().header);
         let mut page = self.read_enclosing_page(address, range, cursor, limit).await?;
+        let is_complete = |header: &VerifiedHeader| range.is_complete_at(&header.header);
+        let may_have_ended = range.to_height.is_some()
+            || range.to_time.is_some_and(|time| time <= Timestamp::read_system_clock());
+        // A node that is not yet outdated can still be behind the end of the range.
+        if cursor.is_none()
+            && may_have_ended
+            && self.route.order.len() > 1
+            && !is_complete(&page.header)
+            && let Some(client) = self.find_current_view(is_complete).await?
+        {
+            page = Box::pin(client.read_enclosing_page(address, range, cursor, limit)).await?;
+        }
         if cursor.is_none() && page.value.entries.first().is_some_and(is_after) {
             // The block of that entry makes the conversion of `to_time` final.
             let client = self.with_required_height(page.get_height());

@@ -120,6 +120,24 @@ impl Client {
         read(self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
     }
 
+    /// Asks every endpoint at once for its latest block. Returns a view whose reads require the first one for which
+    /// `is_sufficient` holds, and begin at its endpoint.
+    pub(crate) async fn find_current_view(
+        &self,
+        is_sufficient: impl Fn(&VerifiedHeader) -> bool,
+    ) -> Result<Option<Self>, ClientError> {
+        let (sender, mut poll) = watch::channel(Ok(None));
+        tokio::spawn(self.clone().poll_tips(sender));
+        let is_decisive = |tip: &Tip| is_sufficient(&tip.header);
+        _ = poll
+            .wait_for(|found| found.as_ref().map_or(true, |tip| tip.as_ref().is_some_and(is_decisive)))
+            .await;
+        let tip = poll.borrow().clone()?.filter(is_decisive);
+        Ok(tip.map(|tip| {
+            self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)
+        }))
+    }
+
     /// Whether a much newer block than `header` is known to exist. It does not wait for the poll that it may start.
     pub(crate) fn is_lagging(&self, header: &VerifiedHeader) -> bool {
         self.start_tip_poll(header).is_some()

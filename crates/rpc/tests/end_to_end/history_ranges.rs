@@ -198,3 +198,24 @@ async fn history_leaves_a_node_that_is_slow_to_serve_its_pages() {
     assert_eq!(list_heights(&client, HistoryRange::default()).await.unwrap(), ENTRY_HEIGHTS);
     assert!(page_count.load(Ordering::Relaxed) <= 3, "the slow node has served {page_count:?} pages");
 }
+
+#[tokio::test]
+async fn range_is_complete_although_the_first_node_is_slightly_behind_its_end() {
+    for is_by_time in [false, true] {
+        let chain = Chain::new(4);
+        chain.commit_block(Vec::new());
+        let (lagging_node, node) = (chain.start_node().await, chain.start_node().await);
+        lagging_node.backend.behavior.lock().is_partitioned = true;
+        let (transaction, time) = (chain.sign_transfer(1), Timestamp::read_system_clock());
+        chain.set_block_time(Some(time));
+        let height = chain.commit_block(vec![transaction]);
+        let range = match is_by_time {
+            true => HistoryRange { to_time: Some(time), ..Default::default() },
+            false => HistoryRange { to_height: Some(height), ..Default::default() },
+        };
+        let client = chain.build_client(&[lagging_node.get_endpoint(), node.get_endpoint()]);
+        assert_eq!(list_heights(&client, range).await.unwrap(), [height.0], "{range:?}");
+        let future_range = HistoryRange { to_height: Some(height + 1000), ..Default::default() };
+        assert_eq!(list_heights(&client, future_range).await.unwrap(), [height.0]);
+    }
+}
