@@ -14,4 +14,4 @@
 
 **Rejected:** A bulk call from the start would let one faulty node hold every lookup for 12 s, or for minutes while it sends padding.
 
-**Remains:** Rust does not repeat the lookup if another endpoint has answered with a claim or an error.
+**Later:** Rust did not repeat the lookup if another endpoint had answered with a claim or an error. [It does now](bug-read-ends-at-failed-backend.md).

@@ -42,7 +42,7 @@ A second run with nginx failed one call. nginx has no health check, so a new CLI
 better, and the caller got the earlier `NodeBehind`. The call is now repeated in that case too, and a new connection gets a search at once. With 15 restarts and three CLI readers, 5 of 8,358 reads
 failed before, and none in three runs afterwards. The three set-ups of the last row passed again.
 
-**Limits.** An answer counts as outdated only beyond `max_block_age`. A read from a frozen backend fails with a timeout, and the next one reconnects. A `sendTransactionAndWait` that needs more than
+**Limits.** An answer counts as outdated only beyond `max_block_age`. A read from a frozen backend failed, until [it was repeated](bug-read-ends-at-failed-backend.md). A `sendTransactionAndWait` that needs more than
 5 s after the stop gets no answer.
 
 **Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.

@@ -84,6 +84,10 @@ impl Endpoint {
         self.get_state().connector.get_name().to_owned()
     }
 
+    pub fn is_paused(&self, method: &str) -> bool {
+        self.get_state().pauses.check_method(method).is_err()
+    }
+
     pub fn report_fault(&self, fault: Fault) {
         self.record_failure();
         self.context.handle_event(Event::Failed { endpoint: self.index, fault });

@@ -14,7 +14,6 @@ use jonquil_exchange::{
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, LinkStatus, Timestamp, TransactionId};
 use serde::Serialize;
 use serde::de::IgnoredAny;
-use tokio::time::sleep;
 
 use crate::connection::Purpose;
 use crate::details::LookupAnswer;
@@ -222,18 +221,7 @@ impl Client {
                 Ok(None)
             }
         };
-        let mut result =
-            self.try_current_endpoints(methods::GET_TRANSACTION, &build_parameters, &verify).await;
-        // A receipt can have megabytes, which a slow link does not carry within `request_timeout`.
-        if matches!(result, Err(ClientError::NoResponse { .. })) && claims.lock().is_empty() {
-            // A timeout pauses the method at its endpoint for this long.
-            sleep(self.context.config.request_timeout).await;
-            let client = self.with_purpose(Purpose::Bulk);
-            result =
-                Box::pin(client.try_current_endpoints(methods::GET_TRANSACTION, &build_parameters, &verify))
-                    .await;
-        }
-        match result {
+        match self.try_current_endpoints(methods::GET_TRANSACTION, &build_parameters, &verify).await {
             Ok(confirmation) => {
                 let height = confirmation.get_confirmation().get_height();
                 self.raise_highest_height(height);

@@ -132,9 +132,7 @@ async fn a_receipt_whose_transfer_exceeds_the_request_timeout_is_looked_up() {
     assert!(matches!(lookup, TransactionLookup::Confirmed(_)));
 }
 
-/// Known issue: a lookup is repeated with the bulk timeout only if no endpoint has answered.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lookup has not waited for the receipt")]
 async fn a_slow_receipt_is_looked_up_although_another_node_lacks_its_block() {
     // An attempt in which the other node times out too does not show the bug.
     for _ in 0..5 {

@@ -163,9 +163,7 @@ async fn stall_of_every_backend_is_reported_and_causes_few_connections() {
     assert!((4..=1 + 3 * max_search_count).contains(&connection_count), "{connection_count} connections");
 }
 
-/// Known issue: a timeout ends the read, and only the next one reconnects.
 #[tokio::test]
-#[should_panic(expected = "the read has failed")]
 async fn read_leaves_a_backend_that_freezes() {
     let chain = Chain::new(4);
     chain.start_producing(BLOCK_INTERVAL);
@@ -331,4 +329,41 @@ async fn submission_leaves_an_active_backend_whose_blocks_are_outdated() {
     wait_until(async || balancers.iter().all(|it| it.connection_count.load(Relaxed) > 0)).await;
     balancers.iter().for_each(|it| *it.backends.lock() = vec![nodes[1].get_endpoint()]);
     expect_confirmed(outcome.await);
+}
+
+#[tokio::test]
+async fn read_leaves_a_backend_whose_answer_is_false() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let falsify_height = |result: &mut serde_json::Value| {
+        if result.get("proof").is_some() {
+            result["height"] = 1000.into();
+        }
+    };
+    let faulty = start_proxy(node.get_endpoint(), |_| {}, falsify_height).await;
+    let balancer = start_balancer(vec![faulty]).await;
+    let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
+    client.get_status().await.unwrap();
+    *balancer.backends.lock() = vec![node.get_endpoint()];
+    client.get_account(get_address(1)).await.unwrap();
+}
+
+/// Known issue: a search compares the claims of the backends.
+#[tokio::test]
+#[should_panic(expected = "the read has stayed with the outdated backend")]
+async fn read_leaves_a_backend_that_claims_a_false_height() {
+    let Deployment { chain, nodes: [outdated, current], .. } = start_deployment().await;
+    isolate_node(&outdated, NodePhase::Active);
+    let height = (0..200).map(|_| chain.commit_block(Vec::new())).max().unwrap();
+    let falsify_status = |result: &mut serde_json::Value| {
+        if result.get("startedAt").is_some() {
+            result["height"] = 1000.into();
+        }
+    };
+    let faulty = start_proxy(outdated.get_endpoint(), |_| {}, falsify_status).await;
+    let balancer = start_balancer(vec![faulty, current.get_endpoint()]).await;
+    let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
+    let account = client.get_account(get_address(1)).await.unwrap();
+    assert!(account.get_height() >= height, "the read has stayed with the outdated backend");
 }

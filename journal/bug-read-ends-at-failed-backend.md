@@ -1,0 +1,19 @@
+# A read asked each endpoint only once
+
+**Found by:** Model reviewers, as limits of the fixes for [load balancers](load-balancers.md) and [large receipts](bug-sweep-lookup-times-out.md).
+
+**Symptom:** Behind a load balancer, a read from a frozen or lying backend failed although another was healthy. A lookup whose receipt timed out on a slow link returned another endpoint's `Unknown`.
+
+**Cause:** A timeout or a false answer ended an endpoint's part in a read. Only a lookup without any answer was repeated.
+
+**Fix:** A verified read without a result repeats each such call once. It uses a new connection, which must first prove a latest block within half of `request_timeout`.
+A node that is still sending keeps its connection, and only a lookup is repeated there. A repeated lookup has the bulk timeout.
+
+**Rejected:** Repeating without that probe, which had tripled the wait for a silent node. `get_status` and the other unverified calls are not repeated, because they describe one node.
+
+**Cost:** A read that fails at a silent node takes up to `connect_timeout` and 750 ms longer. A faulty node that answers the probe can hold the lookup of an absent transaction for one bulk timeout.
+
+**Tests:** `read_leaves_a_backend_that_freezes`, `read_leaves_a_backend_whose_answer_is_false` and `a_slow_receipt_is_looked_up_although_another_node_lacks_its_block`.
+
+**Remains:** An outdated backend that claims a false height wins each comparison of a search: `read_leaves_a_backend_that_claims_a_false_height`. Comparing verified latest blocks would not end that,
+because the backend could serve a current block and refuse the state. Moving after every failure would replace connections throughout a stall or an overload. Neither was built.
