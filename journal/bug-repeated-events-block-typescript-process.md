@@ -20,4 +20,9 @@ The Rust client checks the order of markets already. Its work on repeated blocks
 
 **Tests:** `typescript/test/unit/repeated-answers.test.js`, and "a repeated market of an order history is not decoded" in `typescript/test/nodes/lying-proxy.test.js`.
 
-**Remains:** Decoding and hashing one false field of 240 MB still blocks the process for about 5 s.
+**Remains:** Decoding and hashing one false field of 240 MB still blocks the process for about 5 s. In one measurement, base64 took 2.5 s, hashing 1.0 s, and converting, measuring and parsing the text 0.6 s.
+The last test of `repeated-answers.test.js` is an expected failure. Three fixes were considered, and none was built:
+
+- No certified value bounds a receipt or a topic's events before they are hashed, so a lower limit could reject a true answer.
+- Decoding in slices leaves 1.6 s, unless every verifier becomes asynchronous too.
+- Accepting a large message only once all other endpoints have failed would make every large true answer fail at each of them first.

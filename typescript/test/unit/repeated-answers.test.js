@@ -69,3 +69,24 @@ test("the result of a send has no receipts of other transactions", async () => {
   await createClient([faulty, honest]).submitTransaction(transactions[0]);
   expect(honest.countCalls("sendTransactions")).toBe(1);
 });
+
+// Known issue: a field is decoded and hashed in one task, whatever its size.
+test.fails("a large false field blocks the event loop little longer than parsing it", async () => {
+  const confirmation = chain.proveTransaction(transactions[0].id);
+  confirmation.transactions[0].receipt = "A".repeat(32 << 20);
+  const text = JSON.stringify(confirmation);
+  // CPU time does not depend on the load of the machine.
+  let previousUsage = process.cpuUsage();
+  const takeCpuTime = () => {
+    const { user, system } = process.cpuUsage(previousUsage);
+    previousUsage = process.cpuUsage();
+    return user + system;
+  };
+  const parsingTime = Math.min(...Array.from({ length: 5 }, () => JSON.parse(text) && takeCpuTime()));
+  const faulty = await startNode(chain, { getTransaction: () => ({ confirmation }) });
+  const client = createClient([faulty, await startNode(chain)]);
+  const taskTimes = [];
+  const timer = setInterval(() => taskTimes.push(takeCpuTime()), 1);
+  await client.getConfirmation(transactions[0].id).finally(() => clearInterval(timer));
+  expect(Math.max(...taskTimes, takeCpuTime())).toBeLessThan(5 * parsingTime);
+});
