@@ -1,0 +1,29 @@
+# A validator exceeded 2.5 GB in the `overload` scenario
+
+**Found by** the scenario's own limit, with [2.9 to 3.9 GB](link-emulation.md#fault-scenarios-with-05-loss).
+
+**Wrong guess.** That a queue without a limit grew with the load. A sampling wrapper around the allocator found only 1.1 GB alive, in a run with 2.36 GB resident. About 0.8 GB of that is the million
+post-dated transactions, and it stopped growing seconds after the flood began.
+
+**Cause.** mimalloc 3 gives each thread a page of 4 MiB for each size class from 84 to 512 KiB. With transparent huge pages, one buffer makes half of it or more resident. A validator has about 60 threads on 20 cores,
+and a flood makes most of them use such buffers.
+
+**Options.** One run each, on 20 busy cores, with 60,000 pending transactions and 10 s of load. The figures are the range of four validators, in MB.
+
+| Allocator | Resident | Alive |
+|---|---|---|
+| As before | 917 to 943 | 203 to 214 |
+| Without huge pages | 651 to 727 | 247 to 264 |
+| mimalloc 2 | 717 to 800 | 224 to 235 |
+| **Without those pages** | 632 to 708 | 233 to 253 |
+| The same, and returning freed memory after 1 s | 512 to 582 | 193 to 216 |
+
+Execution relies on huge pages, and returned memory stalls threads in virtual machines, so both stay.
+
+**Fix.** `.cargo/config.toml` compiles mimalloc with `MI_ENABLE_LARGE_PAGES=0`, which has no run-time option. Such a buffer then takes only its own size, rounded up to 64 KiB.
+
+**Result.** The whole scenario took 2.88 and 2.36 GB before, and 2.17, 1.71, 1.70 and 1.90 GB after. All ran with debug builds at load averages above 200, which commit little. No run on idle cores was possible.
+
+**Tests.** `resident_memory_follows_the_buffers_of_many_threads`, in which 74 MB of buffers took 658 MB before, and `checks/reproductions/overload-exceeds-memory-limit`.
+
+**Cost.** Each such allocation goes to the shared arena; that was not timed. `cargo install --git` needs the flag in `CFLAGS`.
