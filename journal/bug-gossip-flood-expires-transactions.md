@@ -17,10 +17,13 @@ A flood that draws the whole burst within that second still gets it.
 ## The limit grew with the gaps between commits
 
 **Cause.** The recent refunds and the surplus decayed by a sixteenth per commit. When the flood or a busy host made commits rarer and larger, the same load gave a larger sum, up to the whole 32 MiB.
-The flood so raised its own limit, which explains why runs either passed or lost seconds.
+The flood so raised its own limit, which may be why runs either passed or lost seconds.
 
 **Fix.** Both decay by time, with the 640 ms that 16 blocks take by default. An overdue debt is limited by the recent refunds themselves, and no longer by four times as much.
 
 **Test.** `rare_commits_of_the_same_load_give_a_flood_no_larger_burst`. Without the fix the relay uploads 23.2 MB, against a limit of 15.5.
 
 **Cost.** An honest origin whose debt outlasts a commit by 1 s is served by pulls once it owes about 2.5 s of the chain's load, beside the surplus.
+
+**Status.** Open, because the script does not show a certain gain. It fails only on cores that are short of time. In four rounds side by side, the old and the new version lost nothing. With six clusters at once, the old one lost
+7 to 39%, and the new one 0.4 to 11%, then at most 0.1% in four runs beside two controls, then 19 to 74% at a load average of 800, where it refused submissions before the flood had begun. The first second of a flood is still unlimited below 32 MiB.
