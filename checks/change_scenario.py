@@ -154,8 +154,8 @@ def run_parameter_changes(run: Run) -> None:
     ]
     for settings, killed in steps:
         operators.commit_change([], [], killed, settings)
-        run.wait_for_progress("new parameters", chain_seconds=6)
+        run.wait_for_progress("new parameters", block_count=75)
     cluster.kill_nodes([2])
     cluster.erase_disk(2)
     cluster.start_nodes([2])
-    run.wait_for_progress("an empty disk in epoch 3", chain_seconds=15)
+    run.wait_for_progress("an empty disk in epoch 3", block_count=188)

@@ -57,7 +57,7 @@ class Layout:
 
 class Cluster(Network):
     def __init__(
-        self, binaries: Binaries, directory: Path, layout: Layout, base_port: int, block_interval: str
+        self, binaries: Binaries, directory: Path, layout: Layout, base_port: int, block_interval: str | None
     ) -> None:
         self.binaries, self.directory = binaries, directory
         self.checkpoint_interval = 0
@@ -75,7 +75,7 @@ class Cluster(Network):
             *["--followers=127.0.0.1"] * layout.follower_count,
             f"--trace={directory / 'trace.jsonl'}",
             f"--base-port={base_port}",
-            f"--block-interval={block_interval}",
+            *([f"--block-interval={block_interval}"] if block_interval else []),
             f"--output-dir={directory}",
             "--emulate-latency",
         )

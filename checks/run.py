@@ -41,14 +41,15 @@ class Run:
         self.cluster.record_expectation(f"{description}, after {time.monotonic() - started_at:.1f} s", True)
 
     def wait_for_progress(
-        self, step: str, excluded: list[int] | None = None, chain_seconds: float = 3
+        self, step: str, excluded: list[int] | None = None, chain_seconds: float = 3, block_count: int = 0
     ) -> None:
         """Waits until each running honest node outside `excluded` commits the blocks of `chain_seconds`.
 
-        A validator must also have voted at the last of those heights.
+        A validator must also have voted at the last of those heights. `chain_seconds` counts at the interval
+        of the genesis, so pass `block_count` after a change of it.
         """
         nodes = [node for node in self.get_honest_nodes() if node not in (excluded or [])]
-        height = self.clients.shown_height + self.cluster.record.count_blocks(chain_seconds)
+        height = self.clients.shown_height + (block_count or self.cluster.record.count_blocks(chain_seconds))
 
         def has_progressed(node: int) -> bool:
             status = self.get_status(node)

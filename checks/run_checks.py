@@ -5,10 +5,11 @@ Example: python checks/run_checks.py target/release/jonquil target/release/jonqu
 
 import argparse
 import gc
+import os
 import shutil
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from cluster import Binaries, Cluster
@@ -20,11 +21,13 @@ from run import Run
 from scenarios import SCENARIOS
 from verdicts import list_checks
 
+CORES_PER_JUDGE = 3
+"""A judge uses one core. This bounds their memory."""
 MAX_PRINTED_VIOLATIONS = 5
 RECORD_FILE_NAME = "record.json.gz"
 
 
-def record_scenario(binaries: Binaries, directory: Path, block_interval: str) -> Path:
+def record_scenario(binaries: Binaries, directory: Path, block_interval: str | None) -> Path:
     """Runs the scenario that has the name of `directory`, and returns the path of its record."""
     layout, schedule = SCENARIOS[directory.name]
     cluster = Cluster(binaries, directory, layout, reserve_port_range(), block_interval)
@@ -80,13 +83,17 @@ def disable_full_collections() -> None:
     gc.set_threshold(*gc.get_threshold()[:2], 10**9)
 
 
+def create_pool(process_count: int) -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(process_count, initializer=disable_full_collections, max_tasks_per_child=1)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("jonquil", type=Path, nargs="?", help="path of the jonquil binary")
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all")
     parser.add_argument("--jobs", type=int, default=len(SCENARIOS), help="scenarios that run at a time")
-    parser.add_argument("--block-interval", default="80ms", help="default: %(default)s")
+    parser.add_argument("--block-interval", help="default: that of `jonquil testnet`")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
     if arguments.record:
@@ -96,18 +103,15 @@ def main() -> int:
         parser.error("expected the paths of the jonquil and jonquil-chaos binaries")
     binaries = Binaries(arguments.jonquil.resolve(), arguments.chaos.resolve())
     output_directory = Path(tempfile.mkdtemp(prefix="jonquil-checks-"))
-    with (
-        ProcessPoolExecutor(
-            arguments.jobs, initializer=disable_full_collections, max_tasks_per_child=1
-        ) as recorders,
-        ProcessPoolExecutor(initializer=disable_full_collections, max_tasks_per_child=1) as judges,
-    ):
+    with create_pool(arguments.jobs) as recorders:
         recordings = [
             recorders.submit(record_scenario, binaries, output_directory / name, arguments.block_interval)
             for name in dict.fromkeys(arguments.scenario or SCENARIOS)
         ]
-        verdicts = [judges.submit(judge_scenario, future.result()) for future in as_completed(recordings)]
-        failures = [failure for future in verdicts for failure in future.result()]
+    # The scenarios have deadlines, so no judge runs beside them.
+    with create_pool(max(len(os.sched_getaffinity(0)) // CORES_PER_JUDGE, 1)) as judges:
+        verdicts = judges.map(judge_scenario, [future.result() for future in recordings])
+        failures = [failure for verdict in verdicts for failure in verdict]
     summary = f"{'FAILED' if failures else 'PASSED'}; the records and logs are in {output_directory}"
     print(*failures, summary, sep="\n")
     return 1 if failures else 0

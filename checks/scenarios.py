@@ -103,10 +103,13 @@ def run_index(run: Run) -> None:
     run.start_traffic(rate=5000)
     directory = cluster.get_data_directory(1)
     run.wait_until("node 1 has an index run", lambda: any(directory.glob("index/*/manifest")), timeout=300)
-    cluster.kill_nodes([1])
+    cluster.kill_nodes([1, 2])
     cluster.corrupt_files(1, "index/**/*")
-    cluster.start_nodes([1])
-    run.wait_for_progress("a corrupted index")
+    for pattern in ["votes.log", "blocks/*"]:
+        cluster.corrupt_files(2, pattern)
+    cluster.start_nodes([1, 2])
+    run.wait_for_progress("a corrupted index, and corrupted logs on another node")
+    run.wait_for_repair(2)
 
 
 def run_liars(run: Run) -> None:

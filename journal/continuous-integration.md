@@ -59,3 +59,34 @@ the best of 1,500 in each of three alternating runs:
 |---|---|---|---|
 | Without the flag | 41-47 | 25-27 | 21-23 |
 | With it | 25-27 | 17-20 | 16-18 |
+
+## Scripts and an upgrade in CI
+
+**Problem.** CI ran no script of a bug and no upgrade, so neither a returning bug nor a fixed one showed.
+
+A model ran 94 scripts once on 20 cores at a load average near 300, and each gave its expected verdict. It then repeated 83 to 85 that take at most 33 s, 16 times in all, at load averages of 200 to 770.
+Six failed at least once, with a timeout, a stall, or a refusal that another order of events permits. `checks/ci_scripts.txt` omits those, and each script of a fixed bug that pauses, kills or partitions a node or draws
+random delays: 16 passes cannot show that such a race is rare enough. The others of `checks/reproductions` still run only by hand.
+
+| Upgrade check | Verdict |
+|---|---|
+| Build the previous release in CI | Rejected: it needs the git history, and a second build |
+| Stored homes of four validators and their archive, 1.3 MB | Chosen. Retention keeps 120 s of blocks, so the chain has an interval of 200 ms and five bundles |
+
+The fixture was written with a clock three years behind, so that no machine's clock precedes its blocks. The first version of the check failed 4 of 7 runs under load, because it took a short page for a whole history.
+
+## The black-box check at the default interval
+
+At 40 ms, ten of eleven scenarios passed at a load average of 200 to 350. `parameters` failed: it converted seconds to blocks with the interval of the genesis, so after the change to 250 ms it waited for 37.5 s of blocks within a timeout of 45 s.
+It now waits for the block counts that it had at 80 ms, and passed. At load averages of 500 to 770, several scenarios missed their deadlines. Two of their further violations were the checker's own:
+
+- After a timeout, the record lacks some bodies, and `check_session_floors` reports their successors.
+- If a follower restores a snapshot over 120 s after the start, it rightly answers `HistoryPruned` for a transaction that no block has. `check_durability` does not excuse that.
+
+Records are now judged after the last scenario, which lengthens the run by about a minute. The largest took 123 s of CPU time and 1.4 GB.
+
+## Restored tests
+
+- `running_restarted_and_empty_nodes_follow_the_fee_and_the_interval` failed 1 of 8 runs with the four gaps after the first. After a late block the chain returns to its slots, so any fixed span can be short. It now requires one such span among 15.
+- `a_node_that_drops_some_submissions_is_avoided` runs on a stopped clock. Its first version hung, because the client paces its calls with a timer. It fails if the client never suspends that node.
+- `simultaneous_dials_give_one_session_that_is_never_replaced` keeps its sleep, which can hide a failure but not cause one.
