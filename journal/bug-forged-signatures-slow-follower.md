@@ -4,8 +4,11 @@
 
 **Cause.** One thread verifies the calls of all clients in common batches. One forged signature makes its batch several times dearer, and nothing limited their number.
 
-**Fix.** A client that has sent one is isolated for 5 s, as on a validator. Its calls are verified in a batch of their own, and all isolated clients share 500 signatures a second, with a burst of 128. Further calls get `RateLimited`.
+**Fix.** A client that has sent one is isolated for 5 s, as on a validator. Its calls are verified in a batch of their own, and such clients have equal shares of about 500 forged signatures a second. A client that is 256 ms ahead of its share gets `RateLimited`.
 
-**Test.** `forged_signatures_are_verified_at_a_bounded_rate_that_limits_no_other_client`. Without the fix all 300 forged signatures are verified, with it 129.
+**What failed.** The first version had one budget for all isolated clients, and charged valid signatures too. A model tester showed that after one bad signature, another address's forgeries got 32 of 40 valid cancels refused,
+and the client's own 900 payments 15 of 40. `one_forged_signature_gets_no_valid_transaction_of_its_client_refused` fails with that version.
 
-**Cost.** Honest users of the forger's address share that rate. A client's first forged call still slows one common batch.
+**Test.** `forged_signatures_are_verified_at_a_bounded_rate_that_limits_no_other_client`. Without the fix all 300 forged signatures are verified, with it 117.
+
+**Cost.** Honest users of a flooding forger's address are refused with it. A client's first forged call still slows one common batch.

@@ -1,7 +1,7 @@
 //! Keeps forged signatures from slowing the one thread that verifies the submissions of all clients.
 //!
 //! One of them makes its whole batch several times dearer. A client that has sent one is therefore *isolated*: its calls
-//! are verified apart from those of the others, and all such clients share a rate.
+//! are verified apart from those of the others, and such clients have equal shares of a rate of forged signatures.
 
 use std::time::Duration;
 
@@ -13,37 +13,47 @@ use tokio::time::Instant;
 
 const ISOLATION_DURATION: Duration = Duration::from_secs(5);
 /// The inverse of the shared rate. At that rate, forged signatures take about a tenth of the thread.
-const SIGNATURE_COST: Duration = Duration::from_millis(2);
-/// The calls of isolated clients are refused while they are this far ahead of the rate.
+const FORGERY_COST: Duration = Duration::from_millis(2);
+/// What each signature of a call with a forged one adds, because it is verified again. Other calls cost nothing.
+const REPETITION_COST: Duration = Duration::from_micros(200);
+/// The calls of an isolated client are refused while it is this far ahead of its share.
 const MAX_DEBT: Duration = Duration::from_millis(256);
 
 /// `None` stands for a forged transaction.
 type Verdicts = Vec<Option<Transaction>>;
 
+struct Isolation {
+    ends_at: Instant,
+    budget: TokenBucket<Instant>,
+}
+
 pub(super) struct IsolatingVerifier {
     verifier: CachingVerifier,
-    isolation_ends: HashMap<ClientId, Instant>,
-    budget: TokenBucket<Instant>,
+    isolations: HashMap<ClientId, Isolation>,
+    /// When the ended `isolations` are next removed.
+    sweep_at: Instant,
 }
 
 impl IsolatingVerifier {
     pub fn new(verifier: CachingVerifier) -> Self {
-        Self { verifier, isolation_ends: HashMap::default(), budget: TokenBucket::new(Instant::now()) }
+        Self { verifier, isolations: HashMap::default(), sweep_at: Instant::now() }
     }
 
     /// Refuses the calls that exceed the rate of isolated clients, and returns the others in order.
     pub fn verify_calls(&mut self, calls: Vec<QueuedCall>) -> Vec<(QueuedCall, Verdicts)> {
         let now = Instant::now();
+        if self.sweep_at <= now {
+            self.isolations.retain(|_, isolation| now < isolation.ends_at);
+            self.sweep_at = now + MAX_DEBT;
+        }
         let mut admitted = Vec::with_capacity(calls.len());
         for call in calls {
-            let is_isolated = self.isolation_ends.get(&call.arrival.client).is_some_and(|end| now < *end);
-            if is_isolated && self.budget.get_debt(now) >= MAX_DEBT {
+            let isolation = self.isolations.get(&call.arrival.client);
+            if isolation.is_some_and(|it| it.budget.get_debt(now) >= MAX_DEBT) {
                 _ = call.reply.send(Admission::refuse_all(call.transactions.len(), Refusal::Overloaded));
                 continue;
             }
-            self.budget
-                .add_cost(SIGNATURE_COST * u32::from(is_isolated) * call.transactions.len() as u32, now);
-            admitted.push((call, is_isolated));
+            admitted.push((call, isolation.is_some()));
         }
         let mut verdicts = [false, true].map(|is_isolated| {
             let calls = admitted.iter().filter(|it| it.1 == is_isolated);
@@ -55,18 +65,23 @@ impl IsolatingVerifier {
             let verdicts =
                 Vec::from_iter(verdicts[usize::from(is_isolated)].by_ref().take(call.transactions.len()));
             if verdicts.contains(&None) {
-                self.isolate_client(call.arrival.client, now);
+                self.isolate_client(call.arrival.client, &verdicts, now);
             }
             (call, verdicts)
         };
         admitted.into_iter().map(attach_verdicts).collect()
     }
 
-    fn isolate_client(&mut self, client: ClientId, now: Instant) {
-        if self.isolation_ends.len() == self.isolation_ends.capacity() {
-            self.isolation_ends.retain(|_, end| now < *end);
-            self.isolation_ends.reserve(self.isolation_ends.len());
-        }
-        self.isolation_ends.insert(client, now + ISOLATION_DURATION);
+    /// `verdicts` are those of one call of `client`.
+    fn isolate_client(&mut self, client: ClientId, verdicts: &Verdicts, now: Instant) {
+        let forged_count = verdicts.iter().filter(|verdict| verdict.is_none()).count();
+        let cost = FORGERY_COST * forged_count as u32 + REPETITION_COST * verdicts.len() as u32;
+        let client_count = self.isolations.len() + usize::from(!self.isolations.contains_key(&client));
+        let isolation = self
+            .isolations
+            .entry(client)
+            .or_insert(Isolation { ends_at: now, budget: TokenBucket::new(now) });
+        isolation.budget.add_cost((cost * client_count as u32).min(ISOLATION_DURATION), now);
+        isolation.ends_at = now + ISOLATION_DURATION;
     }
 }

@@ -566,10 +566,27 @@ async fn forged_signatures_are_verified_at_a_bounded_rate_that_limits_no_other_c
             usize::from(submit_nonce(0, ChainId([1; 32]), nonce).await == Err(Refusal::InvalidSignature));
         assert_eq!(submit_nonce(1, ChainId::default(), nonce).await, ACCEPTED);
     }
-    assert_eq!(verified_count, 129);
+    assert_eq!(verified_count, 117);
     tokio::time::advance(Duration::from_secs(5)).await;
     for nonce in 300..600 {
         assert_eq!(submit_nonce(0, ChainId::default(), nonce).await, ACCEPTED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_forged_signature_gets_no_valid_transaction_of_its_client_refused() {
+    let mut forwarder = build_connected_forwarder(1);
+    let mut sessions = connect_sessions(&forwarder);
+    let mut submit_nonce = async |address_hash, chain_id, nonce| {
+        let transaction = sign_transaction(chain_id, 0, nonce, Timestamp(1 << 40), b"");
+        let mut reply = submit_as_client(&mut forwarder, address_hash, transaction);
+        answer_attempts(&mut forwarder, &mut sessions, Height(0), |_, _| ACCEPTED).await;
+        reply.try_recv().unwrap().results[0]
+    };
+    assert_eq!(submit_nonce(1, ChainId([1; 32]), 0).await, Err(Refusal::InvalidSignature));
+    for nonce in 0..300 {
+        _ = submit_nonce(0, ChainId([1; 32]), nonce).await;
+        assert_eq!(submit_nonce(1, ChainId::default(), nonce).await, ACCEPTED, "nonce {nonce}");
     }
 }
 
