@@ -22,3 +22,12 @@
 
 **Still open.** An account with a resting order, or with unpaid removals, can keep its fee uncertain, because a sweep may really fund it. Each proposal then waits for the execution of its parent, and of its
 draft up to that transaction: `overdraft_beside_an_order_leaves_no_later_fee_in_doubt`.
+
+## Overdrafts that raised a ceiling
+
+**Found by** a model tester of this fix. Overdrafts to their own sender lowered the block rate from 15.4 to 5.2 a second, because each raised the ceiling by its amount. So the overlays alone gain little in that script.
+
+**Fix.** A transfer to oneself, or one above its sender's ceiling so far, credits nothing. **Test:** `overdraft_raises_no_ceiling_of_its_recipient`.
+
+**Still open.** An overdraft between the free balance and the ceiling, which includes deposits, left 38% of the block rate. A transfer from an account without a ceiling counts in full too.
+The ceilings therefore end accidental overdrafts, and not a deliberate flood.

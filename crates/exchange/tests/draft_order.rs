@@ -123,11 +123,12 @@ fn transaction_that_is_not_uncertain_pays_whatever_credits_an_overdraft_gets() {
                     (1, build_transfer(2, amount)),
                     (1, build_transfer(2, amount)),
                     (1, build_cancel(1)),
+                    (1, build_transfer(1, amount)),
                     (1, build_order(3, Side::Sell, 30, 1)),
                     (2, build_transfer(1, 30)),
                     (2, build_order(4, Side::Buy, 30, 1)),
                 ];
-                requests[rng.random_range(0..6)].clone()
+                requests[rng.random_range(0..7)].clone()
             };
             build_draft(&chain, start, (0..3).map(draw_request).collect())
         };
@@ -147,6 +148,20 @@ fn transaction_that_is_not_uncertain_pays_whatever_credits_an_overdraft_gets() {
         }
     }
     assert!(overdraft_count > 100, "{overdraft_count} transactions were certain after an overdraft");
+}
+
+#[test]
+fn overdraft_raises_no_ceiling_of_its_recipient() {
+    let chain = Chain::new(FEE, [(1, 0, 100), (2, 0, 100)]);
+    for recipients in [[1, 2], [2, 1]] {
+        let overdrafts = [1, 2].into_iter().zip(recipients.map(|to| build_transfer(to, u64::MAX)));
+        let draft = build_draft(&chain, 1, overdrafts.cycle().take(4).collect());
+        assert_eq!(
+            Exchange::find_uncertain(&chain.state, &[], &draft),
+            [false; 4],
+            "recipients {recipients:?}"
+        );
+    }
 }
 
 /// Known issue: an order can credit its account, so only the execution of the sweeps before an overdraft shows that it fails.

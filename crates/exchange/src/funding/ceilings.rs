@@ -44,15 +44,16 @@ impl BalanceCeilings {
 
     fn add_credits(&mut self, Request { signer, payload, .. }: &Request) {
         let Ok(payload) = payload else { return };
+        let account = payload.delegation.map_or(*signer, |delegation| delegation.account);
         for item in payload.operation.get_items() {
             match *item {
+                // The ceiling of `account` has all credits that precede `item`.
+                Operation::Transfer { to, .. } if to == account || self.is_overdraft(&account, item) => {}
                 Operation::Transfer { to, asset: QUOTE_ASSET, amount }
                 | Operation::Mint { to, asset: QUOTE_ASSET, amount } => {
                     _ = self.0.entry(to).and_modify(|ceiling| *ceiling += u128::from(amount))
                 }
-                Operation::Place { side: Side::Sell, .. } => {
-                    _ = self.0.remove(&payload.delegation.map_or(*signer, |delegation| delegation.account))
-                }
+                Operation::Place { side: Side::Sell, .. } => _ = self.0.remove(&account),
                 _ => {}
             }
         }
