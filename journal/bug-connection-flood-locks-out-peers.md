@@ -7,12 +7,15 @@ closed each of its attempts. One host could also take all 16 connections of a fe
 
 **Cause:** Both limits counted connections without regard to their source.
 
-**Fix:** The peer port closes the oldest handshake of the address that has the most. A full feed closes a connection of the address with the most, if that has at least two more than the new follower's.
+**Fix:** The peer port closes the oldest handshake of an address that has more than all peers together can have, four each, and otherwise the oldest of all. A full feed closes a connection of the address with the most, if that has at least two more than the new follower's.
 An IPv6 address stands for its /64 network.
 
-**Test:** `flood_from_another_address_evicts_no_pending_handshake` and `follower_connects_to_a_feed_that_another_address_has_filled`.
+**What failed:** The first fix always took the address with the most handshakes. A validator dials two at once, so beside addresses with one each, any new connection closed its attempt: 50 connections a second,
+harmless before, kept it out for good. A model reviewer found that.
 
-**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so as many addresses as the limit still take all of it. Only a firewall or `feed.allowed_addresses` tells those from peers.
+**Test:** `flood_from_another_address_evicts_no_pending_handshake`, `slow_flood_from_many_addresses_evicts_only_its_own_connections` and `follower_connects_to_a_feed_that_another_address_has_filled`.
+
+**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so enough addresses still take all of a limit: 16 for a feed, and for a peer port 12 with four validators and two with 100. Only a firewall or `feed.allowed_addresses` tells those from peers.
 `flood_from_many_addresses_evicts_no_pending_handshake` is expected to fail.
 
 **Cost:** Followers that share an address can lose all connections but one while a feed is full.

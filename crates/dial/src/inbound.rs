@@ -28,14 +28,21 @@ impl InboundTasks {
         self.0.len()
     }
 
-    /// Aborts the oldest task of the source with the most tasks, if that has at least `min_surplus` more than the
-    /// source of `address`. Returns whether it did.
-    pub fn evict_task(&mut self, address: IpAddr, min_surplus: usize) -> bool {
+    pub fn count_source_tasks(&self, address: IpAddr) -> usize {
+        self.0.iter().filter(|(source, _)| *source == get_source(address)).count()
+    }
+
+    /// Aborts the oldest task of the source with the most tasks, if that has at least `min_count`. Returns whether it did.
+    pub fn evict_from_largest_source(&mut self, min_count: usize) -> bool {
         let mut counts = BTreeMap::<_, usize>::new();
         self.0.iter().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
-        let min_count = counts.get(&get_source(address)).unwrap_or(&0) + min_surplus;
         let max_count = counts.values().max().filter(|count| **count >= min_count);
         let index = self.0.iter().position(|(source, _)| counts.get(source) == max_count);
         index.map(|index| self.0.remove(index).1.abort()).is_some()
+    }
+
+    /// Aborts the oldest task, of which there must be one.
+    pub fn evict_oldest(&mut self) {
+        self.0.remove(0).1.abort();
     }
 }

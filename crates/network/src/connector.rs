@@ -24,8 +24,8 @@ use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat, describe_list
 
 /// A peer dials two channels on each of at most two addresses.
 const PENDING_HANDSHAKES_PER_PEER: usize = 4;
-/// Pending handshakes allowed beyond those of the peers. At the limit the oldest one of the address with the most is
-/// closed, so neither silent connections nor a flood from a few addresses lock validators out.
+/// Pending handshakes allowed beyond those of the peers. At the limit the oldest one is closed, first of an address with
+/// more than all peers need. So neither silent connections nor a flood from one address lock validators out.
 const SPARE_PENDING_HANDSHAKES: usize = 128;
 /// `accept` fails at once while the process has no free file descriptor.
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(100);
@@ -169,10 +169,12 @@ impl InboundRouter {
                     continue;
                 }
             };
-            if handshakes.count_running()
-                >= PENDING_HANDSHAKES_PER_PEER * self.accepted_senders.lock().len() + SPARE_PENDING_HANDSHAKES
-                && handshakes.evict_task(address.ip(), 0)
-            {
+            let max_peer_handshakes = PENDING_HANDSHAKES_PER_PEER * self.accepted_senders.lock().len();
+            if handshakes.count_running() >= max_peer_handshakes + SPARE_PENDING_HANDSHAKES {
+                // All peers may share one address, so only a higher count shows a flood.
+                if !handshakes.evict_from_largest_source(max_peer_handshakes + 1) {
+                    handshakes.evict_oldest();
+                }
                 self.shared.counters.rejected_handshakes.add_count(1);
             }
             let router = self.clone();

@@ -152,7 +152,9 @@ impl FeedServer {
             };
             let is_admitted = self.is_allowed(peer)
                 && (connections.count_running() < self.config.max_connections.get().into()
-                    || connections.evict_task(peer.ip(), MIN_EVICTION_SURPLUS));
+                    || connections.evict_from_largest_source(
+                        connections.count_source_tasks(peer.ip()) + MIN_EVICTION_SURPLUS,
+                    ));
             if !is_admitted {
                 self.refused_connection_count.fetch_add(1, Relaxed);
                 continue;

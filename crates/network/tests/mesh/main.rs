@@ -514,35 +514,46 @@ fn rejected_dialer_delivers_its_proofs_within_the_limit_and_gets_no_session() {
     assert!(nodes.iter().all(|node| node.events.is_empty()));
 }
 
-/// Opens one connection, and then 200 from `address_count` other loopback addresses.
-fn assert_handshake_outlasts_flood(address_count: u8) {
+/// Opens two connections, as a validator does, after `earlier_count` of 200 from `address_count` other loopback addresses.
+fn assert_handshake_outlasts_flood(address_count: u8, earlier_count: u8) {
     let addresses = ports::reserve_addresses(2);
     let mut listener_config = build_config(&addresses, SECOND);
     listener_config.peers[0].addresses.clear();
     let listener = TestNode::start_validator(listener_config);
-    let mut pending = TcpStream::connect(addresses[1]).unwrap();
     let connect_from_other_address = |index: u8| {
         let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
         socket.bind(&SocketAddr::from(([127, 0, 1, 1 + index % address_count], 0)).into()).unwrap();
         socket.connect(&addresses[1].into()).unwrap();
         socket
     };
-    let _flood: Vec<_> = (0..200).map(connect_from_other_address).collect();
-    wait_until("the flood is evicted", || listener.get_counter("network_rejected_handshakes") >= 201 - 132);
-    pending.set_nonblocking(true).unwrap();
-    assert!(pending.read(&mut [0]).is_err(), "the pending handshake is evicted");
+    let mut flood: Vec<_> = (0..earlier_count).map(connect_from_other_address).collect();
+    let pending = [(); 2].map(|()| TcpStream::connect(addresses[1]).unwrap());
+    flood.extend((earlier_count..200).map(connect_from_other_address));
+    wait_until("the flood is evicted", || listener.get_counter("network_rejected_handshakes") >= 202 - 132);
+    // The counter rises before a socket closes. This connection is among the last of the 70 that are evicted.
+    flood[67].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(flood[67].read(&mut [0]).unwrap(), 0);
+    for mut stream in pending {
+        stream.set_nonblocking(true).unwrap();
+        assert!(stream.read(&mut [0]).is_err(), "the pending handshake is evicted");
+    }
+}
+
+#[test]
+fn slow_flood_from_many_addresses_evicts_only_its_own_connections() {
+    assert_handshake_outlasts_flood(200, 150);
 }
 
 #[test]
 fn flood_from_another_address_evicts_no_pending_handshake() {
-    assert_handshake_outlasts_flood(1);
+    assert_handshake_outlasts_flood(1, 0);
 }
 
 /// Known issue: nothing tells an anonymous connection from a validator's until its handshake ends.
 #[test]
 #[should_panic(expected = "the pending handshake is evicted")]
 fn flood_from_many_addresses_evicts_no_pending_handshake() {
-    assert_handshake_outlasts_flood(200);
+    assert_handshake_outlasts_flood(200, 0);
 }
 
 /// Forwards to `target`. In one direction, a connection carries nothing more after a read above 1,000 bytes, as on a path that
