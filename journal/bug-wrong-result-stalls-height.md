@@ -21,7 +21,11 @@ With one or two validators more than `3f + 1`, the proof exists if barely more t
 a third of the validators intersect every quorum, so if none has the wrong result, no certificate has it. docs/operations.md now has that procedure.
 
 It was run once on four real validators, two of which had a build that flips a bit of each result from height 60 on. They stayed at height 59 after the repair, and after the
-rebuild all four passed height 150 without an equivocation. That build is not in the repository, so no test repeats the run.
+rebuild all four passed height 150 without an equivocation.
+
+A model reviewer then showed that nothing told the operators who had signed which result, and that the rebuild accepted exports with both. A failed round now logs the signers of each result, and the rebuild refuses such exports.
+`checks/reproductions/rebuild-accepts-exports-with-two-results` flips a bit in the memory of two unchanged validators, and with `--control` follows the whole procedure.
+A discarded log may have had a prevote in the round of the rebuilt nil prevote, as a lost one may; no quorum can use it.
 
 **Test.** `chain_continues_after_the_repair_of_two_wrong_validators` in `crates/chaos/src/simulator/wrong_result_tests.rs` is expected to
 fail with a stall. The same script passes with one wrong validator of four.

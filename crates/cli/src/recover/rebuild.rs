@@ -4,7 +4,7 @@
 //! newest round, and their highest lock is for the block that may have committed. If such a block changes the
 //! validators, the exporters must also intersect every quorum of the next set.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,8 +12,8 @@ use anyhow::{Context, Result, ensure};
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, read_export_nonce};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, Committee, Height, Lock, ProposalRoundBound, Round, SigningKey, SigningState, ValidatorHistory,
-    Vote,
+    Ballot, Committee, Decision, Height, Lock, ProposalRoundBound, Round, SigningKey, SigningState,
+    ValidatorHistory, Vote,
 };
 use serde_json::json;
 
@@ -32,6 +32,23 @@ fn check_coverage(exports: &[VerifiedExport], committee: &Committee) -> Result<(
         found >= required,
         "a safe position needs the exports of {required} validators of epoch {epoch}, found {found}"
     );
+    Ok(())
+}
+
+/// If the exporters have signed two results for one block, either result may have a certificate.
+fn check_equal_results(exports: &[VerifiedExport], committed_height: Height) -> Result<()> {
+    let mut first_signers = BTreeMap::new();
+    for VerifiedExport { public_key, state, .. } in exports {
+        for lock in state.locks.iter().filter(|lock| lock.get_height() > committed_height) {
+            let Decision { block_id, result_hash } = lock.decision;
+            let (first_key, first_hash) = *first_signers.entry(block_id).or_insert((public_key, result_hash));
+            ensure!(
+                first_hash == result_hash,
+                "the exports have two results for block {block_id}: {first_key} has signed {first_hash}, and \
+                 {public_key} has signed {result_hash}; only validators with the right result may export"
+            );
+        }
+    }
     Ok(())
 }
 
@@ -85,6 +102,7 @@ fn build_state(
     committed_height: Height,
     key: &SigningKey,
 ) -> Result<(SigningState, Vote)> {
+    check_equal_results(exports, committed_height)?;
     let (first_height, votes) = (committed_height + 1, exports.iter().flat_map(|export| &export.state.votes));
     let last_height = votes.clone().map(|signed| signed.vote.height).fold(first_height, Height::max);
     // The signer refuses every position of a height before its newest vote there.
@@ -186,7 +204,7 @@ mod tests {
     use jonquil_types::testing::{
         build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
     };
-    use jonquil_types::{BlockId, Decision, Hash, ValidatorChange, ValidatorIndex};
+    use jonquil_types::{BlockId, Hash, ValidatorChange, ValidatorIndex};
 
     use super::*;
 
@@ -233,6 +251,12 @@ mod tests {
                 [Round(expected_round)]
             );
         }
+
+        let mut split = exports.clone();
+        split[0].state.locks[0].decision =
+            Decision { result_hash: Hash([1; 32]), ..split[1].state.locks[0].decision };
+        let error = derive_state(&split, &history, &get_key(6)).unwrap_err();
+        assert!(error.to_string().contains("two results for block"), "{error}");
 
         let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];
         let error = derive_state(&repeated, &history, &get_key(6)).unwrap_err();

@@ -1,10 +1,13 @@
 //! Drives the round machine: votes, certificates and verdicts in, signed votes out.
 
+use std::collections::BTreeMap;
+
 use jonquil_consensus::{BlockStatus, Input, Output};
 use jonquil_propagation::BlockKey;
 use jonquil_types::{Ballot, Certificate, Decision, Height, Lock, Round, SignedVote, ValidatorIndex, Vote};
 
 use super::{Consensus, Parts};
+use crate::context::Context;
 use crate::signer::SignedMessage;
 use crate::{Message, Misbehavior};
 
@@ -146,9 +149,27 @@ impl Consensus {
         self.current.deadlines.clear();
         if round > self.current.machine.get_first_round() {
             parts.context.metrics.failed_rounds += 1;
+            self.report_split_results(round - 1, parts.context);
             let position = (self.current.height, self.get_round());
             self.retain_proposals(|proposal| (proposal.height, proposal.round) >= position, parts);
             self.send_valid_certificate_to_proposer(parts);
+        }
+    }
+
+    /// Names the signers of each result if the precommits of the failed `round` have several.
+    fn report_split_results(&self, round: Round, context: &Context) {
+        let (mut signers, validators) = (BTreeMap::<_, Vec<_>>::new(), &context.get_committee().validators);
+        for SignedVote { vote, signer, .. } in self.current.machine.iter_precommits(round) {
+            if let Ballot::Precommit(Some(decision)) = vote.ballot {
+                let name = validators.get_validator(signer).map(|validator| &validator.name);
+                signers.entry(decision.result_hash.to_string()).or_default().extend(name);
+            }
+        }
+        if signers.len() > 1 {
+            tracing::warn!(
+                "the precommits of height {} have different results: {signers:?}",
+                self.current.height
+            );
         }
     }
 
