@@ -15,5 +15,5 @@ which `measure` does not model.
 
 **Cost.** None, since nothing was changed.
 
-**Later attempts.** 10,000 further seeds of the simulator with 4 to 7 validators had no stall. Two causes of long gaps were found and fixed since, but the records cannot show whether either was involved:
+**Later attempts.** 20,000 further seeds of the simulator with 4 to 7 validators had no stall. Two causes of long gaps were found and fixed since, but the records cannot show whether either was involved:
 [a slow disk in the only quorum](bug-slow-disk-in-the-only-quorum.md), which fits a chain with exactly `f` validators down, and [a silent fragment holder](bug-silent-holder-delays-repair.md).
