@@ -31,7 +31,7 @@ One on the chain: **that names an order only if the order is older than the rena
 | Never executed, and a later order 2 succeeded | That order has raised its `valid_from` | Spared, also if order 2 has ended |
 | Never executed, and a later order 2 failed or was dropped | Older | Removed |
 
-So a former ID is always safe to state, and receipts only bound the memory. The router, refusals and skips take no part, and neither does the session: the state is per signer, which also covers other sessions and version 1.
+So a former ID is safe to state while `valid_from` increases, and receipts only bound the memory. The router, refusals and skips take no part, and neither does the session: the state is per signer, which also covers other sessions and version 1.
 The sessions lost their leading slots, one reason of the gate, and the free microsecond between positions.
 
 An order has one `valid_from`, so ending one new ID ends all of that renaming. A program that has moved on from 2 to 3 may reuse 2 at once, so there the library drops 2 at the signing, and states nothing.
@@ -47,6 +47,8 @@ The other steps the clock, and interleaves the sessions. The oracle knows no for
 It now needs both times. Six more failures were the oracle's: it lacked rules of aliases for an ID that names two orders, and required an ID that the program had given up by using an earlier one again.
 
 The simulator no longer exempts renamed orders, unless a restart has lost a renaming for which the chain has no alias: one that has not executed, or whose order was signed ahead.
+
+A model tester of the first version found [four bugs](bug-former-ids-first-version.md), all at the edges that the model had left out.
 
 ## Cost
 

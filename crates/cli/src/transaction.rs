@@ -17,7 +17,7 @@ use jonquil_client::units::{Amount, Units};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
     AssetId, BatchMode, Delegation, GrantId, Operation, OrderId, Payload, QUOTE_ASSET, Receipt, Side,
-    TimeInForce,
+    TimeInForce, check_payload,
 };
 use jonquil_node::read_key_file;
 use jonquil_types::{Address, Timestamp, Transaction};
@@ -26,7 +26,9 @@ use serde_json::json;
 use self::decoding::{DecodeArguments, decode_transaction, parse_transaction};
 use self::orders::{convert_items, convert_terms, read_items};
 use self::receipt::format_receipt;
-use self::trailing_cancels::{find_missed_orders, sign_trailing_cancels, submit_trailing_cancels};
+use self::trailing_cancels::{
+    record_receipt, record_signing, sign_trailing_cancels, submit_trailing_cancels,
+};
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const TRANSFER_EXAMPLE: &str =
@@ -422,12 +424,15 @@ async fn run_operation(
     let memo = options.memo.unwrap_or_default();
     let reserved = session.reserve_window()?;
     let window = reserved.window;
+    let payload = signer.build_payload(operation.clone(), memo.as_bytes());
+    check_payload(&payload.to_bytes())?;
+    let (former_ids, missed) = record_signing(&session, &signer, reserved, &payload, !options.sign_only)?;
+    let stating_signer = signer.clone().with_former_ids(former_ids);
     // As in the library, a signer that does not submit signs version 1, which any relay can decode.
     let transaction = match options.sign_only {
-        true => signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
-        false => signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
+        true => stating_signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
+        false => stating_signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
     };
-    let missed = find_missed_orders(&session, &signer, reserved, &operation)?;
     let trailing_cancels = sign_trailing_cancels(&signer, &missed, None, "")?;
     // These are only printed, for a command that does not get the receipt.
     let condition = " if this transaction succeeds or fails with order_not_found";
@@ -446,11 +451,12 @@ async fn run_operation(
     };
     // The caller's transaction is queued first, because the payer may be able to cover only one.
     let (result, trailing_result) = futures_util::future::join(
-        submit_transaction(&session, &units, transaction, submit),
+        submit_transaction(&session, &units, transaction.clone(), submit),
         submit_trailing_cancels(&session, trailing_cancels),
     )
     .await;
     if let Some(receipt) = receipt.into_inner().transpose()? {
+        record_receipt(&session, &signer, &transaction, &receipt)?;
         submit_trailing_cancels(&session, sign_trailing_cancels(&signer, &missed, Some(&receipt), "")?)
             .await?;
     }

@@ -143,6 +143,16 @@ fn trailing_cancel_follows_a_renaming_only_if_that_has_not_kept_the_order() {
 }
 
 #[test]
+fn command_cancels_the_new_id_of_an_earlier_command_that_was_refused() {
+    let Cluster { workspace, .. } = &start_cluster();
+    workspace.run_json("tx place --account 4 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
+    let renaming = "tx replace --account 4 --market 0 --order-id 1 --new-order-id 2 --price 1 --quantity 1";
+    workspace.assert_failure(&format!("{renaming} --endpoints 127.0.0.1:1"), "refused");
+    workspace.run_json("tx cancel --account 4 --market 0 --order-id 2");
+    assert_eq!(get_balance(workspace, "4")["held"], "0");
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let Cluster { workspace, localnet } = &start_cluster();
     let transfer = "tx transfer --account 500 --to 501 --amount 7";

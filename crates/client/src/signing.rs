@@ -3,11 +3,13 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, PayloadError, check_payload};
+use jonquil_exchange::{
+    CLOCK_SKEW_ALLOWANCE, Delegation, FormerId, Operation, Payload, PayloadError, check_payload,
+};
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 use crate::record_signing;
-use crate::session::{Reservation, Session, compute_capacity, registry};
+use crate::session::{Reservation, Session, registry};
 
 pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
@@ -21,6 +23,7 @@ pub struct TransactionSigner {
     pub(crate) chain_id: ChainId,
     pub(crate) delegation: Option<Delegation>,
     pub(crate) sponsor: Option<Address>,
+    pub(crate) former_ids: Option<Vec<FormerId>>,
 }
 
 /// Signs in one explicit client session, which its clones share. Its transactions execute in the order of signing, and
@@ -100,7 +103,7 @@ pub(crate) fn encode_payload(payload: &Payload) -> Result<Vec<u8>, PayloadError>
 
 impl TransactionSigner {
     pub fn new(key: SigningKey, chain_id: ChainId) -> Self {
-        Self { key, chain_id, delegation: None, sponsor: None }
+        Self { key, chain_id, delegation: None, sponsor: None, former_ids: None }
     }
 
     /// Makes [`Self::sign_operation`] sign as a trade key. The grant ID is in the receipt of the grant and in
@@ -113,6 +116,11 @@ impl TransactionSigner {
     /// the same.
     pub fn with_sponsor(self, sponsor: Address) -> Self {
         Self { sponsor: Some(sponsor), ..self }
+    }
+
+    /// Returns a signer for one transaction, of a program that stores its own [`Renamings`](crate::session::Renamings).
+    pub fn with_former_ids(self, former_ids: Vec<FormerId>) -> Self {
+        Self { former_ids: Some(former_ids), ..self }
     }
 
     /// Returns what [`Self::sign_operation`] signs.
@@ -159,8 +167,8 @@ impl TransactionSigner {
         bytes: Vec<u8>,
         reservation: Reservation,
     ) -> Result<Transaction, SigningError> {
-        let (valid_from, capacity) = (reservation.window.valid_from, compute_capacity(bytes.len()));
-        self.sign_and_track(payload, bytes, valid_from, capacity, |bytes| reservation.sign_payload(bytes))
+        let valid_from = reservation.window.valid_from;
+        self.sign_and_track(payload, bytes, valid_from, None, |bytes| reservation.sign_payload(bytes))
             .inspect(record_signing)
     }
 
@@ -173,8 +181,7 @@ impl TransactionSigner {
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
         let (bytes, nonce) = (encode_payload(&payload)?, draw_random_number());
-        let capacity = compute_capacity(bytes.len());
-        self.sign_and_track(&payload, bytes, window.valid_from, capacity, |bytes| {
+        self.sign_and_track(&payload, bytes, window.valid_from, None, |bytes| {
             self.sign_bytes(bytes, nonce, window)
         })
         .inspect(record_signing)
@@ -188,9 +195,7 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let bytes = encode_payload(payload)?;
-        // A repeated call must give the same bytes for an order, or the second would be `Expired` once the first has executed.
-        let capacity = if payload.operation.is_removal() { compute_capacity(bytes.len()) } else { 0 };
-        self.sign_and_track(payload, bytes, window.valid_from, capacity, |bytes| {
+        self.sign_and_track(payload, bytes, window.valid_from, Some(nonce), |bytes| {
             self.sign_bytes(bytes, nonce, window)
         })
     }

@@ -14,7 +14,9 @@ use jonquil_api::locks::Mutex;
 use jonquil_exchange::{
     Delegation, FormerId, Operation, Payload, Receipt, append_former_ids, decode_payload,
 };
-use jonquil_types::{Address, ChainId, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts};
+use jonquil_types::{
+    Address, ChainId, Hash, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts,
+};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -22,11 +24,13 @@ use crate::client::Context;
 use crate::driver::Completion;
 use crate::routing::{Event, Resolution, RouteId, Router};
 use crate::session::registry::has_open_client;
-use crate::session::{MissedOrders, RecentOrders, Renamings, SignedOrder, Signing};
+use crate::session::{MissedOrders, RecentOrders, Renamings, SignedOrder, Signing, compute_capacity};
 use crate::signing::get_reserved_time;
 use crate::{Client, Confirmation, SigningError, TransactionSigner, reserve_window};
 
 const SHARD_COUNT: usize = 64;
+/// For each shard.
+const MAX_REPEATABLE_SIGNING_COUNT: usize = 4096;
 const ACCEPTANCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 static SHARDS: LazyLock<[Mutex<Shard>; SHARD_COUNT]> =
@@ -44,6 +48,8 @@ struct Shard {
     renamings: HashMap<u64, Arc<Mutex<Renamings>>>,
     /// The number of `renamings` at which the empty ones are removed.
     pruning_count: usize,
+    /// The former IDs of the signings with a nonce of the caller, by `valid_from` and a hash of the other arguments.
+    repeatable_signings: BTreeMap<(Timestamp, Hash), Vec<FormerId>>,
 }
 
 struct TrailingCancels {
@@ -57,6 +63,10 @@ pub(crate) struct OrderTracking {
     transaction: Transaction,
     cancels: Option<Arc<TrailingCancels>>,
     renamings: Option<Arc<Mutex<Renamings>>>,
+}
+
+fn names_order(item: &Operation) -> bool {
+    item.get_market().is_some() || matches!(item, Operation::CancelAll { .. })
 }
 
 fn is_renaming(item: &Operation) -> bool {
@@ -175,16 +185,36 @@ impl OrderTracking {
 }
 
 impl TransactionSigner {
-    /// Every signing ends here. `bytes` encode `payload`, and `sign_bytes` gets them with up to `capacity` former IDs.
+    /// Every signing ends here. `bytes` encode `payload`, and `sign_bytes` gets them with their former IDs.
+    /// `nonce` is set if the caller has chosen it.
     pub(crate) fn sign_and_track(
         &self,
         payload: &Payload,
         mut bytes: Vec<u8>,
         valid_from: Timestamp,
-        capacity: usize,
+        nonce: Option<u64>,
         sign_bytes: impl FnOnce(&[u8]) -> Result<Transaction, SigningError>,
     ) -> Result<Transaction, SigningError> {
-        let former_ids = self.list_former_ids(payload, valid_from, capacity);
+        let list_former_ids = || self.list_former_ids(payload, valid_from, compute_capacity(bytes.len()));
+        let former_ids =
+            match (&self.former_ids, nonce.filter(|_| payload.operation.get_items().iter().any(names_order)))
+            {
+                (Some(former_ids), _) => former_ids.clone(),
+                (None, None) => list_former_ids(),
+                // A repeated call must give the same bytes, or the second would be `Expired` once the first has executed.
+                (None, Some(nonce)) => {
+                    let key =
+                        (valid_from, hash_parts(&[&self.get_address().0, &nonce.to_le_bytes(), &bytes]));
+                    let known = lock_shard(self.get_address()).repeatable_signings.get(&key).cloned();
+                    let former_ids = known.unwrap_or_else(list_former_ids);
+                    let signings = &mut lock_shard(self.get_address()).repeatable_signings;
+                    signings.insert(key, former_ids.clone());
+                    if signings.len() > MAX_REPEATABLE_SIGNING_COUNT {
+                        signings.pop_first();
+                    }
+                    former_ids
+                }
+            };
         append_former_ids(&mut bytes, &former_ids);
         let transaction = sign_bytes(&bytes)?;
         let mut shard = lock_shard(self.get_address());
@@ -201,14 +231,7 @@ impl TransactionSigner {
         let Some(renamings) = shard.open_renamings(signer_id, operation) else { return Vec::new() };
         let now = Timestamp::read_system_clock();
         let ahead_orders = &shard.orders.list_ahead_orders(signer_id, valid_from, now);
-        let is_post_dated = valid_from > now;
-        renamings.lock().record_signing(&Signing {
-            operation,
-            valid_from,
-            is_post_dated,
-            ahead_orders,
-            capacity,
-        })
+        renamings.lock().record_signing(&Signing { operation, valid_from, now, ahead_orders, capacity })
     }
 
     /// Returns the orders that this process signed before a step back of the clock, and that a cancel with the current
@@ -337,8 +360,13 @@ mod tests {
             assert_eq!(list_former_ids(transaction), [1]);
         }
         assert_eq!(list_former_ids(signer.sign_in_window(cancel(), b"", later_window)), [1, 4]);
-        assert!(
-            list_former_ids(signer.sign_payload(&build_renaming(5).into(), 6, reserve_window())).is_empty()
-        );
+        let requote = Operation::Batch {
+            mode: jonquil_exchange::BatchMode::PerItem,
+            items: vec![cancel(), build_renaming(5)],
+        };
+        let window = reserve_window();
+        let [first, second] = [(); 2].map(|()| signer.sign_payload(&requote.clone().into(), 6, window));
+        assert_eq!(first, second);
+        assert_eq!(list_former_ids(first), [1, 1]);
     }
 }

@@ -20,7 +20,7 @@ pub const FORMER_ID_BYTES: usize = 19;
 
 /// States that the ID of an item may stand for the order `order_id`, if that has a `valid_from` below `signed_before`.
 /// A cancel or cancel-all removes that order too. A successful place or replacement takes the ID for another order, so it
-/// ends the statement: it raises that `valid_from` to `signed_before`.
+/// ends the statement: it raises that `valid_from` to `signed_before`, and at most to its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FormerId {
     /// 0 outside a batch.
@@ -113,12 +113,15 @@ impl<'a> TransactionContext<'a, '_, '_> {
     /// Call it when the current item has placed an order. A pending cancel of that one must spare the former orders.
     pub fn end_former_ids(&mut self) {
         for former in self.iter_former_ids() {
+            // An order with a `valid_from` in the future would get no alias.
+            let valid_from = former.signed_before.min(self.ledger.order_origin.valid_from);
             for (_, order) in self.ledger.find_former_orders(former) {
                 self.ledger.tables.queues.update_value(
                     self.ledger.overlay,
                     &order.get_queue_key(),
                     |value| {
-                        value.as_mut().expect(SCHEMA_INVARIANT).origin.valid_from = former.signed_before;
+                        let origin = &mut value.as_mut().expect(SCHEMA_INVARIANT).origin;
+                        origin.valid_from = origin.valid_from.max(valid_from);
                     },
                 );
             }

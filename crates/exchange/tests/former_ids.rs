@@ -103,6 +103,20 @@ fn only_a_successful_order_ends_a_former_id() {
 }
 
 #[test]
+fn former_id_of_the_future_leaves_the_order_its_aliases() {
+    let mut chain = build_chain();
+    commit_operation(
+        &mut chain,
+        25,
+        build_bid(2),
+        FormerId { signed_before: Timestamp(u64::MAX), ..FORMER_ID },
+    );
+    chain.commit_timed(ACCOUNT, 30, build_replacement(1, 3, 0));
+    chain.commit_timed(ACCOUNT, 31, build_cancel(3));
+    assert_eq!(chain.list_order_ids(ACCOUNT), [2]);
+}
+
+#[test]
 fn batch_keeps_the_former_order_if_it_aborts_or_replaces_that() {
     for (mode, last_item, expected_id) in
         [(BatchMode::AllOrNothing, build_cancel(7), 1), (BatchMode::PerItem, build_replacement(1, 2, 1), 2)]

@@ -19,7 +19,9 @@ import type { Receipt } from "../formats/receipt.js";
 /** Its key has the old ID. */
 interface Renaming extends OrderKey {
   validFrom: number;
-  /** Its `validFrom`, unless the order was signed before a step back of the clock. */
+  /** The reading of the clock at its signing. */
+  signedAt: number;
+  /** Its `validFrom`, unless the clock has stepped back since the signing of its order. */
   signedBefore: number;
   /** No transaction with a lower `validFrom` means its order. It is 0 unless the renaming is post-dated. */
   appliesFrom: number;
@@ -31,8 +33,8 @@ interface Renaming extends OrderKey {
 export interface Signing {
   operation: Operation;
   validFrom: number;
-  /** Whether `validFrom` is after the clock. */
-  isPostDated: boolean;
+  /** The reading of the clock. */
+  now: number;
   /** The orders that were signed before a step back of the clock, and have no lower `validFrom`. */
   aheadOrders: (OrderKey & { validFrom: number })[];
   /** The number of former IDs that it can have. */
@@ -45,6 +47,15 @@ const MAX_RENAMING_COUNT = 4096;
 const MAX_NEW_ID_COUNT = 64;
 /** A transaction with such a reason has executed no item. */
 const TRANSACTION_FAILURES = ["insufficient_fee", "malformed_payload", "unauthorized_key", "no_account"];
+
+/** A `validFrom` that follows the clock is at most this old. */
+const MAX_CLOCK_DISTANCE_US = 10_000_000;
+
+/** Returns the `signedBefore` of a renaming of `key` in the transaction of `signing`. */
+function computeBound({ aheadOrders, validFrom }: Signing, key: OrderKey): number {
+  const ahead = aheadOrders.filter((order) => isSameOrder(order, key));
+  return ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), validFrom);
+}
 
 /** The renamings that have each market and order ID. */
 class RenamingIndex {
@@ -70,6 +81,7 @@ export class Renamings {
   readonly #renamings = new Set<Renaming>();
   readonly #oldIds = new RenamingIndex();
   readonly #newIds = new RenamingIndex();
+  #maxSignedAt = 0;
 
   get isEmpty(): boolean {
     return this.#renamings.size === 0;
@@ -77,8 +89,9 @@ export class Renamings {
 
   /** Records the renamings of a transaction, and returns the former IDs to sign with it. */
   recordSigning(signing: Signing): FormerId[] {
+    this.#followClock(signing);
     const items = listItems(signing.operation);
-    const statements = items.flatMap((item, itemIndex) =>
+    let statements = items.flatMap((item, itemIndex) =>
       this.#recordItem(item, signing).map((renaming) => ({ renaming, item, itemIndex })),
     );
     // An order has the old ID of the first renaming that has not executed. That is an old one after an outage, and a new
@@ -90,6 +103,14 @@ export class Renamings {
         left.market - right.market ||
         Number(left.orderId - right.orderId),
     );
+    if (statements.length > signing.capacity) {
+      // Of the attempts to rename one order, the latest names it too.
+      const keys = statements.map(
+        ({ renaming, itemIndex }) => `${itemIndex} ${renaming.market} ${renaming.orderId}`,
+      );
+      const lastIndexes = new Set(new Map(keys.map((key, index) => [key, index])).values());
+      statements = statements.filter((_, index) => lastIndexes.has(index));
+    }
     const excess = Math.max(0, statements.length - signing.capacity);
     for (const { renaming, item } of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
       const placed = findPlacedOrder(item);
@@ -122,6 +143,16 @@ export class Renamings {
     for (const renaming of ended) this.#removeRenaming(renaming);
   }
 
+  /** After a step back of the clock, a renaming counts as signed now. It would otherwise name the next orders with its old ID. */
+  #followClock(signing: Signing): void {
+    const { validFrom, now } = signing;
+    if (now >= this.#maxSignedAt || validFrom > now || now >= validFrom + MAX_CLOCK_DISTANCE_US) return;
+    for (const renaming of this.#renamings) {
+      if (renaming.signedAt > now && renaming.appliesFrom === 0)
+        renaming.signedBefore = Math.min(renaming.signedBefore, computeBound(signing, renaming));
+    }
+  }
+
   /** Returns the renamings that `item` must state. */
   #recordItem(item: Operation, signing: Signing): Renaming[] {
     if (item.op === "cancel") return this.#findRenamings(item.market, item.orderId, signing);
@@ -129,8 +160,7 @@ export class Renamings {
     if (isRenaming(item)) {
       const ended = this.#takeId(item.market, item.newOrderId, signing);
       this.#insertRenaming(item, item.newOrderId, signing);
-      // Its success leaves no order with that ID.
-      return ended.filter(({ orderId }) => orderId !== item.orderId);
+      return ended;
     }
     if (item.op !== "cancel_all") return [];
     return [...this.#renamings].filter(
@@ -154,14 +184,15 @@ export class Renamings {
   }
 
   #insertRenaming({ market, orderId }: OrderKey, newId: bigint, signing: Signing): void {
-    const { validFrom, isPostDated, aheadOrders } = signing;
-    const ahead = aheadOrders.filter((order) => isSameOrder(order, { market, orderId }));
+    const { validFrom, now } = signing;
+    this.#maxSignedAt = Math.max(this.#maxSignedAt, now);
     const own = this.#oldIds.listRenamings(market, orderId).find((it) => it.validFrom === validFrom) ?? {
       market,
       orderId,
       validFrom,
-      signedBefore: ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), validFrom),
-      appliesFrom: isPostDated ? validFrom : 0,
+      signedAt: now,
+      signedBefore: computeBound(signing, { market, orderId }),
+      appliesFrom: validFrom > now ? validFrom : 0,
       newIds: [],
     };
     this.#renamings.add(own);

@@ -1,14 +1,14 @@
 /** Builds the window and the payload of a new transaction, and signs version 1. */
 
-import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import * as P from "micro-packed";
-import type { Address, Hash } from "../formats/borsh.js";
+import { type Address, type Hash, hashBytes } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
 import {
   computeCapacity,
   type Delegation,
   encodePayload,
-  isRemoval,
+  type FormerId,
   isRenaming,
   listItems,
   type Operation,
@@ -57,6 +57,10 @@ const trailingCancels = new Map<Hash, CancelSignerList>();
 const MAX_TRAILED_CANCEL_COUNT = 4096;
 /** The key is the signer ID. It is set by the first client, because only a client gets the receipts that end a renaming. */
 let renamingsBySigner: Map<string, Renamings> | undefined;
+
+/** The former IDs of the signings with a nonce and a window of the caller, by their arguments. */
+const repeatableSignings = new Map<string, FormerId[]>();
+const MAX_REPEATABLE_SIGNING_COUNT = 4096;
 
 export function enableRenamings(): void {
   renamingsBySigner ??= new Map();
@@ -107,7 +111,7 @@ function reserveValidFrom(): number {
   return lastValidFrom;
 }
 
-/** Validates everything that will be signed, and records its orders. Without `takesFormerIds`, a repeated call gives the same payload. */
+/** Validates everything that will be signed, and records its orders. `nonce` is set if the caller has chosen it. */
 export function prepareTransaction(
   signer: Signer,
   chainId: Hash,
@@ -120,7 +124,7 @@ export function prepareTransaction(
     validFrom,
     ...otherOptions
   }: AccountOptions & SigningOptions,
-  takesFormerIds = true,
+  nonce?: bigint,
 ): { window: ValidityWindow; payloadBytes: Uint8Array; listCancelSigners?: CancelSignerList } {
   rejectUnknownOptions(otherOptions);
   const allowanceUs = validFrom === undefined ? CLOCK_SKEW_ALLOWANCE_US : 0;
@@ -139,14 +143,15 @@ export function prepareTransaction(
   const signerId = buildSignerId(chainId, signer.address, delegation);
   const aheadOrders = validFrom === undefined ? listAheadOrders(signerId, start) : [];
   if (validFrom === undefined) recordOrders(signerId, operation, start);
-  const formerIds = openRenamings(signerId, operation)?.recordSigning({
-    operation,
-    validFrom: start,
-    isPostDated: start > readClock(),
-    aheadOrders,
-    capacity: takesFormerIds ? computeCapacity(payloadBytes.length) : 0,
-  });
-  if (formerIds?.length) payload.formerIds = formerIds;
+  // A repeated call must give the same bytes, or the second would be `expired` once the first has executed.
+  const isRepeatable = nonce !== undefined && validFrom !== undefined;
+  const key = isRepeatable ? `${signerId} ${nonce} ${start} ${bytesToHex(hashBytes(payloadBytes))}` : "";
+  const capacity = computeCapacity(payloadBytes.length);
+  const signing = { operation, validFrom: start, now: readClock(), aheadOrders, capacity };
+  const formerIds =
+    repeatableSignings.get(key) ?? openRenamings(signerId, operation)?.recordSigning(signing) ?? [];
+  if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
+  if (formerIds.length > 0) payload.formerIds = formerIds;
   return {
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
@@ -196,14 +201,12 @@ export async function signUnordered(
   operation: Operation,
   { nonce, ...options }: AccountOptions & SigningOptions & { nonce?: bigint } = {},
 ): Promise<Transaction> {
-  // An order with other bytes for the same nonce would be `expired` once the first has executed.
-  const takesFormerIds = nonce === undefined || isRemoval(operation);
   const { window, payloadBytes, listCancelSigners } = prepareTransaction(
     signer,
     chainId,
     operation,
     options,
-    takesFormerIds,
+    nonce,
   );
   const transaction = await signPayload(
     signer,

@@ -86,10 +86,28 @@ test("a confirmed renaming, a later post-dated one and that of another grant are
   expect(listFormerIds(await session.signOperation(cancel))).toEqual([]);
 });
 
-test("an order with the caller's nonce has the same bytes when it is signed again", async () => {
+test("a requote with the caller's nonce has its former IDs, and the same bytes when it is signed again", async () => {
   await client.openSession(key).signOperation(buildRenaming(2n, 1n));
-  const transaction = await signUnordered(key, client.chainId, place, { nonce: 1n });
-  expect(listFormerIds(transaction)).toEqual([]);
+  const requote = { op: "batch", mode: "per_item", items: [cancel, { ...place, orderId: 3n }] };
+  const options = { nonce: 1n, validFrom: Date.now() * 1000 };
+  const transaction = await signUnordered(key, client.chainId, requote, options);
+  expect(listFormerIds(transaction)).toEqual([2n]);
+  await client.submitTransaction(transaction);
+  expect((await signUnordered(key, client.chainId, requote, options)).id).toBe(transaction.id);
+});
+
+test("retries of renamings use up no former IDs", async () => {
+  const [session, orderIds] = [
+    client.openSession(key),
+    Array.from({ length: 150 }, (_, index) => BigInt(index)),
+  ];
+  const signBatch = (buildItem) =>
+    session.signOperation({ op: "batch", mode: "per_item", items: orderIds.map(buildItem) });
+  for (let index = 0; index < 3; index++)
+    await signBatch((orderId) => buildRenaming(orderId, orderId + 1000n));
+  expect(listFormerIds(await signBatch((orderId) => ({ ...cancel, orderId: orderId + 1000n })))).toEqual(
+    orderIds,
+  );
 });
 
 test("of too many former IDs, a cancel has the oldest and the newest", async () => {

@@ -1,55 +1,97 @@
-//! Cancels for the orders that earlier commands signed before a step back of the clock.
+//! The renamings of earlier commands, and cancels for the orders that those signed before a step back of the clock.
 //!
 //! A cancel voids only orders with a lower `valid_from`. A *trailing cancel* names the others, and becomes valid directly
 //! after them.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use jonquil_client::session::{MissedOrders, OrderLog};
+use jonquil_client::session::{MissedOrders, OrderLog, Renamings, Signing, compute_capacity};
 use jonquil_client::{Outcome, TransactionSigner};
-use jonquil_exchange::{Operation, Receipt};
+use jonquil_exchange::{FormerId, Operation, Payload, PayloadView, Receipt, decode_payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, Transaction, write_json_file};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::encode_transaction;
 use crate::session::{ReservedWindow, Session};
 
-/// Adds the orders of `operation` to the log in `path`, and returns the log without them.
-fn record_orders(path: &Path, valid_from: Timestamp, operation: &Operation) -> Result<OrderLog> {
-    let stored: OrderLog = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => OrderLog::default(),
-        result => serde_json::from_slice(&result?)?,
+/// Applies `update` to the value in the state file of `signer` with `extension`.
+fn update_state<T: Clone + Default + PartialEq + Serialize + DeserializeOwned, R>(
+    session: &Session,
+    signer: &TransactionSigner,
+    extension: &str,
+    update: impl FnOnce(&mut T) -> R,
+) -> Result<R> {
+    let path =
+        session.get_state_path(&format!("{}.{}.{extension}", signer.get_address(), signer.get_account()));
+    let update_file = || -> Result<R> {
+        let stored: T = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => T::default(),
+            result => serde_json::from_slice(&result?)?,
+        };
+        let mut value = stored.clone();
+        let result = update(&mut value);
+        if value != stored {
+            let temporary_path = path.with_added_extension("tmp");
+            write_json_file(&temporary_path, &value)?;
+            File::open(&temporary_path)?.sync_all()?;
+            fs::rename(temporary_path, &path)?;
+        }
+        Ok(result)
     };
-    let mut log = stored.clone();
-    log.record_operation(valid_from, operation);
-    if log != stored {
-        let temporary_path = path.with_added_extension("tmp");
-        write_json_file(&temporary_path, &log)?;
-        File::open(&temporary_path)?.sync_all()?;
-        fs::rename(temporary_path, path)?;
-    }
-    Ok(stored)
+    update_file().with_context(|| format!("state file {}", path.display()))
 }
 
-/// Records the orders of `operation`, and returns those that it misses. It runs under the
-/// lock of `reserved`, so an order with a later `valid_from` is not that of a concurrent command.
-pub fn find_missed_orders(
+/// Records the orders of `payload`, and with `awaits_receipt` its renamings. Returns its former IDs and the orders that it
+/// misses. It runs under the lock of `reserved`, so an order with a later `valid_from` is not that of a concurrent command.
+pub fn record_signing(
     session: &Session,
     signer: &TransactionSigner,
     reserved: ReservedWindow,
-    operation: &Operation,
-) -> Result<MissedOrders> {
-    let valid_from = reserved.window.valid_from;
-    let path = session.get_state_path(&format!("{}.{}.orders", signer.get_address(), signer.get_account()));
-    let mut log = record_orders(&path, valid_from, operation)
-        .with_context(|| format!("state file {}", path.display()))?;
+    payload: &Payload,
+    awaits_receipt: bool,
+) -> Result<(Vec<FormerId>, MissedOrders)> {
+    let (valid_from, operation, now) =
+        (reserved.window.valid_from, &payload.operation, Timestamp::read_system_clock());
+    let mut log = update_state(session, signer, "orders", |log: &mut OrderLog| {
+        let earlier = log.clone();
+        log.record_operation(valid_from, operation);
+        earlier
+    })?;
     // No node accepts an order or a cancel that is further ahead.
-    log.remove_orders(Timestamp::read_system_clock() + MAX_VALIDITY_WINDOW);
-    Ok(log.find_missed_orders(valid_from, operation, &[]))
+    log.remove_orders(now + MAX_VALIDITY_WINDOW);
+    let (ahead_orders, capacity) = (&log.list_orders(valid_from), compute_capacity(payload.to_bytes().len()));
+    let signing = Signing { operation, valid_from, now, ahead_orders, capacity };
+    let former_ids =
+        update_state(session, signer, "renamings", |renamings: &mut Renamings| match awaits_receipt {
+            true => renamings.record_signing(&signing),
+            false => renamings.clone().record_signing(&signing),
+        })?;
+    let missed = log.find_missed_orders(valid_from, operation, &former_ids);
+    Ok((former_ids, missed))
+}
+
+/// `receipt` is the verified one of `transaction`.
+pub fn record_receipt(
+    session: &Session,
+    signer: &TransactionSigner,
+    transaction: &Transaction,
+    receipt: &Receipt,
+) -> Result<()> {
+    let PayloadView { operation, former_ids, .. } = decode_payload(transaction.get_payload())?;
+    if former_ids.is_empty()
+        && !operation.get_items().iter().any(|item| matches!(item, Operation::Replace { .. }))
+    {
+        return Ok(());
+    }
+    let _lock = session.reserve_window()?;
+    update_state(session, signer, "renamings", |renamings: &mut Renamings| {
+        renamings.record_receipt(transaction.get_window().valid_from, &operation, &former_ids, receipt)
+    })
 }
 
 /// Returns and reports the trailing cancels of [`MissedOrders::list_cancels`]. `condition` says when they are needed.

@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use jonquil_exchange::{
-    FORMER_ID_BYTES, FailureReason, FormerId, MAX_FORMER_IDS, MarketId, Operation, OrderId, Receipt,
+    CLOCK_SKEW_ALLOWANCE, FORMER_ID_BYTES, FailureReason, FormerId, MAX_FORMER_IDS, MarketId, Operation,
+    OrderId, Receipt,
 };
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{SESSION_ENVELOPE_BYTES, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::order_log::cancels_order;
 use super::{POSITION_STEP, SignedOrder};
@@ -23,15 +25,21 @@ const MAX_NEW_ID_COUNT: usize = 64;
 /// The market and the old ID of a renaming, and its `valid_from`.
 type Key = (MarketId, OrderId, Timestamp);
 
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(Key, Renaming)>", into = "Vec<(Key, Renaming)>")]
 pub struct Renamings {
     renamings: BTreeMap<Key, Renaming>,
     /// The renamings that have each new ID.
     index: BTreeMap<(MarketId, OrderId), BTreeSet<Key>>,
+    /// No renaming has a later `signed_at`.
+    max_signed_at: Timestamp,
 }
 
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Renaming {
-    /// Its `valid_from`, unless the order was signed before a step back of the clock.
+    /// The reading of the clock at its signing.
+    signed_at: Timestamp,
+    /// Its `valid_from`, unless the clock has stepped back since the signing of its order.
     signed_before: Timestamp,
     /// No transaction with a lower `valid_from` means its order. It is 0 unless the renaming is post-dated.
     applies_from: Timestamp,
@@ -43,8 +51,8 @@ struct Renaming {
 pub struct Signing<'a> {
     pub operation: &'a Operation,
     pub valid_from: Timestamp,
-    /// Whether `valid_from` is after the clock.
-    pub is_post_dated: bool,
+    /// The reading of the clock.
+    pub now: Timestamp,
     /// The result of [`super::RecentOrders::list_ahead_orders`].
     pub ahead_orders: &'a [SignedOrder],
     /// The number of former IDs that it can have.
@@ -57,6 +65,35 @@ pub fn compute_capacity(payload_size: usize) -> usize {
     MAX_FORMER_IDS.min(free_bytes / FORMER_ID_BYTES)
 }
 
+impl Signing<'_> {
+    /// Returns the `signed_before` of a renaming of `order_id` in this transaction.
+    fn compute_bound(&self, market: MarketId, order_id: OrderId) -> Timestamp {
+        let ahead = self.ahead_orders.iter().filter(|it| (it.market, it.order_id) == (market, order_id));
+        ahead.map(|order| order.valid_from + POSITION_STEP).fold(self.valid_from, Ord::max)
+    }
+}
+
+impl From<Renamings> for Vec<(Key, Renaming)> {
+    fn from(renamings: Renamings) -> Self {
+        renamings.renamings.into_iter().collect()
+    }
+}
+
+impl From<Vec<(Key, Renaming)>> for Renamings {
+    fn from(entries: Vec<(Key, Renaming)>) -> Self {
+        let mut renamings = Self::default();
+        for (key, renaming) in entries {
+            renaming
+                .new_ids
+                .iter()
+                .for_each(|id| _ = renamings.index.entry((key.0, *id)).or_default().insert(key));
+            renamings.max_signed_at = renamings.max_signed_at.max(renaming.signed_at);
+            renamings.renamings.insert(key, renaming);
+        }
+        renamings
+    }
+}
+
 impl Renamings {
     pub fn is_empty(&self) -> bool {
         self.renamings.is_empty()
@@ -64,6 +101,7 @@ impl Renamings {
 
     /// Records the renamings of a transaction, and returns the former IDs to sign with it.
     pub fn record_signing(&mut self, signing: &Signing<'_>) -> Vec<FormerId> {
+        self.follow_clock(signing);
         let items = signing.operation.get_items();
         let mut statements = Vec::new();
         for (item_index, item) in (0..=u8::MAX).zip(items) {
@@ -72,9 +110,7 @@ impl Renamings {
                 Operation::CancelAll { .. } => self.find_missed_renamings(item, signing),
                 Operation::Place { market, order_id, .. } => self.take_id(market, order_id, signing),
                 Operation::Replace { market, order_id, new_order_id, .. } if order_id != new_order_id => {
-                    let mut keys = self.take_id(market, new_order_id, signing);
-                    // Its success leaves no order with that ID.
-                    keys.retain(|key| key.1 != order_id);
+                    let keys = self.take_id(market, new_order_id, signing);
                     self.insert_renaming(market, order_id, new_order_id, signing);
                     keys
                 }
@@ -96,6 +132,13 @@ impl Renamings {
         // An order has the old ID of the first renaming that has not executed. That is an old one after an outage, and a
         // new one if the receipts go to another process.
         statements.sort_by_key(|(_, former)| former.signed_before);
+        if statements.len() > signing.capacity {
+            // Of the attempts to rename one order, the latest names it too.
+            let mut seen = BTreeSet::new();
+            statements.reverse();
+            statements.retain(|(_, former)| seen.insert((former.item_index, former.market, former.order_id)));
+            statements.reverse();
+        }
         let excess = statements.len().saturating_sub(signing.capacity);
         let start = (statements.len() - excess).div_ceil(2);
         for (key, former) in statements.drain(start..start + excess) {
@@ -123,7 +166,7 @@ impl Renamings {
         let mut keys = Vec::new();
         for former in former_ids.iter().filter(|former| has_succeeded(former.item_index.into())) {
             let range = (former.market, former.order_id, Timestamp(0))
-                ..=(former.market, former.order_id, former.signed_before);
+                ..=(former.market, former.order_id, Timestamp(u64::MAX));
             let stated =
                 self.renamings.range(range).filter(|(_, it)| it.signed_before == former.signed_before);
             keys.extend(stated.map(|(key, _)| *key));
@@ -147,6 +190,21 @@ impl Renamings {
             }
         }
         keys.into_iter().for_each(|key| self.remove_renaming(key));
+    }
+
+    /// After a step back of the clock, a renaming counts as signed now. It would otherwise name the next orders with its old ID.
+    fn follow_clock(&mut self, signing: &Signing<'_>) {
+        let Signing { valid_from, now, .. } = *signing;
+        let follows_clock = valid_from <= now && now < valid_from + 2 * CLOCK_SKEW_ALLOWANCE;
+        if now >= self.max_signed_at || !follows_clock {
+            return;
+        }
+        for (&(market, old_id, _), renaming) in self.renamings.iter_mut().filter(|(_, it)| it.signed_at > now)
+        {
+            if renaming.applies_from == Timestamp(0) {
+                renaming.signed_before = renaming.signed_before.min(signing.compute_bound(market, old_id));
+            }
+        }
     }
 
     fn find_renamings(&self, market: MarketId, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
@@ -175,11 +233,12 @@ impl Renamings {
 
     fn insert_renaming(&mut self, market: MarketId, old_id: OrderId, new_id: OrderId, signing: &Signing<'_>) {
         let (mut keys, valid_from) = (self.find_renamings(market, old_id, signing), signing.valid_from);
-        let ahead = signing.ahead_orders.iter().filter(|it| (it.market, it.order_id) == (market, old_id));
+        self.max_signed_at = self.max_signed_at.max(signing.now);
         keys.push((market, old_id, valid_from));
         self.renamings.entry((market, old_id, valid_from)).or_insert(Renaming {
-            signed_before: ahead.map(|order| order.valid_from + POSITION_STEP).fold(valid_from, Ord::max),
-            applies_from: if signing.is_post_dated { valid_from } else { Timestamp(0) },
+            signed_at: signing.now,
+            signed_before: signing.compute_bound(market, old_id),
+            applies_from: if valid_from > signing.now { valid_from } else { Timestamp(0) },
             new_ids: VecDeque::new(),
         });
         for key in keys {

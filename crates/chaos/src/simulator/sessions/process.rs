@@ -164,7 +164,7 @@ impl Process {
         let former_ids = self.renamings.record_signing(&Signing {
             operation,
             valid_from,
-            is_post_dated: false,
+            now,
             ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
             capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
         });

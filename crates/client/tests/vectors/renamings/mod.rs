@@ -122,7 +122,7 @@ impl Run {
         let former_ids = self.renamings.record_signing(&Signing {
             operation: &operation,
             valid_from,
-            is_post_dated: false,
+            now,
             ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
             capacity: compute_capacity(payload.len()),
         });
@@ -238,6 +238,36 @@ fn cancel_behind_many_renamings_reaches_the_oldest_and_the_newest() {
         let run = &mut Run::new(0);
         let order_id = rename_order(run, 1000, executed_count);
         require_removal(run, order_id);
+    }
+}
+
+#[test]
+fn retries_of_renamings_use_up_no_former_ids() {
+    const ORDER_COUNT: u64 = 150;
+    for is_retry_confirmed in [true, false] {
+        let run = &mut Run::new(0);
+        let sign_batch = |run: &mut Run, build_item: &dyn Fn(&mut Run, OrderId) -> Operation| {
+            let items = (1..=ORDER_COUNT).map(|order_id| build_item(run, order_id)).collect();
+            run.sign_operation(Operation::Batch { mode: jonquil_exchange::BatchMode::PerItem, items })
+        };
+        let sign_renamings = |run: &mut Run, offset: OrderId| {
+            sign_batch(run, &|run, order_id| {
+                run.build_replacement(order_id + offset, order_id + offset + 1000, 1)
+            })
+        };
+        let index = sign_batch(run, &|run, order_id| run.build_order(order_id, 1, TimeInForce::Gtc));
+        run.execute_signed(index);
+        sign_renamings(run, 0);
+        let (index, mut offset) = (sign_renamings(run, 0), 1000);
+        if is_retry_confirmed {
+            let receipt = run.execute_signed(index);
+            run.deliver_receipt(index, &receipt);
+            sign_renamings(run, 1000);
+            offset = 2000;
+        }
+        let index = sign_batch(run, &|_, order_id| build_cancel(order_id + offset));
+        run.execute_signed(index);
+        assert_eq!(run.list_orders(), BTreeMap::new());
     }
 }
 

@@ -209,14 +209,23 @@ fn reuse_in_other_process(run: &mut Run, oracle: &mut Oracle) {
 
 pub(super) fn run_program(run: &mut Run) {
     let (mut oracle, mut receipts, mut next_index) = (Oracle::default(), Vec::new(), 0);
+    let mut refused_indexes = BTreeSet::new();
     while next_index < TRANSACTION_COUNT {
         match run.rng.random_range(0..10) {
             0..3 if run.signed.len() < TRANSACTION_COUNT => {
+                // No node accepts what is signed with so fast a clock.
+                if run.signed.len() + 1 < TRANSACTION_COUNT && run.rng.random_ratio(1, 12) {
+                    let (operation, now) = (draw_operation(run), run.now);
+                    run.now = now + Duration::from_secs(600);
+                    refused_indexes.insert(run.sign_operation(operation));
+                    run.now = now;
+                }
                 let operation = draw_operation(run);
                 run.sign_operation(operation);
             }
             3..7 if next_index < run.signed.len() => {
-                let receipt = run.rng.random_ratio(3, 5).then(|| run.execute_signed(next_index));
+                let is_executed = run.rng.random_ratio(3, 5) && !refused_indexes.contains(&next_index);
+                let receipt = is_executed.then(|| run.execute_signed(next_index));
                 oracle.check_transaction(run, &run.signed[next_index].operation, receipt.as_ref());
                 // A faulty proposer can include a transaction that cannot pay.
                 let unpaid = run.rng.random_ratio(1, 4).then_some(FailureReason::InsufficientFee.into());
