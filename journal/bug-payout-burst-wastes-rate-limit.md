@@ -15,10 +15,13 @@ The timeout for a gap has moved there too, and the wait before the admission nee
 
 **Symptom.** The tokens that accrued after the first refusal went to its successors, which could only get `PredecessorMissing`. The resend then found the bucket empty.
 
-**Fix.** For 500 ms after a lack of tokens, a connection remembers the last refused `valid_from` of up to 256 sessions. A transaction that follows it gets the same `RateLimited`, and takes no token.
+**Fix.** For 500 ms after a session's lack of tokens, its connection remembers the last refused `valid_from`, for up to 256 sessions. A transaction that follows it gets the same `RateLimited`, and takes no token.
+
+**What failed.** The first version had one time for the connection, which any refusal renewed. A model tester got a cancel refused 3 s after its predecessor (`refusals_of_other_transactions_prolong_no_gap_of_a_session`).
+It also decoded each refused transaction whole, which raised the CPU time of a refused call of 300 large batches from 1.2 to 7.4 ms.
 
 **Rejected.** Refunding each `PredecessorMissing` would make the signature checks of a flood free.
 
 **Test.** `successors_of_a_rate_limited_transaction_take_no_tokens`.
 
-**Cost.** Refused transactions are decoded on every connection, and the others twice during those 500 ms. A successor is refused in that time even if another node has accepted its predecessor.
+**Cost.** The first 126 bytes of each refused transaction are decoded, and of the others during those 500 ms. A successor is refused in that time even if another node has accepted its predecessor.

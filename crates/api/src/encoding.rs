@@ -37,6 +37,11 @@ impl Base64 {
     pub fn decode_bytes(&self) -> Result<Vec<u8>, DecodeError> {
         ENGINE.decode(&*self.0).map_err(|error| DecodeError::Base64(error.to_string()))
     }
+
+    /// Returns at least the first `byte_count` bytes, or all if there are fewer. It does not check the rest.
+    pub fn decode_prefix(&self, byte_count: usize) -> Option<Vec<u8>> {
+        ENGINE.decode(&self.0.as_bytes()[..self.0.len().min(4 * byte_count.div_ceil(3))]).ok()
+    }
 }
 
 impl<T: BorshSerialize + BorshDeserialize> Encoded<T> {

@@ -272,3 +272,32 @@ async fn successors_of_a_rate_limited_transaction_take_no_tokens() {
     }
     assert_eq!(*node.backend.submitted_ids.lock(), Vec::from_iter(session.iter().map(Transaction::get_id)));
 }
+
+#[tokio::test]
+async fn refusals_of_other_transactions_prolong_no_gap_of_a_session() {
+    let (chain, node) =
+        start_limited_node(|limits| limits.client_transactions_per_second = NonZeroU32::new(10)).await;
+    let payment = chain.sign_transfer(1);
+    let first_time = payment.get_window().valid_from;
+    let [first, second] =
+        [(None, first_time), (Some(first_time), Timestamp(first_time.0 + 1))].map(|(after, time)| {
+            let position = SessionPosition { session_id: 0, after };
+            sign_session_transaction(
+                chain.genesis.compute_chain_id(),
+                0,
+                position,
+                time,
+                payment.get_payload(),
+            )
+        });
+    let (mut connection, _guard) = (RawConnection::connect_to(&node.get_endpoint()).await, stop_clock());
+    let excess = vec![payment; 11];
+    for call in [[&excess[..], &[first]].concat(), excess, vec![second.clone()]] {
+        let transactions = Vec::from_iter(call.iter().map(encode_transaction));
+        connection.call_method("sendTransactions", json!({"transactions": transactions})).await;
+        tokio::time::advance(Duration::from_millis(300)).await;
+        // The limit uses the real clock, and gains at least one token.
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(node.backend.submitted_ids.lock().contains(&second.get_id()), "the gap has outlasted 500 ms");
+}
