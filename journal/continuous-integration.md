@@ -87,6 +87,6 @@ Records are now judged after the last scenario, which lengthens the run by about
 
 ## Restored tests
 
-- `running_restarted_and_empty_nodes_follow_the_fee_and_the_interval` failed 1 of 8 runs with the four gaps after the first. After a late block the chain returns to its slots, so any fixed span can be short. It now requires one such span among 15.
+- `running_restarted_and_empty_nodes_follow_the_fee_and_the_interval` failed 1 of 8 runs with the four gaps after the first. After a late block the chain returns to its slots, so any fixed span can be short. One span among 15 would pass after a single stall, so it requires four gaps of 290 ms each among 24.
 - `a_node_that_drops_some_submissions_is_avoided` runs on a stopped clock. Its first version hung, because the client paces its calls with a timer. It fails if the client never suspends that node.
 - `simultaneous_dials_give_one_session_that_is_never_replaced` keeps its sleep, which can hide a failure but not cause one.
