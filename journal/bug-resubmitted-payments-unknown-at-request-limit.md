@@ -8,6 +8,6 @@
 
 **Fix:** It waits for that time, and repeats the call.
 
-**Test:** `checks/reproductions/resubmitted-payments-unknown-at-request-limit`.
+**Test:** `resubmitted_payments_of_more_old_blocks_than_one_call_loads_are_confirmed`, whose lookups exceed the request rate, and `checks/reproductions/resubmitted-payments-unknown-at-request-limit`.
 
 **Cost:** Such a list is answered only as fast as the request rate allows.
