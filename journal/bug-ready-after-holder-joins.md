@@ -14,4 +14,4 @@ search again. Only `engine.sync.backfill_excluded_peers` ends the wait for a pee
 `new_epoch_revokes_every_denial` in `crates/engine/tests/backfill.rs`.
 
 **Cost:** While a height is missing on all honest peers, one dead or Byzantine validator keeps `/readyz` failing until the operator excludes it.
-`/healthz` is not affected.
+`/healthz` is not affected. No rule avoids that: a silent peer without the block and the only holder during an outage send the same, so any timeout that ends one wait can lose the other's block.

@@ -243,6 +243,17 @@ fn faulty_peer_costs_one_request() {
     }
 }
 
+/// Known issue: one request is open at a time, so the timeouts of faulty peers add up.
+#[test]
+#[should_panic(expected = "the backfill is pending after 5 s")]
+fn silent_peers_delay_no_backfill_from_an_honest_one() {
+    for peers in list_arrangements(Peer::Silent) {
+        let mut harness = Harness::new(peers, 1000, 20);
+        harness.run_for(5);
+        assert_eq!(harness.get_progress(), (0, false), "the backfill is pending after 5 s with {peers:?}");
+    }
+}
+
 #[test]
 fn default_rate_is_bound_only_by_the_slower_of_the_peer_and_the_worker() {
     let mut harness = Harness::new([Peer::Honest; 3], FULL_PAGE_BYTES, 1000);
