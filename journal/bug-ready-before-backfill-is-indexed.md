@@ -9,6 +9,8 @@
 
 **Fix:** `/readyz` of a validator or an archive follower says `indexing` while a gap of the index has a stored or archived block.
 
+An import verifies only manifests. This also makes a new disk read their data before it is ready, so a damaged object is queued for repair.
+
 **Tests:** `an_unreachable_archive_delays_only_the_index_of_its_own_blocks` and `readiness_needs_a_recent_vote_and_a_finished_backfill`.
 
 **Cost:** A new disk is ready only after it has read the whole archive once, and not while that is unreachable. It votes, and `/healthz` is 200, before that.

@@ -38,6 +38,16 @@ impl Archiver {
         Ok(!self.inventory.absent_bundles.is_empty())
     }
 
+    /// Returns whether a reachable location lists a bundle above the last block, as after a start from an old disk.
+    pub fn has_later_bundle(&self) -> io::Result<bool> {
+        let heights = RangeSet::from_iter([self.blocks.get_synced_height() + 1..Height(u64::MAX)]);
+        let results = self.archive.locations.iter().map(|it| Ok(!list_bundles(&**it, &heights)?.is_empty()));
+        let merge_results = |left: io::Result<bool>, right: io::Result<bool>| {
+            if matches!(left, Ok(true)) || right.is_err() { left } else { right }
+        };
+        results.reduce(merge_results).unwrap_or(Ok(false))
+    }
+
     fn list_absent_bundles(&self) -> io::Result<Vec<BundleId>> {
         let (mut heights, mut result) = (self.archive.catalog.get_heights(), Ok(()));
         self.blocks.get_available_heights().into_iter().for_each(|local| heights.remove(local));

@@ -490,6 +490,17 @@ fn empty_location_is_not_used_until_the_operator_confirms_it() {
 }
 
 #[test]
+fn only_an_old_disk_finds_a_later_bundle() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let node = chain.start_node(&chain.build_disk(1), &locations[1..]);
+    node.upload_bundles().unwrap();
+    assert!(!node.archiver.has_later_bundle().unwrap());
+    let mut old_chain = Chain::clone(&chain);
+    old_chain.commits.truncate(ARCHIVED_HEIGHT as usize - 1);
+    assert!(chain.start_node(&old_chain.build_disk(1), &locations).archiver.has_later_bundle().unwrap());
+}
+
+#[test]
 fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
     for is_empty in [true, false] {
         let (chain, [lost, other]) = (Chain::new(1), create_locations());

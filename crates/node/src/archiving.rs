@@ -117,6 +117,8 @@ fn run_archiver(
         ("list the archive", &|it| {
             if is_import_idle.replace(false) {
                 let number = import_progress.start_search();
+                // The audit reports an archive that fails here.
+                _ = it.has_later_bundle().map(|has_bundle| import_progress.record_later_bundle(has_bundle));
                 it.start_import()?;
                 search_number.set(Some(number));
             }

@@ -104,6 +104,10 @@ impl ArchivedPageServer {
         self.archive.get_or_init(|| Box::new(archive));
     }
 
+    pub(crate) fn may_have_later_bundle(&self) -> bool {
+        self.import_progress.get().is_some_and(|progress| progress.may_have_later_bundle())
+    }
+
     pub(crate) fn may_import(&self) -> bool {
         self.import_progress.get().is_some_and(|progress| progress.may_import())
     }

@@ -21,6 +21,8 @@ pub struct ImportProgress {
     finished_search: AtomicU64,
     /// Whether the node has a block and has fetched the tiles, without which a search verifies no bundle.
     can_verify_bundles: AtomicBool,
+    /// Whether the last listing has found no bundle above the last block.
+    is_archive_behind: AtomicBool,
     /// Whether the archives may lack heights that count as archived.
     is_catalog_unconfirmed: AtomicBool,
 }
@@ -33,6 +35,15 @@ impl ImportProgress {
 
     pub fn finish_search(&self, search_number: u64) {
         self.finished_search.store(search_number, SeqCst);
+    }
+
+    pub fn record_later_bundle(&self, has_later_bundle: bool) {
+        self.is_archive_behind.store(!has_later_bundle, SeqCst);
+    }
+
+    /// Whether the archive may have heights above the last block, which the node imports once it has caught up.
+    pub(crate) fn may_have_later_bundle(&self) -> bool {
+        !self.is_archive_behind.load(SeqCst)
     }
 
     /// The backfill is pending while it is set. Clear it after the lost heights have left the catalog.

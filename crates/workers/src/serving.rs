@@ -166,11 +166,13 @@ impl ServingWorker {
         let mut response = self.pages.serve_part(kind, height, offset);
         if let SyncResponse::PageUnavailable { next_height, .. } = &mut response {
             // In this order, because an import records before it ends.
+            let has_later_bundle = self.archived_pages.may_have_later_bundle();
             let may_import = self.archived_pages.may_import();
             *next_height = self.archived_pages.find_archived_height(height).max(*next_height);
             // An import covers no height above the last one, but a node without a block has yet to restore.
-            if may_import
-                && self.blocks.get_last_height().is_none_or(|last_height| *next_height < last_height)
+            if has_later_bundle
+                || may_import
+                    && self.blocks.get_last_height().is_none_or(|last_height| *next_height < last_height)
             {
                 *next_height = height;
             }

@@ -723,6 +723,7 @@ fn archived_height_is_served_and_never_denied() {
             .get_archived_pages()
             .attach_archive(TestArchive { heights: 1..=20, blocks }, progress.clone());
         fetch_tiles(&mut peer, &mut source);
+        progress.record_later_bundle(false);
         progress.finish_search(progress.start_search());
         for (height, offset) in [(Height(20), 0), (Height(7), 0), (Height(7), 100)] {
             for request in [SyncRequest::Page { height, offset }, SyncRequest::BlockPage { height, offset }] {
@@ -788,6 +789,7 @@ fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
         let (archive, progress) =
             (TestArchive { heights: 0..=0, blocks: None }, node.workers.backfill.get_import_progress());
         node.workers.serving.get_archived_pages().attach_archive(archive, progress.clone());
+        progress.record_later_bundle(false);
         assert!(!is_denied(&mut node, 7));
         node.workers.backfill.handle_job(BackfillJob::Scan).unwrap();
         progress.finish_search(progress.start_search());
@@ -795,7 +797,9 @@ fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
         fetch_tiles(&mut node, &mut source);
         assert!(!is_denied(&mut node, 7), "no search has followed the tiles");
         progress.finish_search(progress.start_search());
-        assert_eq!(is_denied(&mut node, 7), is_restored);
+        assert_eq!([7, LAST_HEIGHT + 100].map(|height| is_denied(&mut node, height)), [is_restored; 2]);
+        progress.record_later_bundle(true);
+        assert!(!is_denied(&mut node, LAST_HEIGHT + 100), "the archive has a later bundle");
     }
 }
 
