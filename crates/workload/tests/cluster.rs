@@ -66,12 +66,12 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let error = runtime.block_on(run_load(&options, genesis, &endpoints)).unwrap_err();
     assert!(error.to_string().contains("account 1999999 of 2000000 has no balance"), "{error:#}");
 
-    // Each shard starts when it is ready.
-    let min_end_time = Timestamp::read_system_clock() + options.duration.unwrap();
+    let start_time = Timestamp::read_system_clock() + Duration::from_secs(2);
+    let (start_at, end_time) = (Some(start_time), start_time + options.duration.unwrap());
     let histories = ["0.history", "1.history"].map(|name| directory.path().join(name));
     let runs = [0, 1].map(|index| {
         let (shard, history) = (Shard { index, count: 2 }, Some(histories[index as usize].clone()));
-        let options = LoadOptions { accounts: ACCOUNT_COUNT, shard, history, ..options.clone() };
+        let options = LoadOptions { accounts: ACCOUNT_COUNT, shard, history, start_at, ..options.clone() };
         let (genesis, endpoints) = (genesis.clone(), endpoints.clone());
         runtime.spawn(async move { run_load(&options, &genesis, &endpoints).await.unwrap() })
     });
@@ -80,13 +80,9 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     runtime.block_on(wait_for_transactions(genesis, &endpoints[..1], 800));
     nodes.push(start_node(&homes[3]));
     // The report covers only the run, which a slow machine can finish before the node has started.
-    let is_restart_in_run = Timestamp::read_system_clock() < min_end_time;
+    let is_restart_in_run = Timestamp::read_system_clock() < end_time;
     let [first, second] = runs.map(|run| runtime.block_on(run).unwrap());
     assert_eq!((first.nodes.observed_nodes, second.nodes.observed_nodes), (4, 0));
-    assert!(
-        first.measurements.warnings.is_empty() && second.measurements.warnings.is_empty(),
-        "{first}{second}"
-    );
     let report = second.merge_report(first).unwrap();
     let counts = report.total.counts;
     assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (1600, 1600, 80), "{report}");
@@ -95,11 +91,7 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let stages = &report.stage_trace.as_ref().unwrap().stages;
     assert_eq!(stages.last().unwrap().duration_ms.count, 1600, "{report}");
     assert!(stages.iter().all(|stage| stage.duration_ms.count > 0), "{report}");
-    assert!(
-        report.violations.is_empty()
-            && report.measurements.warnings.iter().all(|it| it.starts_with("shards started")),
-        "{report}"
-    );
+    assert!(report.violations.is_empty() && report.measurements.warnings.is_empty(), "{report}");
 
     let genesis = Some(homes[0].directory.join("genesis.json"));
     let online = CheckArguments { genesis, histories: histories.to_vec(), endpoints, ..Default::default() };
