@@ -87,6 +87,8 @@ fn running_restarted_and_empty_nodes_follow_the_fee_and_the_interval() {
         cluster.wait_for_height(FOLLOWER, height);
         cluster.run_json(FOLLOWER, &format!("query block {height}"))["time"].as_u64().unwrap()
     };
+    // The first gap ends at a slot of the new interval, so it can be shorter.
+    assert!(read_time(height + 5) - read_time(height) >= 4 * 290_000);
     // The gaps after a late block are shorter, because the chain returns to its slots. A stall lengthens only one.
     let gaps = (height + 1..height + 25).map(|height| read_time(height + 1) - read_time(height));
     assert_eq!(gaps.filter(|gap| *gap >= 290_000).take(4).count(), 4);
