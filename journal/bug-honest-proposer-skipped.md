@@ -15,6 +15,7 @@ An earlier attempt only excused the next block, with which liars sheltered each 
 
 **Open:** More private transactions than the proposer's repair budget, 64 to 128 per block, still wait for fragment holders, which can be Byzantine. The honest proposer is then blamed for the slow repair:
 `large_private_gossip_gets_no_honest_proposer_skipped` shows that. By a reading of the code, so is one that cannot include an eighth of the priority transactions of many origins, because their signers make them unpayable for its turn.
-`corrupting-relay` also gets one to three of 11 honest validators skipped; that was not traced.
+`corrupting-relay` also gets one to three of 11 honest validators skipped; that was not traced. With 16 validators at 40 ms it skipped one or two in three of four seeds of random placement, and none
+with regional placement. `corrupting_relays_get_no_honest_proposer_skipped` is the expected failure.
 
 **Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` or [`prefix_bits`](bug-narrow-prefix-avoids-complaint.md) alone draws complaints.

@@ -208,3 +208,25 @@ fn marginal_proposers_that_fill_a_region_are_skipped() {
         assert_eq!((report.skipped_honest_count, report.skipped_byzantine_count), (0, 2), "{interval_ms} ms");
     }
 }
+
+/// Known issue: the cause is not traced.
+#[test]
+#[should_panic(expected = "got honest proposers skipped")]
+fn corrupting_relays_get_no_honest_proposer_skipped() {
+    for seed in 0..4 {
+        let arguments = MeasureArguments {
+            validators: 16,
+            placement: Placement::Random,
+            seconds: 12,
+            warm_up_seconds: 2,
+            rate: 100,
+            honest_endpoints: true,
+            seed,
+            block_interval: Duration::from_millis(40),
+            no_quarantine: false,
+            ..build_arguments(Some(Behavior::CorruptingRelay))
+        };
+        let skipped_count = measure_latency(&arguments).unwrap().skipped_honest_count;
+        assert_eq!(skipped_count, 0, "the relays of seed {seed} got honest proposers skipped");
+    }
+}

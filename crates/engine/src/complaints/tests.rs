@@ -26,6 +26,7 @@ struct Fixture {
     mempool: Mempool,
     /// Those of the next blocks.
     receipts: Receipts,
+    work_limit: u64,
     height: Height,
     now: Now,
 }
@@ -68,7 +69,14 @@ impl Fixture {
             if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
         };
         let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
-        Self { complaints, mempool, receipts: Receipts::default(), height: Height(0), now }
+        Self {
+            complaints,
+            mempool,
+            receipts: Receipts::default(),
+            work_limit: u64::MAX,
+            height: Height(0),
+            now,
+        }
     }
 
     fn insert_gossip(&mut self, transactions: &[Transaction]) {
@@ -106,7 +114,7 @@ impl Fixture {
         let block = Block::new(position, Default::default(), transactions.to_vec());
         let selection_times = Some(vec![self.now.monotonic; 4]);
         let observation =
-            Observation { announcement_delay, repair_delay, selection_times, work_limit: u64::MAX };
+            Observation { announcement_delay, repair_delay, selection_times, work_limit: self.work_limit };
         let is_censoring =
             self.complaints.record_block(&block, &self.receipts, Some(observation), &self.mempool);
         self.mempool.commit_block(&block);
@@ -191,6 +199,26 @@ fn timely_block_that_omits_cancels_is_blamed_only_with_more_than_f_origins() {
 fn block_that_omits_the_cancels_of_one_origin_is_blamed() {
     let transactions = [sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order")].concat();
     assert!(is_proposal_blamed(&transactions, &[3], &transactions[40..]), "the censor draws no complaint");
+}
+
+/// Known issue: the work limits of honest validators differ, so a block above a quarter of the own one counts as full.
+#[test]
+#[should_panic(expected = "a third of the work limit hides the omissions")]
+fn block_that_omits_cancels_is_blamed_although_it_is_a_third_full() {
+    let (cancels, orders) = (sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order"));
+    let is_blamed = |limit_factor| {
+        let mut fixture = Fixture::new();
+        let work: u64 = orders.iter().map(|order| fixture.mempool.compute_work(order)).sum();
+        fixture.work_limit = limit_factor * work;
+        fixture.advance_time(BLOCK_INTERVAL);
+        fixture.insert_from_origins(&[&cancels[..], &orders].concat(), &[0, 2, 3]);
+        fixture.advance_time(Duration::from_millis(5));
+        fixture.commit_proposal(SUSPECT, &orders, Default::default());
+        fixture.commit_proposal(OTHER_PROPOSER, &cancels, Default::default());
+        fixture.complaints.has_complaint(SUSPECT, fixture.height)
+    };
+    assert!(is_blamed(5));
+    assert!(is_blamed(3), "a third of the work limit hides the omissions");
 }
 
 #[test]
