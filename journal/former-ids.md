@@ -63,6 +63,3 @@ A model tester of the first version found [four bugs](bug-former-ids-first-versi
 
 Another process, or the same after a restart, sends the bytes of a plain cancel of 2 to a chain that has never seen the renaming. That cancel must not remove order 1.
 `cancel_of_a_new_id_by_another_process_removes_the_old_order` is the expected failure. Keeping the order ID avoids it.
-
-One of 10,000 new seeds with `--sessions` (108228, with 4 to 7 validators) fails `order_open_after_cancel` for a related reason. A failed renaming leaves the alias 2. A replacement of 2 that keeps the ID is signed with a fast clock,
-fails, and moves the alias to its own `valid_from`. The process restarts with the right clock, so its cancel of 2 is earlier than the alias, and gets no trailing cancel. This was read from the trace, and no fix was tried.

@@ -255,6 +255,15 @@ impl TransactionContext<'_, '_, '_> {
                     return self.ledger.end_aliases(new_order_id);
                 }
                 let named = self.ledger.find_order(market, order_id);
+                // The alias keeps its `valid_from`, so that a cancel which is earlier than this item still reaches it.
+                if has_failed
+                    && named.is_none()
+                    && !is_voided
+                    && order_id == new_order_id
+                    && self.ledger.has_version_6()
+                {
+                    return;
+                }
                 // It must also keep the alias that a later replacement has given it.
                 let is_spared = is_voided && order_id == new_order_id && self.ledger.has_version_6();
                 let named = named.filter(|order| {

@@ -155,3 +155,15 @@ fn aliases_of_revoked_grants_leave_room_for_another() {
         "an alias has outlived its order"
     );
 }
+
+#[test]
+fn alias_outlasts_a_later_replacement_that_keeps_that_id() {
+    for (rules_version, expected_ids) in [(RulesVersion::V5, vec![1]), (RulesVersion::V6, vec![])] {
+        let mut chain = build_chain(1..2);
+        chain.rules_version = rules_version;
+        chain.commit_timed(ACCOUNT, 10, build_failing_replacement(1, 2));
+        chain.commit_timed(ACCOUNT, 30, build_replacement(2, 2, 1));
+        chain.commit_timed(ACCOUNT, 20, build_cancel(2));
+        assert_eq!(chain.list_order_ids(ACCOUNT), expected_ids);
+    }
+}

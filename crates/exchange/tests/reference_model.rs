@@ -21,7 +21,7 @@ const MAX_ASSET: AssetId = 4;
 const RESULT_DIGESTS: [&str; 3] = [
     "c2cb92ee47560e766bdf028c9cf9ee6ff6d23c1d06a23f19da91fdd8dcfe4d77",
     "c5f655fd36027ee493dd15ee03e724b5e209412193061226aaca96c5057dae42",
-    "927b16f15c48b14d7d30191bd1933259615f2352d7a0522605a3fbb4c167954d",
+    "c175802b3ba861f2e71971adcaf0c86751ad990b77aa7168a7df7d9e1f832b2e",
 ];
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
@@ -742,6 +742,15 @@ impl Model {
         let (market, new_id, remaining_ids) = match *item {
             _ if !self.is_version_3 => return,
             Operation::Place { market, order_id, .. } => (market, order_id, Vec::new()),
+            Operation::Replace { market, order_id, new_order_id, .. }
+                if self.is_version_6
+                    && has_failed
+                    && order_id == new_order_id
+                    && !self.is_voided(owner, market, order_id)
+                    && self.find_order(owner, market, order_id).is_err() =>
+            {
+                return;
+            }
             Operation::Replace { market, order_id, new_order_id, .. } => {
                 let is_spared =
                     self.is_version_6 && order_id == new_order_id && self.is_voided(owner, market, order_id);
