@@ -369,4 +369,21 @@ mod tests {
         assert_eq!(first, second);
         assert_eq!(list_former_ids(first), [1, 1]);
     }
+
+    #[test]
+    fn pruning_keeps_the_signers_that_have_a_renaming() {
+        let (_client, mut shard, now) = (ClientRegistration::new(), Shard::default(), Timestamp(1 << 50));
+        let operation = &Operation::Replace {
+            market: 0,
+            order_id: 1,
+            new_order_id: 2,
+            price: 1,
+            quantity: 1,
+            post_only: false,
+        };
+        let signing = Signing { operation, valid_from: now, now, ahead_orders: &[], capacity: 0 };
+        shard.open_renamings(0, operation).unwrap().lock().record_signing(&signing);
+        (1..1000).for_each(|signer_id| drop(shard.open_renamings(signer_id, operation)));
+        assert!(shard.renamings.contains_key(&0) && shard.renamings.len() <= 4);
+    }
 }

@@ -57,23 +57,22 @@ function computeBound({ aheadOrders, validFrom }: Signing, key: OrderKey): numbe
   return ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), validFrom);
 }
 
-/** The renamings that have each market and order ID. */
+/** The renamings that have each order ID. */
 class RenamingIndex {
-  readonly #sets = new Map<string, Set<Renaming>>();
+  readonly #sets = new Map<bigint, Set<Renaming>>();
 
-  listRenamings(market: number, orderId: bigint): Renaming[] {
-    return [...(this.#sets.get(`${market} ${orderId}`) ?? [])];
+  /** Without `market`, returns those of all markets. */
+  listRenamings(market: number | undefined, orderId: bigint): Renaming[] {
+    return [...(this.#sets.get(orderId) ?? [])].filter((it) => it.market === (market ?? it.market));
   }
 
   addRenaming(orderId: bigint, renaming: Renaming): void {
-    const key = `${renaming.market} ${orderId}`;
-    this.#sets.set(key, (this.#sets.get(key) ?? new Set()).add(renaming));
+    this.#sets.set(orderId, (this.#sets.get(orderId) ?? new Set()).add(renaming));
   }
 
   removeRenaming(orderId: bigint, renaming: Renaming): void {
-    const key = `${renaming.market} ${orderId}`;
-    const set = this.#sets.get(key);
-    if (set?.delete(renaming) && set.size === 0) this.#sets.delete(key);
+    const set = this.#sets.get(orderId);
+    if (set?.delete(renaming) && set.size === 0) this.#sets.delete(orderId);
   }
 }
 
@@ -143,12 +142,17 @@ export class Renamings {
     for (const renaming of ended) this.#removeRenaming(renaming);
   }
 
-  /** After a step back of the clock, a renaming counts as signed now. It would otherwise name the next orders with its old ID. */
+  /**
+   * After a step back of the clock, a renaming counts as signed directly before an order with one of its IDs, which it would
+   * otherwise name. No other signing moves it, because the new reading may be the wrong one.
+   */
   #followClock(signing: Signing): void {
     const { validFrom, now } = signing;
     if (now >= this.#maxSignedAt || validFrom > now || now >= validFrom + MAX_CLOCK_DISTANCE_US) return;
+    const placedIds = listItems(signing.operation).flatMap((item) => findPlacedOrder(item)?.orderId ?? []);
     for (const renaming of this.#renamings) {
-      if (renaming.signedAt > now && renaming.appliesFrom === 0)
+      const hasId = (orderId: bigint) => orderId === renaming.orderId || renaming.newIds.includes(orderId);
+      if (renaming.signedAt > now && renaming.appliesFrom === 0 && placedIds.some(hasId))
         renaming.signedBefore = Math.min(renaming.signedBefore, computeBound(signing, renaming));
     }
   }
@@ -156,31 +160,35 @@ export class Renamings {
   /** Returns the renamings that `item` must state. */
   #recordItem(item: Operation, signing: Signing): Renaming[] {
     if (item.op === "cancel") return this.#findRenamings(item.market, item.orderId, signing);
-    if (item.op === "place") return this.#takeId(item.market, item.orderId, signing);
+    if (item.op === "place") return this.#takeId(item.orderId, signing);
     if (isRenaming(item)) {
-      const ended = this.#takeId(item.market, item.newOrderId, signing);
+      const ended = this.#takeId(item.newOrderId, signing);
       this.#insertRenaming(item, item.newOrderId, signing);
       return ended;
     }
     if (item.op !== "cancel_all") return [];
     return [...this.#renamings].filter(
       (renaming) =>
-        !cancelsOrder(item, renaming) &&
+        !cancelsOrder(item, { market: renaming.market, orderId: 0n }) &&
         renaming.appliesFrom <= signing.validFrom &&
         renaming.newIds.some((orderId) => cancelsOrder(item, { market: renaming.market, orderId })),
     );
   }
 
-  #findRenamings(market: number, newId: bigint, { validFrom }: Signing): Renaming[] {
+  #findRenamings(market: number | undefined, newId: bigint, { validFrom }: Signing): Renaming[] {
     return this.#newIds.listRenamings(market, newId).filter(({ appliesFrom }) => appliesFrom <= validFrom);
   }
 
-  /** Returns the renamings that end if an order gets `newId`. One that has been continued with a later ID only loses this one. */
-  #takeId(market: number, newId: bigint, signing: Signing): Renaming[] {
-    for (const renaming of this.#findRenamings(market, newId, signing)) {
-      if (renaming.newIds.at(-1) !== newId) this.#removeNewId(renaming, newId);
+  /**
+   * Returns the renamings that the chain ends if an order of any market gets `newId`. The others lose that ID now: those
+   * that have been continued with a later ID, and those of an order that is ahead.
+   */
+  #takeId(newId: bigint, signing: Signing): Renaming[] {
+    for (const renaming of this.#findRenamings(undefined, newId, signing)) {
+      if (renaming.newIds.at(-1) !== newId || renaming.signedBefore > signing.validFrom)
+        this.#removeNewId(renaming, newId);
     }
-    return this.#findRenamings(market, newId, signing);
+    return this.#findRenamings(undefined, newId, signing);
   }
 
   #insertRenaming({ market, orderId }: OrderKey, newId: bigint, signing: Signing): void {

@@ -30,7 +30,7 @@ type Key = (MarketId, OrderId, Timestamp);
 pub struct Renamings {
     renamings: BTreeMap<Key, Renaming>,
     /// The renamings that have each new ID.
-    index: BTreeMap<(MarketId, OrderId), BTreeSet<Key>>,
+    index: BTreeMap<OrderId, BTreeSet<Key>>,
     /// No renaming has a later `signed_at`.
     max_signed_at: Timestamp,
 }
@@ -83,10 +83,7 @@ impl From<Vec<(Key, Renaming)>> for Renamings {
     fn from(entries: Vec<(Key, Renaming)>) -> Self {
         let mut renamings = Self::default();
         for (key, renaming) in entries {
-            renaming
-                .new_ids
-                .iter()
-                .for_each(|id| _ = renamings.index.entry((key.0, *id)).or_default().insert(key));
+            renaming.new_ids.iter().for_each(|id| _ = renamings.index.entry(*id).or_default().insert(key));
             renamings.max_signed_at = renamings.max_signed_at.max(renaming.signed_at);
             renamings.renamings.insert(key, renaming);
         }
@@ -106,11 +103,13 @@ impl Renamings {
         let mut statements = Vec::new();
         for (item_index, item) in (0..=u8::MAX).zip(items) {
             let keys = match *item {
-                Operation::Cancel { market, order_id } => self.find_renamings(market, order_id, signing),
+                Operation::Cancel { market, order_id } => {
+                    self.find_renamings(Some(market), order_id, signing)
+                }
                 Operation::CancelAll { .. } => self.find_missed_renamings(item, signing),
-                Operation::Place { market, order_id, .. } => self.take_id(market, order_id, signing),
+                Operation::Place { order_id, .. } => self.take_id(order_id, signing),
                 Operation::Replace { market, order_id, new_order_id, .. } if order_id != new_order_id => {
-                    let keys = self.take_id(market, new_order_id, signing);
+                    let keys = self.take_id(new_order_id, signing);
                     self.insert_renaming(market, order_id, new_order_id, signing);
                     keys
                 }
@@ -192,7 +191,8 @@ impl Renamings {
         keys.into_iter().for_each(|key| self.remove_renaming(key));
     }
 
-    /// After a step back of the clock, a renaming counts as signed now. It would otherwise name the next orders with its old ID.
+    /// After a step back of the clock, a renaming counts as signed directly before an order with one of its IDs, which it would
+    /// otherwise name. No other signing moves it, because the new reading may be the wrong one.
     fn follow_clock(&mut self, signing: &Signing<'_>) {
         let Signing { valid_from, now, .. } = *signing;
         let follows_clock = valid_from <= now && now < valid_from + 2 * CLOCK_SKEW_ALLOWANCE;
@@ -201,38 +201,47 @@ impl Renamings {
         }
         for (&(market, old_id, _), renaming) in self.renamings.iter_mut().filter(|(_, it)| it.signed_at > now)
         {
-            if renaming.applies_from == Timestamp(0) {
+            let has_id =
+                |order: SignedOrder| order.order_id == old_id || renaming.new_ids.contains(&order.order_id);
+            if renaming.applies_from == Timestamp(0)
+                && SignedOrder::iter_orders(valid_from, signing.operation).any(has_id)
+            {
                 renaming.signed_before = renaming.signed_before.min(signing.compute_bound(market, old_id));
             }
         }
     }
 
-    fn find_renamings(&self, market: MarketId, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
-        let keys = self.index.get(&(market, new_id)).into_iter().flatten().copied();
-        keys.filter(|key| self.renamings[key].applies_from <= signing.valid_from).collect()
+    fn find_renamings(&self, market: Option<MarketId>, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
+        let keys = self.index.get(&new_id).into_iter().flatten().copied();
+        let is_named = |key: &Key| {
+            market.is_none_or(|it| it == key.0) && self.renamings[key].applies_from <= signing.valid_from
+        };
+        keys.filter(is_named).collect()
     }
 
-    /// Returns the renamings of which `cancel_all` matches a new ID, but not the old one.
+    /// Returns the renamings of which `cancel_all` matches a new ID, unless it matches every order of their market.
     fn find_missed_renamings(&self, cancel_all: &Operation, signing: &Signing<'_>) -> Vec<Key> {
-        let is_missed = |&(&(market, old_id, _), renaming): &(&Key, &Renaming)| {
-            !cancels_order(cancel_all, market, old_id)
+        let is_missed = |&(&(market, ..), renaming): &(&Key, &Renaming)| {
+            !cancels_order(cancel_all, market, 0)
                 && renaming.applies_from <= signing.valid_from
                 && renaming.new_ids.iter().any(|new_id| cancels_order(cancel_all, market, *new_id))
         };
         self.renamings.iter().filter(is_missed).map(|(key, _)| *key).collect()
     }
 
-    /// Returns the renamings that end if an order gets `new_id`. One that has been continued with a later ID only loses this one.
-    fn take_id(&mut self, market: MarketId, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
-        let keys = self.find_renamings(market, new_id, signing).into_iter();
-        let (ended, continued): (Vec<_>, _) =
-            keys.partition(|key| self.renamings[key].new_ids.back() == Some(&new_id));
-        continued.into_iter().for_each(|key| self.remove_new_id(key, new_id));
+    /// Returns the renamings that the chain ends if an order of any market gets `new_id`. The others lose that ID now: those
+    /// that have been continued with a later ID, and those of an order that is ahead.
+    fn take_id(&mut self, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
+        let can_end =
+            |it: &Renaming| it.new_ids.back() == Some(&new_id) && it.signed_before <= signing.valid_from;
+        let keys = self.find_renamings(None, new_id, signing).into_iter();
+        let (ended, others): (Vec<_>, _) = keys.partition(|key| can_end(&self.renamings[key]));
+        others.into_iter().for_each(|key| self.remove_new_id(key, new_id));
         ended
     }
 
     fn insert_renaming(&mut self, market: MarketId, old_id: OrderId, new_id: OrderId, signing: &Signing<'_>) {
-        let (mut keys, valid_from) = (self.find_renamings(market, old_id, signing), signing.valid_from);
+        let (mut keys, valid_from) = (self.find_renamings(Some(market), old_id, signing), signing.valid_from);
         self.max_signed_at = self.max_signed_at.max(signing.now);
         keys.push((market, old_id, valid_from));
         self.renamings.entry((market, old_id, valid_from)).or_insert(Renaming {
@@ -246,7 +255,7 @@ impl Renamings {
             new_ids.retain(|id| *id != new_id);
             new_ids.push_back(new_id);
             let oldest_id = new_ids.front().copied().filter(|_| new_ids.len() > MAX_NEW_ID_COUNT);
-            self.index.entry((market, new_id)).or_default().insert(key);
+            self.index.entry(new_id).or_default().insert(key);
             oldest_id.into_iter().for_each(|id| self.remove_new_id(key, id));
         }
     }
@@ -255,8 +264,8 @@ impl Renamings {
         if let Some(renaming) = self.renamings.get_mut(&key) {
             renaming.new_ids.retain(|id| *id != new_id);
         }
-        if self.index.get_mut(&(key.0, new_id)).is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
-            self.index.remove(&(key.0, new_id));
+        if self.index.get_mut(&new_id).is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
+            self.index.remove(&new_id);
         }
     }
 

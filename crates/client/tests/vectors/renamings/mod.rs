@@ -271,6 +271,57 @@ fn retries_of_renamings_use_up_no_former_ids() {
     }
 }
 
+#[test]
+fn only_the_signed_orders_decide_what_the_cancel_of_a_new_id_removes() {
+    let build_order = |market| Operation::Place {
+        market,
+        order_id: 2,
+        side: Side::Buy,
+        price: 9,
+        quantity: 1,
+        time_in_force: TimeInForce::Gtc,
+    };
+    let payment = Operation::Transfer { to: get_address(0), asset: 0, amount: 1 };
+    for (step_seconds, operation, expected_count) in
+        [(0, build_order(1), 1), (12, build_order(0), 1), (600, payment, 0)]
+    {
+        let run = &mut Run::new(1);
+        rename_order(run, 1, 0);
+        let now = run.now;
+        run.now = now - Duration::from_secs(step_seconds);
+        let index = run.sign_operation(operation);
+        run.execute_signed(index);
+        run.now = if step_seconds == 600 { now } else { run.now };
+        let index = run.sign_operation(Operation::CancelAll { market: None, from_order_id: 2 });
+        run.execute_signed(index);
+        assert_eq!(
+            Vec::from_iter(run.list_orders().into_values()),
+            vec![1; expected_count],
+            "{step_seconds} s"
+        );
+    }
+}
+
+#[test]
+fn cancel_all_reaches_a_former_id_that_is_an_ended_alias() {
+    let run = &mut Run::new(0);
+    rename_order(run, 0, 0);
+    let operations = [
+        run.build_replacement(1, 2, EXCESSIVE_QUANTITY),
+        run.build_replacement(2, 3, 1),
+        run.build_order(2, 1, TimeInForce::Gtc),
+        Operation::CancelAll { market: None, from_order_id: 2 },
+    ];
+    for operation in operations {
+        let index = run.sign_operation(operation);
+        if index != 2 {
+            let receipt = run.execute_signed(index);
+            run.deliver_receipt(index, &receipt);
+        }
+    }
+    assert_eq!(run.list_orders(), BTreeMap::new());
+}
+
 /// Known issue: a transaction has at most 221 former IDs.
 #[test]
 #[should_panic(expected = "the old order stays open")]

@@ -236,7 +236,11 @@ pub(super) fn run_program(run: &mut Run) {
                 let (index, receipt) = receipts.remove(run.rng.random_range(0..receipts.len()));
                 run.deliver_receipt(index, &receipt);
             }
-            9 if next_index == run.signed.len() && run.rng.random_ratio(1, 4) => {
+            // It could not tell its orders from those of a clock that is ahead.
+            9 if refused_indexes.is_empty()
+                && next_index == run.signed.len()
+                && run.rng.random_ratio(1, 4) =>
+            {
                 reuse_in_other_process(run, &mut oracle)
             }
             _ => {}

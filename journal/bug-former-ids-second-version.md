@@ -1,0 +1,21 @@
+# Five more gaps of former IDs
+
+**Found by:** A second model tester of [that design](former-ids.md), on the unchanged programs. Each has a script. All but one need the reuse of an ID, or a wrong clock.
+
+| Script | Symptom | Cause | Fix |
+|---|---|---|---|
+| `cancel-all-omits-former-id-of-ended-alias` | A cancel-all left the old order open | It stated no old ID that it matched itself, but that was an alias which a later order had ended | Only a cancel-all from 0 states none |
+| `new-id-in-other-market-cancels-old-order` | A cancel-all removed a kept order | An order in another market did not take the new ID, although IDs are unique in all markets | It does |
+| `clock-step-keeps-former-id-of-reused-id` | The cancel of a reused new ID removed the old order too | The chain cannot end a former ID whose time is after the transaction's | The library drops that ID at the signing |
+| `slow-clock-disables-former-id`, case `payment` | One payment with a clock 10 minutes slow made the cancel miss | The [first fix](bug-former-ids-first-version.md) moved a renaming to the time of any later signing | Only an order with one of its IDs moves it |
+
+**Test:** `only_the_signed_orders_decide_what_the_cancel_of_a_new_id_removes` and `cancel_all_reaches_a_former_id_that_is_an_ended_alias`. The model had one market and no slow clock.
+
+**Cost:** A renaming that was signed with a fast clock also names the orders that another process gives its old ID until that time, so the model no longer combines the two.
+
+## Open
+
+- **`slow-clock-disables-former-id`, case `renaming`.** The renaming itself has the slow time, which is below its order's. The order log drops what is over 125 s ahead, because a fast clock looks the same. The highest
+  earlier `valid_from` as a bound would fix it, but after a fast clock it would disable the protection of other processes' orders for as long as that step. A verified block time would serve both, and a signer has none. Neither was built.
+- **`ahead-replacement-removes-later-order`.** A cancel cannot void a replacement with a later `valid_from`, so that executes on whichever order has its old ID by then. The documents now extend their ban on reuse to that ID.
+  A fix needs a cancel that voids future times, which would make each order of the signer read the cancel log until then. It was not tried.
