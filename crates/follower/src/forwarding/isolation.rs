@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, QueuedCall, Refusal};
-use jonquil_types::{CachingVerifier, TokenBucket, Transaction, VerifiedTransaction};
+use jonquil_types::{CachingVerifier, Transaction, VerifiedTransaction};
 use tokio::time::Instant;
 
 const ISOLATION_DURATION: Duration = Duration::from_secs(5);
@@ -16,40 +16,43 @@ const ISOLATION_DURATION: Duration = Duration::from_secs(5);
 const FORGERY_COST: Duration = Duration::from_millis(2);
 /// What each signature of a call with a forged one adds, because it is verified again. Other calls cost nothing.
 const REPETITION_COST: Duration = Duration::from_micros(200);
-/// The calls of an isolated client are refused while it is this far ahead of its share.
+/// The calls of an isolated client are refused while its debt is at least this.
 const MAX_DEBT: Duration = Duration::from_millis(256);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `None` stands for a forged transaction.
 type Verdicts = Vec<Option<Transaction>>;
 
 struct Isolation {
     ends_at: Instant,
-    budget: TokenBucket<Instant>,
+    /// The cost of the client's calls that its share of the rate has not yet repaid.
+    debt: Duration,
 }
 
 pub(super) struct IsolatingVerifier {
     verifier: CachingVerifier,
     isolations: HashMap<ClientId, Isolation>,
-    /// When the ended `isolations` are next removed.
-    sweep_at: Instant,
+    /// When the ended `isolations` were last removed, and the debts of the others reduced.
+    swept_at: Instant,
 }
 
 impl IsolatingVerifier {
     pub fn new(verifier: CachingVerifier) -> Self {
-        Self { verifier, isolations: HashMap::default(), sweep_at: Instant::now() }
+        Self { verifier, isolations: HashMap::default(), swept_at: Instant::now() }
     }
 
     /// Refuses the calls that exceed the rate of isolated clients, and returns the others in order.
     pub fn verify_calls(&mut self, calls: Vec<QueuedCall>) -> Vec<(QueuedCall, Verdicts)> {
         let now = Instant::now();
-        if self.sweep_at <= now {
+        if self.swept_at + SWEEP_INTERVAL <= now {
             self.isolations.retain(|_, isolation| now < isolation.ends_at);
-            self.sweep_at = now + MAX_DEBT;
+            self.repay_debts(now - self.swept_at);
+            self.swept_at = now;
         }
         let mut admitted = Vec::with_capacity(calls.len());
         for call in calls {
             let isolation = self.isolations.get(&call.arrival.client);
-            if isolation.is_some_and(|it| it.budget.get_debt(now) >= MAX_DEBT) {
+            if isolation.is_some_and(|it| it.debt >= MAX_DEBT) {
                 _ = call.reply.send(Admission::refuse_all(call.transactions.len(), Refusal::Overloaded));
                 continue;
             }
@@ -76,12 +79,21 @@ impl IsolatingVerifier {
     fn isolate_client(&mut self, client: ClientId, verdicts: &Verdicts, now: Instant) {
         let forged_count = verdicts.iter().filter(|verdict| verdict.is_none()).count();
         let cost = FORGERY_COST * forged_count as u32 + REPETITION_COST * verdicts.len() as u32;
-        let client_count = self.isolations.len() + usize::from(!self.isolations.contains_key(&client));
-        let isolation = self
-            .isolations
-            .entry(client)
-            .or_insert(Isolation { ends_at: now, budget: TokenBucket::new(now) });
-        isolation.budget.add_cost((cost * client_count as u32).min(ISOLATION_DURATION), now);
+        let isolation =
+            self.isolations.entry(client).or_insert(Isolation { ends_at: now, debt: Duration::ZERO });
+        isolation.debt += cost;
         isolation.ends_at = now + ISOLATION_DURATION;
+    }
+
+    /// Divides `elapsed` equally among the debts. What one does not need goes to the others, so an idle client reduces
+    /// no share.
+    fn repay_debts(&mut self, mut elapsed: Duration) {
+        let mut debts = Vec::from_iter(self.isolations.values_mut().map(|isolation| &mut isolation.debt));
+        debts.sort_unstable();
+        for (remaining_count, debt) in (1..=debts.len() as u32).rev().zip(debts) {
+            let share = (elapsed / remaining_count).min(*debt);
+            *debt -= share;
+            elapsed -= share;
+        }
     }
 }

@@ -590,6 +590,39 @@ async fn one_forged_signature_gets_no_valid_transaction_of_its_client_refused() 
     }
 }
 
+/// Returns whether the signatures of a call of `address_hash` were verified. The first `forged_count` are forged.
+fn verify_call(verifier: &mut IsolatingVerifier, address_hash: u32, forged_count: u64, count: u64) -> bool {
+    let transactions = Vec::from_iter((0..count).map(|nonce| {
+        let chain_id = if nonce < forged_count { ChainId([1; 32]) } else { ChainId::default() };
+        sign_transaction(chain_id, 0, nonce, Timestamp(1 << 40), b"")
+    }));
+    let arrival = CallArrival { client: ClientId::from_address_hash(address_hash), ..CallArrival::default() };
+    let call = QueuedCall::new(SubmissionSource::Client, arrival, transactions, oneshot::channel().0);
+    !verifier.verify_calls(vec![call]).is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_forgers_do_not_reduce_the_share_of_an_isolated_client() {
+    for flood_count in [0, 200] {
+        let mut verifier = build_connected_forwarder(1).verifier;
+        assert!(verify_call(&mut verifier, 1, flood_count, flood_count));
+        assert!((2..32).all(|address_hash| verify_call(&mut verifier, address_hash, 1, 1)));
+        assert!(verify_call(&mut verifier, 0, 1, 900));
+        assert!(verify_call(&mut verifier, 0, 0, 1), "refused with a flood_count of {flood_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flooding_clients_share_the_rate_of_forged_signatures_equally() {
+    let mut verifier = build_connected_forwarder(1).verifier;
+    let mut count_verified =
+        |address_hash| (0..1000).take_while(|_| verify_call(&mut verifier, address_hash, 1, 1)).count();
+    assert_eq!([0, 1].map(&mut count_verified), [117; 2]);
+    // 200 forged signatures cost 440 ms.
+    tokio::time::advance(Duration::from_millis(440)).await;
+    assert_eq!([0, 1].map(&mut count_verified), [100; 2]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn flood_that_all_upstreams_refuse_leaves_retries_to_a_valid_transaction() {
     for flood_count in [0, 1000] {
