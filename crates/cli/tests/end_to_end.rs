@@ -148,7 +148,9 @@ fn command_cancels_the_new_id_of_an_earlier_command_that_was_refused() {
     workspace.run_json("tx place --account 4 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
     let renaming = "tx replace --account 4 --market 0 --order-id 1 --new-order-id 2 --price 1 --quantity 1";
     workspace.assert_failure(&format!("{renaming} --endpoints 127.0.0.1:1"), "refused");
-    workspace.run_json("tx cancel --account 4 --market 0 --order-id 2");
+    let id = workspace.run_json("tx cancel --account 4 --market 0 --order-id 2")["id"].clone();
+    let query = format!("query transaction {}", id.as_str().unwrap());
+    assert_eq!(workspace.run_json(&query)["payload"]["formerIds"][0]["orderId"], "1");
     assert_eq!(get_balance(workspace, "4")["held"], "0");
 }
 

@@ -113,7 +113,10 @@ export class Renamings {
     const excess = Math.max(0, statements.length - signing.capacity);
     for (const { renaming, item } of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
       const placed = findPlacedOrder(item);
-      if (placed) this.#removeNewId(renaming, placed.orderId);
+      // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
+      const isContinued =
+        item.op === "replace" && [renaming.orderId, ...renaming.newIds].includes(item.orderId);
+      if (placed && !isContinued) this.#removeNewId(renaming, placed.orderId);
     }
     this.#evictRenamings();
     return statements.map(({ renaming: { market, orderId, signedBefore }, itemIndex }) => ({

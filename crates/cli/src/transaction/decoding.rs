@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use jonquil_client::TransactionDetails;
 use jonquil_client::units::Units;
-use jonquil_exchange::{Charges, Payload, QUOTE_ASSET};
+use jonquil_exchange::{Charges, FormerId, Payload, QUOTE_ASSET, decode_payload};
 use jonquil_types::{Genesis, Transaction, ValidityWindow, verify_transactions};
 use serde_json::{Value, json};
 
@@ -40,6 +40,20 @@ pub fn parse_transaction(text: &str) -> Result<Transaction> {
     Ok(Transaction::from_bytes(&bytes.context("the transaction is not base64")?)?)
 }
 
+fn list_former_ids(transaction: &Transaction) -> Vec<FormerId> {
+    decode_payload(transaction.get_payload()).map(|payload| payload.former_ids).unwrap_or_default()
+}
+
+/// Adds the former IDs of `transaction`, if it has any, to the `payload` of `value`.
+fn add_former_ids(mut value: Value, transaction: &Transaction) -> Value {
+    let convert_id = |FormerId { item_index, market, order_id, signed_before }| json!({"itemIndex": item_index, "market": market, "orderId": order_id.to_string(), "signedBefore": signed_before});
+    let former_ids = Vec::from_iter(list_former_ids(transaction).into_iter().map(convert_id));
+    if !former_ids.is_empty() {
+        value["payload"]["formerIds"] = former_ids.into();
+    }
+    value
+}
+
 /// Returns the name and the text of each field that the signature covers.
 fn list_signed_fields(units: &Units, transaction: &Transaction) -> Vec<[String; 2]> {
     let (signer, window) = (transaction.get_signer(), transaction.get_window());
@@ -53,6 +67,13 @@ fn list_signed_fields(units: &Units, transaction: &Transaction) -> Vec<[String; 
             rows.extend(sponsor.map(|sponsor| build_row!["sponsor", sponsor]));
             rows.push(build_row!["operation", format_operation(units, signer, &operation)]);
             rows.extend((!memo.is_empty()).then(|| build_row!["memo", format_memo(&memo)]));
+            for FormerId { item_index, market, order_id, signed_before } in list_former_ids(transaction) {
+                let time = signed_before.to_rfc3339();
+                let text = format!(
+                    "item {item_index} also names order {order_id} in market {market}, if signed before {time}"
+                );
+                rows.push(build_row!["former id", text]);
+            }
         }
         Err(_) if transaction.is_skip() => rows.push(build_row!["operation", "skip, which has no effect"]),
         Err(error) => rows.push(build_row!["operation", error]),
@@ -97,7 +118,7 @@ pub fn decode_transaction(arguments: &DecodeArguments) -> Result<()> {
         "nonce": position.is_none().then(|| transaction.get_nonce().to_string()),
         "sessionId": position.map(|it| it.session_id.to_string()), "after": transaction.get_after(),
         "signatureValid": is_valid});
-    print_output(arguments.json, &value, format_fields(&rows))?;
+    print_output(arguments.json, &add_former_ids(value, &transaction), format_fields(&rows))?;
     ensure!(is_valid != Some(false), "the signature is {signature_text}");
     Ok(payload.map(drop)?)
 }
@@ -107,7 +128,7 @@ pub fn build_details_json(
 ) -> Value {
     let mut value = build_transaction_json(confirmation, transaction, payload.as_ref(), receipt, *charges);
     (value["payer"], value["validFrom"]) = (json!(payer), json!(transaction.get_window().valid_from));
-    value
+    add_former_ids(value, transaction)
 }
 
 /// Returns whole lines.

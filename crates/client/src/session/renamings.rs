@@ -141,10 +141,14 @@ impl Renamings {
         let excess = statements.len().saturating_sub(signing.capacity);
         let start = (statements.len() - excess).div_ceil(2);
         for (key, former) in statements.drain(start..start + excess) {
-            if let Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } =
-                items[usize::from(former.item_index)]
-            {
-                self.remove_new_id(key, order_id);
+            // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
+            match items[usize::from(former.item_index)] {
+                Operation::Replace { order_id, .. }
+                    if order_id == key.1 || self.renamings[&key].new_ids.contains(&order_id) => {}
+                Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } => {
+                    self.remove_new_id(key, order_id)
+                }
+                _ => {}
             }
         }
         self.evict_renamings();

@@ -322,6 +322,22 @@ fn cancel_all_reaches_a_former_id_that_is_an_ended_alias() {
     assert_eq!(run.list_orders(), BTreeMap::new());
 }
 
+#[test]
+fn retry_without_room_for_former_ids_keeps_its_renamings() {
+    let run = &mut Run::new(0);
+    rename_order(run, 2, 0);
+    let operation = &run.build_replacement(2, 3, 1);
+    let valid_from = run.signed[2].window.valid_from + Duration::from_micros(1);
+    run.renamings.record_signing(&Signing {
+        operation,
+        valid_from,
+        now: run.now,
+        ahead_orders: &[],
+        capacity: 0,
+    });
+    require_removal(run, 3);
+}
+
 /// Known issue: a transaction has at most 221 former IDs.
 #[test]
 #[should_panic(expected = "the old order stays open")]
