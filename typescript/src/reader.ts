@@ -46,7 +46,7 @@ export class Reader {
     this.chainId = computeChainId(genesis);
     this.pool = new EndpointPool(
       settings,
-      async (endpoint) => !this.isOutdated(await this.#fetchTip(endpoint)),
+      async (endpoint, maxAgeMs) => !this.isOutdated(await this.#fetchTip(endpoint), maxAgeMs),
       () => this.verifier.highestHeight,
     );
     const trusted = checkpoint
@@ -59,8 +59,8 @@ export class Reader {
     return this.verifier.committee.blockIntervalUs / 1000;
   }
 
-  isOutdated(header: BlockHeader): boolean {
-    return Date.now() - header.time / 1000 > this.settings.maxBlockAgeMs + this.blockIntervalMs;
+  isOutdated(header: BlockHeader, maxAgeMs = this.settings.maxBlockAgeMs): boolean {
+    return Date.now() - header.time / 1000 > maxAgeMs + this.blockIntervalMs;
   }
 
   /** Runs a read of the latest block or state. It repeats an outdated one if another endpoint proves a later block. */

@@ -69,7 +69,7 @@ export class Endpoint {
     }
     const isFaulty =
       error instanceof RpcError
-        ? isUnavailability(error) && !this.#lacksFutureHeight(error)
+        ? isUnavailability(error) && !this.lacksFutureHeight(error)
         : !(error instanceof UnprovableBlockError);
     // A block proof can fail at another endpoint.
     if (isFaulty && (error.endpoint ?? this.name) === this.name) this.beginSuspension();
@@ -77,8 +77,12 @@ export class Endpoint {
   }
 
   /** No node is behind a height that may not exist yet. */
-  #lacksFutureHeight({ kind, requiredHeight }: RpcError): boolean {
-    return kind === "NodeBehind" && requiredHeight > this.#getVerifiedHeight();
+  lacksFutureHeight(error: JonquilError): boolean {
+    return (
+      error instanceof RpcError &&
+      error.kind === "NodeBehind" &&
+      error.requiredHeight > this.#getVerifiedHeight()
+    );
   }
 
   /** Also replaces the connection, so that a load balancer can select another backend. */

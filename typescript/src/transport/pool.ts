@@ -9,16 +9,21 @@ import { Endpoint } from "./endpoint.js";
 export const RETRY_DELAY_MS = 200;
 export const MAX_RETRY_DELAY_MS = 1000;
 const MAX_ROUND_COUNT = 3;
+/** A node that lacks a height is behind if its latest block is older than this plus the block interval. */
+const MAX_TIP_AGE_MS = 1000;
+
+/** Whether the latest block of `endpoint` is at most `maxAgeMs` old, which defaults to `maxBlockAgeMs`. */
+type RecencyCheck = (endpoint: Endpoint, maxAgeMs?: number) => Promise<boolean>;
 
 export class EndpointPool {
   readonly endpoints: Endpoint[];
   readonly #probing = new Set<Endpoint>();
-  readonly #isCurrent: (endpoint: Endpoint) => Promise<boolean>;
+  readonly #isCurrent: RecencyCheck;
 
   /** `isCurrent` probes a suspended endpoint. */
   constructor(
     readonly settings: Settings,
-    isCurrent: (endpoint: Endpoint) => Promise<boolean>,
+    isCurrent: RecencyCheck,
     getVerifiedHeight: () => number,
   ) {
     this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings, getVerifiedHeight));
@@ -46,16 +51,23 @@ export class EndpointPool {
   async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>, first?: Endpoint): Promise<T> {
     for (let round = 1; ; round++) {
       const errors: JonquilError[] = [];
+      const futureHeightErrors = new Map<Endpoint, JonquilError>();
       for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
         const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
         tried.add(endpoint);
         try {
-          return await request(endpoint);
-        } catch (error) {
-          if (isFatalError(error)) throw error;
-          errors.push(endpoint.reportError(error));
+          const result = await request(endpoint);
+          // `result` may have proven the heights of these errors.
+          for (const [source, error] of futureHeightErrors) source.reportError(error);
+          return result;
+        } catch (cause) {
+          if (isFatalError(cause)) throw cause;
+          const error = endpoint.reportError(cause);
+          errors.push(error);
+          if (endpoint.lacksFutureHeight(error)) futureHeightErrors.set(endpoint, error);
         }
       }
+      await Promise.all([...futureHeightErrors.keys()].map((endpoint) => this.#suspendIfBehind(endpoint)));
       const delayMs = Math.min(...errors.map(getRetryDelay));
       if (round === MAX_ROUND_COUNT || delayMs === Infinity) {
         throw errors.find((error) => !(error instanceof UnreachableError)) ?? errors[0];
@@ -74,6 +86,16 @@ export class EndpointPool {
         );
       void Promise.all(this.endpoints.map(askEndpoint)).then(() => resolve(undefined));
     });
+  }
+
+  /** Behind a load balancer, no other endpoint need prove a height that the present backend lacks. */
+  async #suspendIfBehind(endpoint: Endpoint): Promise<void> {
+    try {
+      if (!(await this.#isCurrent(endpoint, MAX_TIP_AGE_MS))) endpoint.beginSuspension();
+    } catch (error) {
+      if (isFatalError(error)) throw error;
+      endpoint.reportError(error);
+    }
   }
 
   /** Runs in the background, so that no request waits for a node that is still down. */

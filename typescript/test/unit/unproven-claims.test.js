@@ -2,7 +2,7 @@
 
 import { beforeEach, describe, expect, test } from "vitest";
 import { SigningKey } from "../../dist/index.js";
-import { freezeClock } from "../support/clock.js";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { buildTransfer, collectItems } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
@@ -60,6 +60,36 @@ test.each([
   await expect(read(client)).rejects.toThrow();
   await client.getBalance(key.address);
   expect(preferred.countCalls("getAccount")).toBe(1);
+});
+
+describe("a read by height", () => {
+  test("leaves an endpoint that lacks a block which the next one proves", async () => {
+    mockMonotonicClock(true);
+    const stuck = await startNode(chain.createFork());
+    const client = createClient([stuck, await startNode(chain)]);
+    for (let index = 0; index < 5; index++) await client.getTransactionIds(chain.commitBlock().height);
+    expect(stuck.countCalls("getBlock")).toBe(1);
+  });
+
+  test.each([
+    [1500, 2],
+    [0, 1],
+  ])("at a backend whose latest block is %i ms old uses %i connections", async (ageMs, connectionCount) => {
+    const advanceMonotonicClock = mockMonotonicClock();
+    const [stuck, sockets] = [await startNode(chain.createFork()), new Set()];
+    const balancer = await startNode(chain, {
+      getBlock(params, { socket }) {
+        if (!sockets.has(socket)) advanceMonotonicClock(2000);
+        return (sockets.add(socket).size === 1 ? stuck : this).getBlock(params);
+      },
+    });
+    advanceClock(ageMs);
+    const { height } = chain.commitBlock();
+    const read = createClient([balancer]).getTransactionIds(height);
+    if (connectionCount === 1) await expect(read).rejects.toThrow("NodeBehind");
+    else expect((await read).header.height).toBe(height);
+    expect(sockets.size).toBe(connectionCount);
+  });
 });
 
 describe("getValidators", () => {
