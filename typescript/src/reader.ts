@@ -18,6 +18,8 @@ import { type CertifiedAnswer, type Verified, Verifier } from "./verification/ve
 const FINALITY_POLL_INTERVAL_MS = 100;
 /** Exceeds the default `maxBlockAgeMs` at the longest block interval, so it applies only to a larger one. */
 const MAX_FINALITY_WAIT_MS = 16_000;
+/** The share of `requestTimeoutMs` for which a lookup waits for an endpoint whose last one has timed out. */
+const SILENT_WAIT_FACTOR = 0.25;
 
 export interface StateResult extends CertifiedAnswer {
   proof: string;
@@ -40,6 +42,8 @@ export class Reader {
   readonly pool: EndpointPool;
   readonly verifier: Verifier;
   #tipPoll?: Promise<void>;
+  /** The endpoints whose lookup has timed out, and that have answered none since. */
+  readonly #silentEndpoints = new Set<Endpoint>();
 
   constructor(readonly settings: Settings) {
     const { genesis, checkpoint } = settings;
@@ -222,10 +226,8 @@ export class Reader {
       throw new TypeError(`expected an id of 64 hexadecimal digits, found ${JSON.stringify(id)}`);
     checkInteger("validFrom", validFrom, 0);
     const asked = new Set<Endpoint>();
-    const lookUpTransaction = async (endpoint: Endpoint) => {
+    const lookUpTransaction = async (endpoint: Endpoint, timeoutFactor: number) => {
       const params = { id, validFrom, minHeight: this.verifier.highestHeight };
-      // A receipt can have megabytes, which a slow link does not carry within `requestTimeoutMs`.
-      const timeoutFactor = asked.has(endpoint) ? BULK_TIMEOUT_FACTOR : 1;
       asked.add(endpoint);
       const result = await endpoint.callMethod<TransactionResult>("getTransaction", params, timeoutFactor);
       const batch = result.confirmation;
@@ -234,20 +236,37 @@ export class Reader {
         : [];
       const confirmation = confirmations.find(({ transactionId }) => transactionId === id.toLowerCase());
       assertVerified(confirmation || !(batch || isIncluded), `the answer does not confirm transaction ${id}`);
+      this.#silentEndpoints.delete(endpoint);
       return confirmation && { value: verifyResult(confirmation, result) };
     };
+    const askEndpoint = async (endpoint: Endpoint) => {
+      if (!asked.has(endpoint)) return lookUpTransaction(endpoint, 1);
+      // A receipt can have megabytes, which a slow link does not carry within `requestTimeoutMs`.
+      // Only a node that answers a small call is worth the long timeout.
+      await this.#fetchTip(endpoint);
+      return lookUpTransaction(endpoint, BULK_TIMEOUT_FACTOR);
+    };
     const { source, found } = await this.pool.tryEndpoints(
-      async (source) => ({ source, found: await lookUpTransaction(source) }),
+      async (source) => ({ source, found: await askEndpoint(source) }),
       firstEndpoint,
     );
     const askOtherEndpoint = async (endpoint: Endpoint) => {
       if (endpoint === source) return undefined;
-      // Only a node that answers a small call is worth the long timeout.
-      const repeatLookup = () => this.#fetchTip(endpoint).then(() => lookUpTransaction(endpoint));
-      if (asked.has(endpoint)) return repeatLookup();
-      return lookUpTransaction(endpoint).catch((error) =>
-        error instanceof NoResponseError ? repeatLookup() : Promise.reject(error),
-      );
+      const [{ requestTimeoutMs }, startedAt] = [this.settings, performance.now()];
+      if (this.#silentEndpoints.has(endpoint)) {
+        // The call continues in the background, so that a late answer restores the full wait.
+        const timeout = sleepFor(requestTimeoutMs * SILENT_WAIT_FACTOR).then(() => undefined);
+        return Promise.race([lookUpTransaction(endpoint, BULK_TIMEOUT_FACTOR), timeout]);
+      }
+      try {
+        if (asked.has(endpoint)) return await askEndpoint(endpoint);
+        return await askEndpoint(endpoint).catch((error) =>
+          error instanceof NoResponseError ? askEndpoint(endpoint) : Promise.reject(error),
+        );
+      } catch (error) {
+        if (performance.now() - startedAt >= requestTimeoutMs) this.#silentEndpoints.add(endpoint);
+        throw error;
+      }
     };
     return (found ?? (await this.pool.askAllEndpoints(askOtherEndpoint)))?.value;
   }

@@ -41,6 +41,42 @@ describe("a lookup", () => {
     expect((await client.getConfirmation(id))?.transactionId).toBe(id);
   });
 
+  test("awaits the timeouts of a silent node once, and waits for it again after an answer", async () => {
+    let [isSilent, recoverNode] = [true];
+    const recovery = new Promise((resolve) => {
+      recoverNode = resolve;
+    });
+    const node = await startNode(chain, {
+      async getTransaction(params, { socket }) {
+        // This shortens the bulk timeout of the repeated call.
+        if (node.countCalls("getTransaction") % 2 === 0 && isSilent) socket.terminate();
+        await recovery;
+        await new Promise((resolve) => setTimeout(resolve, 400));
+        return node.getTransaction(params);
+      },
+    });
+    const client = createClient([await startDenyingNode(), node], { requestTimeoutMs: 1000 });
+    const id = await commitTransfer(client);
+    expect(await client.getConfirmation(id)).toBeUndefined();
+    expect(await client.getConfirmation(id)).toBeUndefined();
+    expect(node.countCalls("getTransaction")).toBeLessThanOrEqual(3);
+    isSilent = false;
+    recoverNode();
+    await expect.poll(() => client.getConfirmation(id), { timeout: 20_000 }).toBeDefined();
+  }, 30_000);
+
+  test("in a stall gives no bulk timeout to a node that answers nothing", async () => {
+    const closeSocket = (_, { socket }) => socket.terminate();
+    const silent = await startNode(chain, { getBlock: closeSocket, getTransaction: closeSocket });
+    const stalled = await startNode(chain, {
+      getTransaction: () => Promise.reject(buildRpcError("ChainStalled")),
+    });
+    await expect(createClient([stalled, silent]).getConfirmation(chain.chainId)).rejects.toThrow(
+      "ChainStalled",
+    );
+    expect(silent.countCalls("getTransaction")).toBe(1);
+  });
+
   test("of an absent transaction does not fail for another node's error", async () => {
     const failing = await startNode(chain, { getTransaction: () => null });
     const client = createClient([await startNode(chain), failing]);
