@@ -15,6 +15,9 @@ import {
   type LinkedEntry,
 } from "./verification/account-lists.js";
 
+/** The retry time of a slow endpoint is this multiple of its wait for `pageSize` entries away. */
+const RETRY_DELAY_FACTOR = 8;
+
 export interface HistoryOptions {
   /** Both heights are inclusive. `getHeightAtTime` converts a time. */
   fromHeight?: number;
@@ -130,9 +133,11 @@ async function* iteratePages<B, T>(
     if (!isInRange(cursor)) return;
     const bounds = { cursor: formatPosition(cursor), minHeight: cursor.height };
     const startedAt = performance.now();
+    let firstEndpoint: Endpoint | undefined;
     page = await reader.pool.tryEndpoints(async (endpoint) => {
+      firstEndpoint ??= endpoint;
       const next = await verifyPage(cursor, await fetchPage(endpoint, bounds), endpoint);
-      selector.recordPage(endpoint, next.entries.length, performance.now() - startedAt);
+      selector.recordPage(firstEndpoint, endpoint, next.entries.length, performance.now() - startedAt);
       return next;
     }, selector.endpoint);
   }
@@ -141,7 +146,8 @@ async function* iteratePages<B, T>(
 /** Leaves a node that is slow to serve `pageSize` entries. It could answer with one at a time, each within its timeout. */
 class PageEndpointSelector {
   endpoint?: Endpoint;
-  readonly #tried = new Set<Endpoint>();
+  /** Those of the slow endpoints. Once all are slow, the earliest decides, which is mostly that of the fastest. */
+  readonly #retryTimes = new Map<Endpoint, number>();
   #entryCount = 0;
   #waitMs = 0;
 
@@ -150,11 +156,22 @@ class PageEndpointSelector {
     private readonly pageSize: number,
   ) {}
 
-  recordPage(source: Endpoint, entryCount: number, waitMs: number): void {
+  /** `waitMs` counts for `first`, and includes any failover from it to `source`. */
+  recordPage(first: Endpoint, source: Endpoint, entryCount: number, waitMs: number): void {
     this.#entryCount += entryCount;
     this.#waitMs += waitMs;
     const isSlow = this.#waitMs > this.reader.settings.requestTimeoutMs;
-    this.endpoint = isSlow ? this.reader.pool.selectEndpoint(this.#tried.add(source)) : source;
+    if (isSlow) {
+      const fullPageMs = this.#waitMs * Math.max(1, this.pageSize / this.#entryCount);
+      this.#retryTimes.set(first, performance.now() + RETRY_DELAY_FACTOR * fullPageMs);
+    }
+    this.endpoint = isSlow ? this.#selectEndpoint() : source;
     if (isSlow || this.#entryCount >= this.pageSize) [this.#entryCount, this.#waitMs] = [0, 0];
+  }
+
+  #selectEndpoint(): Endpoint {
+    const [{ pool }, slowEndpoints] = [this.reader, new Set(this.#retryTimes.keys())];
+    if (!pool.isExhausted(slowEndpoints)) return pool.selectEndpoint(slowEndpoints);
+    return [...this.#retryTimes].reduce((best, next) => (next[1] < best[1] ? next : best))[0];
   }
 }

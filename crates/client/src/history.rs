@@ -375,7 +375,9 @@ impl Client {
             Some(_) => {
                 let (source, started_at) = (self.select_page_source(), Instant::now());
                 let page = read(self.with_first_endpoint(source)).await?;
-                self.record_page(source, page.value.entries.len(), limit as usize, started_at.elapsed());
+                // No node could have served more entries on the last page.
+                let entry_count = page.value.next_cursor.map_or(limit as usize, |_| page.value.entries.len());
+                self.record_page(source, entry_count, limit as usize, started_at.elapsed());
                 page
             }
             None => self.read_recent(read, |page| &page.header).await?,

@@ -121,3 +121,31 @@ test("a history leaves a node that is slow to serve its pages", async () => {
   expect(await collectItems(client.getAccountHistory(other.address, { pageSize: 1 }))).toHaveLength(6);
   expect(slowPageCount).toBe(2);
 });
+
+test("a history stays at the faster of two slow nodes", async () => {
+  falsifiedMember = undefined;
+  const pageCounts = [];
+  const delayPages = (socket) => {
+    const index = pageCounts.push(0) - 1;
+    socket.on("message", (text) => {
+      if (JSON.parse(text).method !== "getAccountHistory") return;
+      pageCounts[index]++;
+      advanceMonotonicClock(index === 0 ? 100_000 : 1_000_000);
+    });
+  };
+  const direct = localnet.createClient();
+  const session = direct.openSession(other);
+  for (let index = 0; index < 6; index++)
+    await settleTransaction(direct, await session.signOperation(buildTransfer(other)));
+  const advanceMonotonicClock = mockMonotonicClock(true);
+  proxy.on("connection", delayPages);
+  const endpoint = `127.0.0.1:${proxy.address().port}`;
+  const options = {
+    endpoints: [endpoint, `${endpoint}/second`],
+    requestTimeoutMs: 60_000,
+    maxBlockAgeMs: 1e6,
+  };
+  await collectItems(localnet.createClient(options).getAccountHistory(other.address, { pageSize: 1 }));
+  proxy.off("connection", delayPages);
+  expect(pageCounts[1]).toBe(1);
+});
