@@ -276,7 +276,11 @@ impl Client {
         loop {
             let answer = self.read_height_at_time(time).await?;
             let is_pending = is_past && answer.header.header.time < time && !self.is_outdated(&answer.header);
-            if !is_pending || started_at.elapsed() >= MAX_FINALITY_WAIT {
+            if !is_pending {
+                return Ok(answer);
+            }
+            if started_at.elapsed() >= MAX_FINALITY_WAIT {
+                self.record_outdated_header(&answer.header);
                 return Ok(answer);
             }
             sleep(FINALITY_POLL_INTERVAL).await;

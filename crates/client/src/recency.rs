@@ -81,12 +81,16 @@ impl Client {
         get_header: impl Fn(&T) -> &Arc<VerifiedHeader>,
     ) -> Result<T, ClientError> {
         let answer = self.read_newest(read, &get_header).await?;
-        if let Some(record) = &self.outdated_header
-            && self.is_outdated(get_header(&answer))
-        {
-            *record.lock() = Some(get_header(&answer).clone());
+        if self.is_outdated(get_header(&answer)) {
+            self.record_outdated_header(get_header(&answer));
         }
         Ok(answer)
+    }
+
+    pub(crate) fn record_outdated_header(&self, header: &Arc<VerifiedHeader>) {
+        if let Some(record) = &self.outdated_header {
+            *record.lock() = Some(header.clone());
+        }
     }
 
     /// Repeats `read` if its answer is outdated, and another endpoint or another backend of a load balancer is newer.

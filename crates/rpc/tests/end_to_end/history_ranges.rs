@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use jonquil_client::{Client, ClientConfig, ClientError, HistoryRange};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, HistoryRange};
 use jonquil_types::{Height, Timestamp};
 use serde_json::json;
 
@@ -218,4 +218,24 @@ async fn range_is_complete_although_the_first_node_is_slightly_behind_its_end() 
         let future_range = HistoryRange { to_height: Some(height + 1000), ..Default::default() };
         assert_eq!(list_heights(&client, future_range).await.unwrap(), [height.0]);
     }
+}
+
+#[tokio::test]
+async fn height_at_a_past_time_that_does_not_become_final_is_tracked_as_outdated() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let timeout = Duration::from_secs(3600);
+    let config = ClientConfig { max_block_age: timeout, request_timeout: timeout, ..build_fast_config() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap().with_read_tracking();
+    let time = client.get_block(None, BlockDetail::Header).await.unwrap().header.header.time;
+    let time = time + Duration::from_micros(1);
+    wait_until(async || time <= Timestamp::read_system_clock()).await;
+    let skip_finality_wait = async {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(16)).await;
+        tokio::time::resume();
+    };
+    let (answer, ()) = tokio::join!(biased; client.get_height_at_time(time), skip_finality_wait);
+    assert_eq!(client.take_outdated_header(), Some(answer.unwrap().header));
 }
