@@ -220,11 +220,8 @@ impl Session {
         if range.is_complete_at(&header.header) {
             return Ok(header);
         }
-        let fetch_block =
-            async |index| client.with_endpoint_order(&[index]).get_block(None, BlockDetail::Header).await;
-        let blocks = join_all((0..self.endpoint_count).map(fetch_block)).await;
-        let headers = blocks.into_iter().flatten().map(|block| block.header);
-        Ok(headers.max_by_key(|header| header.get_height()).unwrap_or(header))
+        let newest = client.fetch_newest_header(|header| range.is_complete_at(&header.header)).await?;
+        Ok(newest.filter(|newest| newest.get_height() > header.get_height()).unwrap_or(header))
     }
 
     /// Names the state files if the stored height may be the cause of an error: every node that answers is below it.

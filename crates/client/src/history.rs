@@ -322,7 +322,7 @@ impl Client {
             && may_have_ended
             && self.route.order.len() > 1
             && !is_complete(&page.header)
-            && let Some(client) = self.find_current_view(is_complete).await?
+            && let Some(client) = self.find_current_view(page.get_height(), is_complete).await?
         {
             page = Box::pin(client.read_enclosing_page(address, range, cursor, limit)).await?;
         }

@@ -10,15 +10,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use jonquil_api::locks::Mutex;
-use jonquil_types::Timestamp;
+use jonquil_types::{Height, Timestamp};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Context;
 use crate::{Client, ClientError, VerifiedHeader};
 
 /// A poll that has found a recent block is replaced after this time, because the chain has moved on.
 const RECENT_POLL_LIFETIME: Duration = Duration::from_millis(500);
+/// While an endpoint is silent, the one with the newest block is asked again at this interval.
+const TIP_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The newest block that a poll has verified.
 #[derive(Clone)]
@@ -124,22 +126,63 @@ impl Client {
         read(self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
     }
 
-    /// Asks every endpoint at once for its latest block. Returns a view whose reads require the first one for which
-    /// `is_sufficient` holds, and begin at its endpoint.
-    pub(crate) async fn find_current_view(
+    /// Asks every endpoint at once for its latest block, and returns the newest answer. No later read is below it.
+    /// It waits until `is_sufficient` holds for one, all have answered or failed, or the chain has a block from after
+    /// the start of the call. Returns `None` if all fail.
+    pub async fn fetch_newest_header(
         &self,
         is_sufficient: impl Fn(&VerifiedHeader) -> bool,
+    ) -> Result<Option<Arc<VerifiedHeader>>, ClientError> {
+        let header = self.find_newest_tip(is_sufficient).await?.map(|tip| tip.header);
+        Ok(header.inspect(|header| self.raise_highest_height(header.get_height())))
+    }
+
+    /// Returns a view whose reads require the block of [`Self::fetch_newest_header`] and begin at its endpoint, if
+    /// that is above `height`.
+    pub(crate) async fn find_current_view(
+        &self,
+        height: Height,
+        is_sufficient: impl Fn(&VerifiedHeader) -> bool,
     ) -> Result<Option<Self>, ClientError> {
-        let (sender, mut poll) = watch::channel(Ok(None));
-        tokio::spawn(self.clone().poll_tips(sender));
-        let is_decisive = |tip: &Tip| is_sufficient(&tip.header);
-        _ = poll
-            .wait_for(|found| found.as_ref().map_or(true, |tip| tip.as_ref().is_some_and(is_decisive)))
-            .await;
-        let tip = poll.borrow().clone()?.filter(is_decisive);
+        let tip = self.find_newest_tip(is_sufficient).await?.filter(|tip| tip.header.get_height() > height);
         Ok(tip.map(|tip| {
             self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)
         }))
+    }
+
+    async fn find_newest_tip(
+        &self,
+        is_sufficient: impl Fn(&VerifiedHeader) -> bool,
+    ) -> Result<Option<Tip>, ClientError> {
+        let start_time = Timestamp::read_system_clock();
+        let (sender, poll) = watch::channel(Ok(None));
+        tokio::spawn(self.clone().poll_tips(sender));
+        let is_decisive = |tip: &Tip| is_sufficient(&tip.header);
+        let wait_for_poll = async {
+            let mut poll = poll.clone();
+            _ = poll
+                .wait_for(|found| found.as_ref().map_or(true, |tip| tip.as_ref().is_some_and(is_decisive)))
+                .await;
+            poll.borrow().clone()
+        };
+        // A silent endpoint had no block at `start_time` above one that was proposed afterwards.
+        let wait_for_later_block = async {
+            loop {
+                sleep(TIP_REFRESH_INTERVAL).await;
+                let Some(Tip { endpoint_index, .. }) = poll.borrow().clone()? else { continue };
+                match self.context.get_endpoint(endpoint_index).fetch_tip(Vec::new()).await {
+                    Ok(header) if is_sufficient(&header) || header.header.time >= start_time => {
+                        return Ok(Some(Tip { endpoint_index, header }));
+                    }
+                    Err(error) if error.is_fork() => return Err(error),
+                    _ => {}
+                }
+            }
+        };
+        tokio::select! {
+            result = wait_for_poll => result,
+            result = wait_for_later_block => result,
+        }
     }
 
     /// Whether a much newer block than `header` is known to exist. It does not wait for the poll that it may start.

@@ -221,6 +221,38 @@ async fn range_is_complete_although_the_first_node_is_slightly_behind_its_end() 
 }
 
 #[tokio::test]
+async fn range_with_a_recent_or_future_end_waits_for_no_silent_node() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let timeout = Duration::from_secs(3600);
+    let config = ClientConfig { connect_timeout: timeout, request_timeout: timeout, ..build_fast_config() };
+    let endpoints = [node.get_endpoint(), silent.local_addr().unwrap().to_string()];
+    let client = Client::new(&chain.genesis, &endpoints, config).unwrap();
+    for is_by_time in [false, true] {
+        let time = Timestamp::read_system_clock();
+        let range = match is_by_time {
+            true => HistoryRange { to_time: Some(time), ..Default::default() },
+            false => HistoryRange { to_height: Some(Height(1_000_000)), ..Default::default() },
+        };
+        let commit_blocks = async {
+            for _ in 0..200 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                chain.set_block_time(Some(Timestamp::read_system_clock()));
+                chain.commit_block(Vec::new());
+            }
+        };
+        tokio::select! {
+            page = client.get_account_history_in_range(get_address(1), range, None, 3) => {
+                assert!(page.unwrap().header.header.time >= time, "{range:?}");
+            }
+            () = commit_blocks => panic!("the read of {range:?} still waits after 200 blocks"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn height_at_a_past_time_that_does_not_become_final_is_tracked_as_outdated() {
     let chain = Chain::new(1);
     chain.commit_block(Vec::new());

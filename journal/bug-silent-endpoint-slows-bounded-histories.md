@@ -1,0 +1,16 @@
+# A silent endpoint slowed each history with a recent or future end
+
+**Found by:** A model tester of the clients, as a regression of [an earlier fix](bug-library-history-ends-before-its-range.md).
+
+**Symptom:** With a frozen last endpoint, a Rust or Python history up to the present time or a future height took 2 s, and the command 4 s.
+
+**Cause:** The library waited for the latest block of every endpoint unless one had the end of the range, which on a healthy chain none has at that instant. The command line did the same before it.
+
+**Fix:** While an endpoint is silent, the one with the newest block is asked again every 200 ms. The wait ends once that has the end of the range, or a block from after the start of the call,
+since the silent one had no later block then. The command line uses the same function.
+
+**Rejected:** Skipping suspended endpoints, because a new process knows none. Comparing the first answers with the local clock: with a slow clock, a lagging node would end the wait before a current one answers.
+
+**Cost:** 200 ms beside a silent endpoint, and its timeouts in a stall or with a clock that is ahead. If the clock is slow by more than a node's lag, and every current node needs over 200 ms, the page ends at the lagging node's block, as its header shows.
+
+**Tests:** `range_with_a_recent_or_future_end_waits_for_no_silent_node`; the script `frozen-endpoint-slows-bounded-histories`.
