@@ -43,7 +43,7 @@ better, and the caller got the earlier `NodeBehind`. The call is now repeated in
 failed before, and none in three runs afterwards. The three set-ups of the last row passed again.
 
 **Limits.** An answer counts as outdated only beyond `max_block_age`. A read from a frozen backend failed, until [it was repeated](bug-read-ends-at-failed-backend.md). A `sendTransactionAndWait` that needs more than
-5 s after the stop gets no answer.
+5 s after the stop got no answer, until [its wait was ended](bug-stopping-node-drops-waiting-call.md).
 
 **Tests.** `load_balancers` in the end-to-end tests of `jonquil-rpc`.
 

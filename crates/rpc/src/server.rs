@@ -120,7 +120,7 @@ impl RpcServer {
 
     /// Closes the port, and each connection once its calls in progress are answered. Waits up to 5 s for that.
     pub async fn drain_connections(&self) {
-        self.drain.drain_connections().await;
+        self.drain.drain_connections(&self.service.submissions.wait_end).await;
     }
 
     /// Closes the port, every connection and the index.

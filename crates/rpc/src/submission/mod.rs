@@ -28,6 +28,7 @@ use jonquil_state::Application;
 use jonquil_types::{Height, NodePhase, PredecessorId, Transaction, TransactionId};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use self::certificates::CertificateSender;
 pub use self::certificates::ExecutionNumber;
@@ -61,6 +62,8 @@ pub struct Submissions {
     tracker: Tracker,
     decoding_slots: DecodingSlots,
     pub commit_signals: CommitSignals,
+    /// Ends each `sendTransactionAndWait`, shortly before a shutdown would close its connection.
+    pub wait_end: CancellationToken,
     pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
     /// The calls of one barrier resume together, so their searches wait here and not in the queue of disk reads.
@@ -117,6 +120,7 @@ impl Submissions {
             tracker: Tracker::default(),
             decoding_slots: DecodingSlots::new(),
             commit_signals: CommitSignals::default(),
+            wait_end: CancellationToken::new(),
             hold_capacity: HoldCapacity::default(),
             repeated_searches: Semaphore::new(MAX_REPEATED_SEARCHES),
         }

@@ -72,6 +72,19 @@ impl Drop for CommitWaiter<'_> {
 impl Submissions {
     pub async fn send_transaction_and_wait(
         &self,
+        parameters: SendAndWaitParameters,
+        connection: Arc<Connection>,
+    ) -> Result<Json, RpcError> {
+        tokio::select! {
+            // At `wait_end`, an accepted transaction gets `pending`. The error is for a call that is held or in a lookup.
+            biased;
+            result = self.admit_and_wait(parameters, connection) => result,
+            () = self.wait_end.cancelled() => Err(ErrorKind::InternalError.with_message("the node is stopping")),
+        }
+    }
+
+    async fn admit_and_wait(
+        &self,
         SendAndWaitParameters { transaction: encoded, timeout_ms }: SendAndWaitParameters,
         connection: Arc<Connection>,
     ) -> Result<Json, RpcError> {
@@ -99,6 +112,7 @@ impl Submissions {
             let is_woken = tokio::select! {
                 () = waiter.wait_for_commit() => true,
                 result = timeout_at(deadline, self.wait_for_block_time(expires_at)) => result.is_ok(),
+                () = self.wait_end.cancelled() => false,
                 error = self.tip.wait_for_removal() => return Err(error),
             };
             if !is_woken {

@@ -5,8 +5,10 @@ use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-/// A client that does not read, or a call that waits for a stalled chain, delays the exit by at most this.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a call may go on waiting for the outcome of its transaction.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(4500);
+/// The time for its response. A client that does not read delays the exit by at most the sum of both.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub struct Drain {
@@ -15,8 +17,11 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub async fn drain_connections(&self) {
+    /// Cancels `wait_end` after `WAIT_TIMEOUT`.
+    pub async fn drain_connections(&self, wait_end: &CancellationToken) {
         self.signal.cancel();
-        _ = tokio::time::timeout(DRAIN_TIMEOUT, self.connections.wait()).await;
+        _ = tokio::time::timeout(WAIT_TIMEOUT, self.connections.wait()).await;
+        wait_end.cancel();
+        _ = tokio::time::timeout(RESPONSE_TIMEOUT, self.connections.wait()).await;
     }
 }

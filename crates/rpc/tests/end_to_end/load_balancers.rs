@@ -287,6 +287,25 @@ async fn stopping_node_answers_the_calls_in_progress_and_then_closes() {
     tokio::join!(node.server.drain_connections(), receive_answers);
 }
 
+#[tokio::test]
+async fn stopping_node_answers_a_call_whose_wait_would_outlast_the_drain() {
+    let Deployment { chain, nodes: [node, _], .. } = start_deployment().await;
+    chain.commit_block(Vec::new());
+    let expires_at = Timestamp::read_system_clock() + Duration::from_secs(30);
+    let transaction = Base64::from_bytes(chain.sign_expiring_transfer(1, expires_at).as_bytes());
+    let parameters = json!({"transaction": transaction, "timeoutMs": 60_000});
+    let mut websocket = RawConnection::connect_to(&node.get_endpoint()).await;
+    websocket
+        .send_json(
+            json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactionAndWait", "params": parameters}),
+        )
+        .await;
+    wait_until(async || node.backend.submitted_ids.lock().len() == 1).await;
+    node.server.drain_connections().await;
+    node.server.stop_serving().await;
+    assert_eq!(websocket.receive_json().await["result"]["status"], "pending");
+}
+
 /// Returns a client of two balancers, whose only backend is `node`.
 async fn connect_through_two_balancers(chain: &Chain, node: &Node) -> (Client, Vec<Arc<Balancer>>) {
     let balancers = join_all([(); 2].map(|()| start_balancer(vec![node.get_endpoint()]))).await;
