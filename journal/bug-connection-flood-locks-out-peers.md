@@ -15,7 +15,7 @@ harmless before, kept it out for good. A model reviewer found that.
 
 **Test:** `flood_from_another_address_evicts_no_pending_handshake`, `slow_flood_from_many_addresses_evicts_only_its_own_connections` and `follower_connects_to_a_feed_that_another_address_has_filled`.
 
-**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so enough addresses still take all of a limit: 16 for a feed, and for a peer port 12 with four validators and two with 100. Only a firewall or `feed.allowed_addresses` tells those from peers.
+**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so enough addresses still take all of a limit: 16 for a feed, and for a peer port 12 with four validators and two with 33, as a model tester measured. Only a firewall or `feed.allowed_addresses` tells those from peers.
 `flood_from_many_addresses_evicts_no_pending_handshake` is expected to fail.
 
 **Cost:** Followers that share an address can lose all connections but one while a feed is full.
