@@ -11,4 +11,4 @@ One task records the beat of all RPC threads, since any of them can take over th
 
 **Test:** `readiness_fails_while_a_thread_that_no_vote_needs_is_stuck`.
 
-**Cost:** Four wake-ups a second per idle thread. A node is not ready during a job above 30 s, such as a page from a very slow archive.
+**Cost:** Four wake-ups a second per idle thread. A node is not ready during a job above 30 s, unless [an archive makes progress](bug-slow-archive-blocks-serving-thread.md) in it.

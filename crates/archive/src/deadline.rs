@@ -1,6 +1,6 @@
 //! The timeout of a request, which its progress extends.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -8,6 +8,15 @@ use tokio::time::Instant;
 /// For uploads, whose progress is not observable. TCP ends one to a bucket
 /// earlier, once no byte has been acknowledged for 30 s.
 const MIN_BYTES_PER_SECOND: u64 = 16_000;
+
+thread_local! {
+    static PROGRESS_HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() };
+}
+
+/// `handler` runs whenever a request of the calling thread makes progress, such as for each received chunk.
+pub fn set_progress_handler(handler: impl Fn() + 'static) {
+    PROGRESS_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
+}
 
 pub(crate) struct Deadline {
     pub timeout: Duration,
@@ -23,6 +32,7 @@ impl Deadline {
     pub fn record_progress(&self, pending_bytes: u64) {
         let transfer_time = Duration::from_secs(pending_bytes / MIN_BYTES_PER_SECOND);
         self.expires_at.set(Instant::now() + self.timeout + transfer_time);
+        PROGRESS_HANDLER.with(|cell| cell.get().map(|handler| handler()));
     }
 
     pub fn has_expired(&self) -> bool {

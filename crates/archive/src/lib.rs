@@ -24,6 +24,7 @@ mod verification;
 pub use archive::Archive;
 pub use archiver::Archiver;
 pub use bundle::{BUNDLE_BLOCK_COUNT, BundleId};
+pub use deadline::set_progress_handler;
 pub use history::HistoryReader;
 pub use location::{Location, is_unreachable};
 pub use object_location::{LocationRuntime, ObjectLocation};

@@ -133,3 +133,14 @@ fn read_that_makes_progress_outlasts_the_timeout() {
     });
     assert_eq!(location.read_object("object.manifest", None).unwrap(), vec![1; 55]);
 }
+
+#[test]
+fn read_reports_progress_for_each_chunk() {
+    let directory = tempfile::tempdir().unwrap();
+    let location = open_location(".", directory.path()).unwrap();
+    location.write_object("object", vec![0; 1 << 20].into()).unwrap();
+    let (sender, reports) = std::sync::mpsc::channel();
+    set_progress_handler(move || _ = sender.send(()));
+    location.read_object("object", None).unwrap();
+    assert_eq!(reports.try_iter().count(), 16);
+}

@@ -54,7 +54,12 @@ impl ThreadSet {
         run: impl FnOnce(&ThreadHeartbeat) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let heartbeat = self.background_watchdog.watch_thread(name);
-        self.spawn_thread(name, priority, move || run(&heartbeat))
+        self.spawn_thread(name, priority, move || {
+            // One read from a slow archive can take minutes.
+            let archive_heartbeat = heartbeat.clone();
+            jonquil_archive::set_progress_handler(move || archive_heartbeat.record_beat());
+            run(&heartbeat)
+        })
     }
 
     pub(crate) fn spawn_thread(
@@ -92,5 +97,34 @@ pub(crate) fn set_thread_priority(priority: ThreadPriority) {
         && let Err(error) = rustix::process::nice(priority as i32)
     {
         tracing::warn!("cannot lower the priority of a thread: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use jonquil_archive::{Location, LocationRuntime, ObjectLocation};
+
+    use super::*;
+
+    #[test]
+    fn archive_read_records_beats_of_a_background_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let location =
+            ObjectLocation::new(".", directory.path(), Default::default(), LocationRuntime::new().unwrap())
+                .unwrap();
+        location.write_object("object", vec![0; 100].into()).unwrap();
+        let mut threads = ThreadSet::new(Arc::default(), Arc::default());
+        let read_object = move |heartbeat: &ThreadHeartbeat| {
+            heartbeat.record_beat();
+            thread::sleep(Duration::from_millis(50));
+            let started_at = Instant::now();
+            location.read_object("object", None)?;
+            anyhow::ensure!(heartbeat.get_age() <= started_at.elapsed(), "the read has recorded no beat");
+            Ok(())
+        };
+        threads.spawn_background_thread("reader", ThreadPriority::Normal, read_object).unwrap();
+        threads.join_threads().unwrap();
     }
 }
