@@ -16,7 +16,8 @@ use jonquil_types::{
 };
 use tokio::sync::oneshot;
 
-/// An `io::Error` of the kind `NotConnected` means that the archive is unreachable, and says nothing about the block.
+/// An `io::Error` of the kind `NotConnected` means that the archive is unreachable, and one of the kind `ResourceBusy` that it
+/// has sent an error response. Neither says anything about the block.
 pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Only the methods that say so may block: the others run on the async runtime.

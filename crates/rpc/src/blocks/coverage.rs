@@ -40,7 +40,9 @@ impl BlockStore {
     }
 
     pub fn find_unindexed_height(&self) -> Option<Height> {
-        self.index.find_backfilled_height(&*self.backend)
+        // In this order, because a failed read moves a height from the gaps to the unreadable ones.
+        let backfilled_height = self.index.find_backfilled_height(&*self.backend);
+        backfilled_height.max(self.index.find_available_unreadable_height(&*self.backend))
     }
 
     /// Returns the height from which neither the block log nor the index has a gap.

@@ -222,6 +222,19 @@ impl TransactionIndex {
         block_height.max(find_stored_height(&gaps.outputs, |height| backend.find_output_height(height)))
     }
 
+    /// Returns the highest height that the index has failed to read, and that `backend` counts as available. The backfill
+    /// fetches none of those.
+    pub fn find_available_unreadable_height(&self, backend: &dyn Backend) -> Option<Height> {
+        let mut available_height = Height(u64::MAX);
+        loop {
+            let height = *self.memory.read().unreadable_heights.range(..=available_height).next_back()?;
+            available_height = backend.find_output_height(height);
+            if available_height == height {
+                return Some(height);
+            }
+        }
+    }
+
     /// Returns the height above the highest unreadable block. Fails unless `height`, and every readable block below it,
     /// is indexed.
     pub fn get_first_readable_height(&self, height: Height) -> Result<Height, RpcError> {

@@ -34,11 +34,12 @@ struct ReadBlock {
     has_output: bool,
 }
 
-/// The error of a batch whose first block is only in an archive that does not answer.
+/// The error of a batch whose first block is only in an archive that does not answer, or that refuses the read.
 struct UnreachableArchive;
 
 fn is_unreachable(error: &BackendError) -> bool {
-    error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotConnected)
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::NotConnected | io::ErrorKind::ResourceBusy))
 }
 
 impl Rebuilder {

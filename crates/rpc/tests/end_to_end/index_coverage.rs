@@ -102,7 +102,17 @@ async fn blocks_below_a_gap_are_indexed() {
 
 #[tokio::test]
 async fn an_unreachable_archive_delays_only_the_index_of_its_own_blocks() {
+    check_archive_outage(false).await;
+}
+
+#[tokio::test]
+async fn archived_blocks_count_as_unindexed_while_the_bucket_refuses_their_reads() {
+    check_archive_outage(true).await;
+}
+
+async fn check_archive_outage(is_refusing: bool) {
     let chain = Chain::new(1);
+    chain.set_archive_refusing(is_refusing);
     let payments = [1, 2].map(|amount| chain.sign_transfer(amount));
     // Both are below the last validity window, which a rebuild indexes first.
     for (index, delay_s) in [0, 1, 200, 400].into_iter().enumerate() {
@@ -172,9 +182,12 @@ async fn a_repaired_segment_is_indexed_without_a_pause_after_each_block() {
     let node = chain.start_node().await;
     let parameters = json!({"id": payment.get_id()});
     assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "InternalError");
+    // The backend still counts these heights as available.
+    assert!(node.server.get_feed().find_unindexed_height().is_some());
     chain.set_damaged_heights(None);
     // A pause of one poll interval for each block would take 210 s, which exceeds the timeout of this wait.
     wait_for_confirmation(&node, &payment).await;
+    wait_until(async || node.server.get_feed().find_unindexed_height().is_none()).await;
 }
 
 #[tokio::test]

@@ -50,6 +50,8 @@ struct Ledger {
     damaged_heights: Option<RangeInclusive<Height>>,
     /// The blocks below this height are only in an archive that does not answer.
     first_reachable_height: Height,
+    /// Whether the reads below `first_reachable_height` get an error response, instead of none.
+    is_archive_refusing: bool,
     block_time: Option<Timestamp>,
     first_stored_height: Height,
     first_output_height: Height,
@@ -343,6 +345,10 @@ impl Chain {
         self.ledger.lock().damaged_heights = heights;
     }
 
+    pub fn set_archive_refusing(&self, is_refusing: bool) {
+        self.ledger.lock().is_archive_refusing = is_refusing;
+    }
+
     pub fn set_first_reachable_height(&self, height: Height) {
         self.ledger.lock().first_reachable_height = height;
     }
@@ -592,7 +598,11 @@ impl Backend for MockBackend {
             if jonquil_rpc::begin_archive_read() {
                 drop(self.archive_gate.blocking_lock());
             }
-            return Err(std::io::Error::from(std::io::ErrorKind::NotConnected).into());
+            let kind = match self.chain.ledger.lock().is_archive_refusing {
+                true => std::io::ErrorKind::ResourceBusy,
+                false => std::io::ErrorKind::NotConnected,
+            };
+            return Err(std::io::Error::from(kind).into());
         }
         Ok(self.block_log.lock().get(&height).cloned())
     }
