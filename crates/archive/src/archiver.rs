@@ -154,6 +154,7 @@ impl Archiver {
                 lost.start,
                 lost.end - 1
             );
+            self.archive.catalog.set_full_check_required(true).map_err(io::Error::other)?;
         }
         self.archive
             .catalog
@@ -309,7 +310,12 @@ impl Archiver {
     /// executed: each read verifies the data against the certified headers. Returns whether the import had a bundle left.
     pub fn import_next_bundle(&mut self) -> io::Result<bool> {
         let Some((id, location_index)) = self.import_queue.pop() else { return Ok(false) };
-        self.import_bundle(id, &*self.archive.locations[location_index]).map(|()| true)
+        let heights = self.archive.catalog.get_heights();
+        let result = self.import_bundle(id, &*self.archive.locations[location_index]);
+        if self.archive.catalog.get_heights() != heights {
+            self.inventory.unchecked_bundles.push(id);
+        }
+        result.map(|()| true)
     }
 
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {

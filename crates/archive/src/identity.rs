@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use jonquil_types::{Hash, Height};
 
-use crate::location::build_unreachable_error;
+use crate::location::{build_unreachable_error, is_refused};
 use crate::verification::read_listed_manifest;
 use crate::{Archive, BundleId, Location, is_unreachable};
 
@@ -42,6 +42,17 @@ impl Archive {
         let recorded_sequence = self.catalog.get_marker_sequence();
         let content = location.read_object(&self.format_marker_path(), None)?;
         Ok(parse_sequence(&content).is_none_or(|sequence| sequence == recorded_sequence).then_some(content))
+    }
+
+    /// Returns whether `location` has a marker that this node wrote, and is no outdated copy. An operator's marker
+    /// declares the archive incomplete.
+    pub(crate) fn has_own_marker(&self, location: &dyn Location) -> io::Result<bool> {
+        match self.read_marker(location) {
+            Ok(Some(content)) => Ok(parse_sequence(&content).is_some()),
+            Ok(None) => self.is_current(location),
+            Err(error) if is_unreachable(&error) || is_refused(&error) => Err(error),
+            Err(_) => Ok(false),
+        }
     }
 
     fn has_highest_bundle(&self, location: &dyn Location) -> io::Result<bool> {
@@ -99,6 +110,11 @@ impl Archive {
     /// Makes every earlier copy of an archive outdated. Each location must have the manifest `digest` of bundle `id`.
     pub(crate) fn advance_markers(&self, id: BundleId, digest: Hash) -> io::Result<()> {
         let _guard = self.marker_lock.lock();
+        // The writes below replace the operator's markers.
+        let find_own_marker = |is_found, location| io::Result::Ok(is_found || self.has_own_marker(location)?);
+        if !self.locations.iter().map(|location| &**location).try_fold(false, find_own_marker)? {
+            self.catalog.set_full_check_required(true).map_err(io::Error::other)?;
+        }
         let sequence = self.catalog.get_marker_sequence() + rand::random_range(1..=MAX_SEQUENCE_INCREMENT);
         for location in self.locations.iter().map(|location| &**location) {
             self.write_marker(location, sequence)?;

@@ -1,41 +1,64 @@
-//! Compares the catalog with the listings of the archives. The audit alone would take days to notice that an archive is
-//! empty or an old copy, and until then the node would count as a holder of the blocks that it has deleted.
+//! Decides whether the node counts as a holder of the blocks that it has deleted. The audit alone would take days to
+//! notice that an archive is incomplete.
+//!
+//! A bundle is held if a location passes [`probe_bundle`]. A listing of its directory replaces the probe only if that
+//! location has this node's own marker, a sample of the bundles passes, and no loss has been found since the last probe
+//! of all bundles.
 
-use std::io;
+use std::{io, thread};
 
 use jonquil_types::Height;
 use rangemap::RangeSet;
 
 use crate::bundle::list_bundles;
+use crate::location::is_unreadable;
+use crate::verification::probe_bundle;
 use crate::{Archiver, BundleId};
+
+/// A sample has up to this many evenly spaced bundles, and the lowest and the highest one.
+const SAMPLE_BUNDLE_COUNT: usize = 32;
+const CONCURRENT_PROBE_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Inventory {
-    /// The counts of failures and of lost copies before the last listing, if that has found every bundle.
-    confirmed_counts: Option<(u64, u64)>,
-    /// The bundles that no location has listed, and that await their repair. The next one is last.
-    absent_bundles: Vec<BundleId>,
+    /// The counts of failures and of lost copies before the last listing, unless that must be repeated.
+    listed_counts: Option<(u64, u64)>,
+    /// The bundles that await their probe, and their repair if that fails. The next one is last.
+    pub unchecked_bundles: Vec<BundleId>,
+    /// Whether the listing began the check that the catalog requires after a loss.
+    is_full_check: bool,
+    /// The locations that have failed in the last listing. A probe tries them last.
+    failed_location_indexes: Vec<usize>,
 }
 
 impl Archiver {
-    /// Whether the last listing has found each bundle with a height that only the archive has.
+    /// Whether the archives hold each bundle with a height that only they have.
     pub fn is_catalog_confirmed(&self) -> bool {
-        self.inventory.confirmed_counts.is_some()
+        self.inventory.listed_counts.is_some()
+            && self.inventory.unchecked_bundles.is_empty()
+            && !self.archive.catalog.is_full_check_required()
     }
 
-    /// Repairs the next bundle that no location lists, which may remove its heights from the catalog. Without one, it lists
-    /// the bundles after a start, a failure or a lost copy. Returns whether such a bundle is left.
+    /// Checks the next bundles, which may remove their heights from the catalog. Without any, it lists the bundles after a
+    /// start, a failure or a lost copy. Returns whether an unchecked bundle is left.
     pub fn advance_inventory(&mut self) -> io::Result<bool> {
-        let counts = (self.archive.count_failures(), self.archive.count_lost_copies());
-        if let Some(id) = self.inventory.absent_bundles.pop() {
+        self.check_next_bundles().inspect_err(|_| {
             // The volume may return, and its bundles must not all be read then.
-            self.repair_bundle(id).inspect_err(|_| self.inventory.absent_bundles.clear())?;
-        } else if self.inventory.confirmed_counts != Some(counts) {
-            self.inventory.confirmed_counts = None;
-            self.inventory.absent_bundles = self.list_absent_bundles()?;
-            self.inventory.confirmed_counts = self.inventory.absent_bundles.is_empty().then_some(counts);
+            if !self.inventory.is_full_check {
+                self.inventory = Inventory::default();
+            }
+        })?;
+        let counts = (self.archive.count_failures(), self.archive.count_lost_copies());
+        let is_full_check = self.archive.catalog.is_full_check_required();
+        if self.inventory.unchecked_bundles.is_empty()
+            && (self.inventory.listed_counts != Some(counts) || is_full_check)
+        {
+            self.inventory = Inventory::default();
+            self.inventory.unchecked_bundles = self.list_unchecked_bundles(is_full_check)?;
+            (self.inventory.listed_counts, self.inventory.is_full_check) = (Some(counts), is_full_check);
+            self.finish_full_check()?;
         }
-        Ok(!self.inventory.absent_bundles.is_empty())
+        Ok(!self.inventory.unchecked_bundles.is_empty())
     }
 
     /// Returns whether a reachable location lists a bundle above the last block, as after a start from an old disk.
@@ -48,20 +71,88 @@ impl Archiver {
         results.reduce(merge_results).unwrap_or(Ok(false))
     }
 
-    fn list_absent_bundles(&self) -> io::Result<Vec<BundleId>> {
-        let (mut heights, mut result) = (self.archive.catalog.get_heights(), Ok(()));
+    fn check_next_bundles(&mut self) -> io::Result<()> {
+        let first_index = self.inventory.unchecked_bundles.len().saturating_sub(CONCURRENT_PROBE_COUNT);
+        for id in self.probe_bundles(&self.inventory.unchecked_bundles[first_index..]) {
+            match self.repair_bundle(id) {
+                // Its heights no longer count as readable, so the backfill fetches them.
+                Err(error) if is_unreadable(&error) => {
+                    self.archive.catalog.set_full_check_required(true).map_err(io::Error::other)?
+                }
+                result => result?,
+            }
+        }
+        self.inventory.unchecked_bundles.truncate(first_index);
+        self.finish_full_check()
+    }
+
+    fn finish_full_check(&mut self) -> io::Result<()> {
+        if self.inventory.is_full_check && self.inventory.unchecked_bundles.is_empty() {
+            self.archive.catalog.set_full_check_required(false).map_err(io::Error::other)?;
+            self.inventory.is_full_check = false;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `ids` whose probe fails in every location.
+    fn probe_bundles(&self, ids: &[BundleId]) -> Vec<BundleId> {
+        let (archive, mut indexes) = (&*self.archive, Vec::from_iter(0..self.archive.locations.len()));
+        indexes.sort_by_key(|index| self.inventory.failed_location_indexes.contains(index));
+        let is_held = |id: BundleId| {
+            let Ok(Some(digest)) = archive.catalog.read_digest(id.0) else { return false };
+            indexes.iter().any(|index| probe_bundle(&*archive.locations[*index], id, digest).is_ok())
+        };
+        let probe_batch = |batch: &[BundleId]| {
+            thread::scope(|scope| {
+                let probes = batch.iter().map(|&id| scope.spawn(move || (!is_held(id)).then_some(id)));
+                let probes = Vec::from_iter(probes).into_iter();
+                Vec::from_iter(probes.filter_map(|probe| probe.join().expect("a probe does not panic")))
+            })
+        };
+        ids.chunks(CONCURRENT_PROBE_COUNT).flat_map(probe_batch).collect()
+    }
+
+    /// Returns the bundles that fail in a sample, and those outside it for which no listing replaces the probe.
+    fn list_unchecked_bundles(&mut self, is_full_check: bool) -> io::Result<Vec<BundleId>> {
+        let mut heights = self.archive.get_readable_heights();
         self.blocks.get_available_heights().into_iter().for_each(|local| heights.remove(local));
-        for location in &self.archive.locations {
+        let (all_ids, mut last_error) = (list_bundle_ids(&heights), None);
+        for (index, location) in self.archive.locations.iter().enumerate() {
             if heights.is_empty() {
                 break;
             }
-            match list_bundles(&**location, &heights) {
+            let result = self.archive.has_own_marker(&**location).and_then(|has_own_marker| {
+                if has_own_marker && !is_full_check {
+                    list_bundles(&**location, &heights)
+                } else {
+                    Ok(Vec::new())
+                }
+            });
+            match result {
                 Ok(ids) => ids.into_iter().for_each(|id| heights.remove(id.get_heights())),
-                Err(error) => result = Err(error),
+                Err(error) => {
+                    self.inventory.failed_location_indexes.push(index);
+                    last_error = Some(error);
+                }
             }
         }
-        if heights.is_empty() { Ok(Vec::new()) } else { result.map(|()| list_bundle_ids(&heights)) }
+        if self.inventory.failed_location_indexes.len() == self.archive.locations.len() {
+            return last_error.map_or(Ok(Vec::new()), Err);
+        }
+        let (sample, mut ids) = (select_sample(&all_ids), list_bundle_ids(&heights));
+        ids.retain(|id| sample.binary_search(id).is_err());
+        ids.extend(self.probe_bundles(&sample));
+        Ok(ids)
     }
+}
+
+/// `ids` and the result are ascending. The two ends reveal an interrupted copy and a deletion by age.
+fn select_sample(ids: &[BundleId]) -> Vec<BundleId> {
+    let stride = ids.len().div_ceil(SAMPLE_BUNDLE_COUNT).max(1);
+    let spaced_ids = ids.iter().skip(rand::random_range(0..stride)).step_by(stride);
+    let mut sample = Vec::from_iter(ids.first().into_iter().chain(spaced_ids).chain(ids.last()).copied());
+    sample.dedup();
+    sample
 }
 
 fn list_bundle_ids(heights: &RangeSet<Height>) -> Vec<BundleId> {

@@ -69,6 +69,23 @@ pub(crate) fn verify_data_objects(
     Ok(())
 }
 
+/// Checks that `location` returns the manifest `digest` of bundle `id`, the last byte of each data object, and the last
+/// block intact.
+pub(crate) fn probe_bundle(location: &dyn Location, id: BundleId, digest: Hash) -> io::Result<()> {
+    let manifest = read_listed_manifest(location, id, digest)?;
+    let mut objects =
+        manifest.entries.chunk_by(|left, right| left.object_index == right.object_index).peekable();
+    while let Some([.., entry]) = objects.next() {
+        let path = id.format_path(manifest.object_digests[entry.object_index as usize], DATA_EXTENSION);
+        if objects.peek().is_some() {
+            location.read_object(&path, Some(entry.range.end.saturating_sub(1)..entry.range.end))?;
+        } else if entry.decode_commit(&location.read_object(&path, Some(entry.range.clone()))?).is_none() {
+            return Err(build_damage_error(format!("{path} does not match its manifest")));
+        }
+    }
+    Ok(())
+}
+
 /// What the manifests up to the present one have shown.
 struct Verifier<'a> {
     location: &'a dyn Location,

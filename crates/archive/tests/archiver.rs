@@ -125,7 +125,8 @@ impl Location for MemoryLocation {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         let bytes = self.objects.lock().get(path).cloned().ok_or(io::ErrorKind::NotFound)?;
-        Ok(range.map_or(bytes.clone(), |range| bytes.slice(range.start as usize..range.end as usize)))
+        let range = range.map_or(0..bytes.len(), |range| range.start as usize..range.end as usize);
+        (range.end <= bytes.len()).then(|| bytes.slice(range)).ok_or(io::ErrorKind::InvalidData.into())
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -147,6 +148,14 @@ impl Chain {
 
     /// `build_metadata` takes the earlier certificates.
     fn with_metadata(receipt: u8, build_metadata: impl Fn(&[Certificate]) -> BlockMetadata) -> Arc<Self> {
+        Self::with_length(receipt, LAST_HEIGHT, build_metadata)
+    }
+
+    fn with_length(
+        receipt: u8,
+        block_count: u64,
+        build_metadata: impl Fn(&[Certificate]) -> BlockMetadata,
+    ) -> Arc<Self> {
         let mut certificates = Vec::new();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
         let (chain_id, mut history) = (genesis.compute_chain_id(), ValidatorHistory::from_genesis(&genesis));
@@ -183,7 +192,7 @@ impl Chain {
             Some((certified, ExecutionOutput { result, receipts }))
         };
         Arc::new(Self {
-            commits: (1..=LAST_HEIGHT).scan(chain_id.to_genesis_block_id(), build_commit).collect(),
+            commits: (1..=block_count).scan(chain_id.to_genesis_block_id(), build_commit).collect(),
             genesis,
             retired_height: Height(0),
         })
@@ -261,6 +270,11 @@ impl Node {
     fn import_bundles(&mut self) {
         self.archiver.start_import().unwrap();
         while self.archiver.import_next_bundle().unwrap() {}
+    }
+
+    fn confirm_catalog(&mut self) {
+        while self.archiver.advance_inventory().unwrap() {}
+        assert!(self.archiver.is_catalog_confirmed());
     }
 
     fn repair_damage(&self) {
@@ -524,6 +538,80 @@ fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
         let find_missing_height = |height| node.history.find_missing_height(Height(height)).0;
         assert_eq!(find_missing_height(LAST_HEIGHT), node.get_local_height() - 1);
         assert_eq!(find_missing_height(BUNDLE_BLOCK_COUNT), if is_empty { BUNDLE_BLOCK_COUNT } else { 0 });
+    }
+}
+
+#[test]
+fn listed_bundle_is_confirmed_only_with_its_manifest_and_its_data() {
+    let faults: [fn(&MemoryLocation, String); 4] = [
+        |location, path| {
+            let bytes = location.objects.lock().remove(&path).unwrap();
+            location.objects.lock().insert(path + ".partial", bytes);
+        },
+        |location, path| location.objects.lock().get_mut(&path).unwrap().truncate(100),
+        |location, path| {
+            location.objects.lock().entry(path).and_modify(|bytes| *bytes = vec![0; bytes.len()].into());
+        },
+        |location, path| _ = location.unreadable_paths.lock().insert(path),
+    ];
+    let chain = Chain::new(1);
+    for (fault_index, inject_fault) in faults.iter().enumerate() {
+        for (extension, is_imported) in [(".manifest", false), (".data", false), (".data", true)] {
+            let (disk, locations) = (chain.build_disk(1), [MemoryLocation::default()]);
+            chain.start_node(&disk, &locations).delete_segments().unwrap();
+            inject_fault(&locations[0], locations[0].list_paths(extension).remove(0));
+            let disk = if is_imported { chain.build_disk(ARCHIVED_HEIGHT as usize + 1) } else { disk };
+            let mut node = chain.start_node(&disk, &locations);
+            node.archiver.bind_locations().unwrap();
+            node.confirm_catalog();
+            if is_imported {
+                node.import_bundles();
+                assert!(!node.archiver.is_catalog_confirmed());
+                node.confirm_catalog();
+            }
+            let case = (fault_index, extension, is_imported);
+            assert_eq!(node.get_first_readable_height(), BUNDLE_BLOCK_COUNT + 1, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn loss_or_operator_marker_requires_a_check_of_every_bundle_also_after_a_restart() {
+    const BUNDLE_COUNT: u64 = 200;
+    let chain = Chain::with_length(1, BUNDLE_COUNT * BUNDLE_BLOCK_COUNT + 200, |_| BlockMetadata::default());
+    let (initial_disk, initial_location) = (chain.build_disk(1), MemoryLocation::default());
+    let node = chain.start_node(&initial_disk, std::slice::from_ref(&initial_location));
+    while node.archiver.delete_next_segment(Height((BUNDLE_COUNT - 1) * BUNDLE_BLOCK_COUNT + 1)).unwrap() {}
+    let data_paths = initial_location.list_paths(".data");
+    for (has_operator_marker, has_upload) in [(false, false), (true, false), (true, true)] {
+        let objects = Arc::new(Mutex::new(initial_location.objects.lock().clone()));
+        let locations = [MemoryLocation { objects, ..Default::default() }];
+        let (disk, location) = (initial_disk.take_snapshot(), &locations[0]);
+        let mut node = chain.start_node(&disk, &locations);
+        node.confirm_catalog();
+        assert!(location.read_counts.lock()[1] < BUNDLE_COUNT as usize, "an intact archive is only sampled");
+
+        // A sample has at most one of two adjacent bundles.
+        let mut lost_indexes = vec![100, 101];
+        if has_operator_marker {
+            location.write_object(&location.list_paths(".marker")[0], Bytes::new()).unwrap();
+        } else {
+            lost_indexes.push(0);
+        }
+        lost_indexes.iter().for_each(|index| _ = location.objects.lock().remove(&data_paths[*index]));
+        if has_upload {
+            assert!(node.archiver.upload_next_bundle().unwrap());
+        } else if !has_operator_marker {
+            assert!(node.history.read_commit(Height(1)).is_err());
+            node.repair_damage();
+            assert!(!node.archiver.is_catalog_confirmed());
+        }
+        let mut node = chain.start_node(&disk, &locations);
+        node.confirm_catalog();
+        let heights = node.history.archive.as_ref().unwrap().get_readable_heights();
+        let is_lost = |index: &usize| !heights.overlaps(&BundleId(*index as u64).get_heights());
+        lost_indexes.sort_unstable();
+        assert_eq!(Vec::from_iter((0..data_paths.len()).filter(is_lost)), lost_indexes);
     }
 }
 

@@ -102,13 +102,13 @@ fn run_archiver(
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
     let tasks: [(&str, Task); 8] = [
+        // First, because the inventory probes every bundle of an archive that has no marker yet.
+        ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("find the archived blocks", &|it| {
             let (step_started_at, result) = (Instant::now(), it.advance_inventory());
-            import_progress.set_catalog_unconfirmed(!it.is_catalog_confirmed());
             // Each failure of another task repeats the listing, which may have thousands of requests.
             Ok(select_delay(result?, POLL_INTERVAL + step_started_at.elapsed()))
         }),
-        ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
         ("delete archived blocks", &|it| {
             let first_kept_height = *deletion_height.lock();
@@ -146,6 +146,7 @@ fn run_archiver(
             archive.record_failure();
             tracing::warn!("cannot {description}: {error}");
         });
+        import_progress.set_catalog_unconfirmed(!archiver.is_catalog_confirmed());
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
     }
 }

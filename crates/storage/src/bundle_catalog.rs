@@ -25,6 +25,9 @@ const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"JQAI", version: 1 };
 /// Has a sequence number that the marker object of every archive has reached.
 const SEQUENCE_PATH: &str = "archived/marker.sequence";
 const SEQUENCE_FORMAT: FileFormat = FileFormat { magic: *b"JQAS", version: 1 };
+/// Has whether every bundle must be checked.
+const CHECK_PATH: &str = "archived/check.required";
+const CHECK_FORMAT: FileFormat = FileFormat { magic: *b"JQAC", version: 1 };
 const FILE_BUNDLE_COUNT: u64 = 1024;
 
 type HeightList = Vec<Range<Height>>;
@@ -38,6 +41,7 @@ pub struct BundleCatalog {
     marker_id: u64,
     has_written_markers: parking_lot::Mutex<bool>,
     marker_sequence: RwLock<u64>,
+    is_full_check_required: RwLock<bool>,
 }
 
 fn format_path(file_index: u64) -> String {
@@ -60,7 +64,9 @@ impl BundleCatalog {
         let heights = RwLock::new(file_heights.values().flatten().cloned().collect());
         let stored_id = discard_damage(FrameReader::read_file(&*disk, MARKER_PATH, MARKER_FORMAT))?;
         let sequence = discard_damage(FrameReader::read_file(&*disk, SEQUENCE_PATH, SEQUENCE_FORMAT))?;
+        let is_required = discard_damage(FrameReader::read_file(&*disk, CHECK_PATH, CHECK_FORMAT))?;
         Ok(Self {
+            is_full_check_required: is_required.unwrap_or(false).into(),
             marker_sequence: sequence.unwrap_or(0).into(),
             marker_id: stored_id.unwrap_or_else(|| disk.generate_secret()),
             has_written_markers: stored_id.is_some().into(),
@@ -98,6 +104,20 @@ impl BundleCatalog {
     pub fn set_marker_sequence(&self, sequence: u64) -> StorageResult<()> {
         FrameWriter::replace_file(&*self.disk, SEQUENCE_PATH, SEQUENCE_FORMAT, &sequence)?;
         *self.marker_sequence.write() = sequence;
+        Ok(())
+    }
+
+    /// Whether the archives may lack any of the recorded bundles.
+    pub fn is_full_check_required(&self) -> bool {
+        *self.is_full_check_required.read()
+    }
+
+    /// Durably sets the result of [`Self::is_full_check_required`].
+    pub fn set_full_check_required(&self, is_required: bool) -> StorageResult<()> {
+        if self.is_full_check_required() != is_required {
+            FrameWriter::replace_file(&*self.disk, CHECK_PATH, CHECK_FORMAT, &is_required)?;
+            *self.is_full_check_required.write() = is_required;
+        }
         Ok(())
     }
 
