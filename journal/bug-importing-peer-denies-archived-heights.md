@@ -11,7 +11,7 @@ Its next pass, up to 60 s later, would have fetched the height, but the manual a
 
 **Rejected:** Never denying a height above the last own one. A failure excludes a peer for the pass, so a former validator could then never supply its older blocks below a lost height.
 So each search also lists the bundles above the last block, and only a node that finds one, as after a start from an old disk, withholds those denials. `only_an_old_disk_finds_a_later_bundle` tests that listing.
-A former validator whose archive others still fill withholds them until it is stopped and excluded.
+Both rules [blocked the denials of a former validator](bug-restarted-former-validator-never-denies.md) at first.
 
 **Tests:** `node_with_an_archive_denies_no_height_until_its_import_has_ended`. `new_follower_serves_the_history_of_a_shared_archive` now also requests an archived page from a real node.
 

@@ -65,7 +65,16 @@ impl ArchiveService {
         HistoryReader { blocks: workers.block_reader.clone(), archive: service.map(|it| it.archive.clone()) }
     }
 
-    pub(crate) fn spawn_archiver(&self, threads: &mut ThreadSet, workers: &Workers<Exchange>) -> Result<()> {
+    /// `is_nonmember` returns whether the node has a validator's key that the newest known set lacks.
+    pub(crate) fn spawn_archiver(
+        &self,
+        threads: &mut ThreadSet,
+        workers: &Workers<Exchange>,
+        is_nonmember: impl Fn() -> bool + Send + 'static,
+    ) -> Result<()> {
+        let blocks = workers.block_reader.clone();
+        // A node without a block has yet to restore.
+        let is_former_validator = move || is_nonmember() && blocks.get_last_height().is_some();
         let check_headers = Box::new(workers.backfill.create_header_check());
         let archiver =
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
@@ -76,7 +85,14 @@ impl ArchiveService {
         import_progress.set_catalog_unconfirmed(true);
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);
+            run_archiver(
+                archiver,
+                &archive,
+                &import_progress,
+                &is_former_validator,
+                &deletion_height,
+                &stop_signal,
+            );
             Ok(())
         })
     }
@@ -93,6 +109,7 @@ fn run_archiver(
     mut archiver: Archiver,
     archive: &Archive,
     import_progress: &ImportProgress,
+    is_former_validator: &dyn Fn() -> bool,
     deletion_height: &Mutex<Height>,
     stop_signal: &Receiver<()>,
 ) {
@@ -101,6 +118,7 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
+    let has_finished_search = Cell::new(false);
     let tasks: [(&str, Task); 8] = [
         // First, because the inventory probes every bundle of an archive that has no marker yet.
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
@@ -128,7 +146,10 @@ fn run_archiver(
             let has_more_work = it.import_next_bundle().inspect_err(|_| search_number.set(None))?;
             if !has_more_work {
                 is_import_idle.set(true);
-                search_number.take().into_iter().for_each(|number| import_progress.finish_search(number));
+                if let Some(number) = search_number.take() {
+                    import_progress.finish_search(number);
+                    has_finished_search.set(true);
+                }
             }
             Ok(select_delay(has_more_work, POLL_INTERVAL))
         }),
@@ -147,6 +168,7 @@ fn run_archiver(
             tracing::warn!("cannot {description}: {error}");
         });
         import_progress.set_catalog_unconfirmed(!archiver.is_catalog_confirmed());
+        import_progress.set_former_validator(has_finished_search.get() && is_former_validator());
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
     }
 }

@@ -155,6 +155,11 @@ impl NodeBase {
             self.monitoring.monitor.attach_mesh(role.network.get_counters());
         }
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };
+        let (verifier, public_key) = (self.verifier.clone(), validator.as_ref().map(|role| role.public_key));
+        let is_nonmember = move || {
+            public_key
+                .is_some_and(|key| verifier.get_history().get_latest().validators.find_index(key).is_none())
+        };
         let mut node = Node {
             archive_service,
             close_queues,
@@ -173,7 +178,7 @@ impl NodeBase {
             node.open_rpc_port(Duration::ZERO)?;
         }
         if let Some(service) = &node.archive_service {
-            service.spawn_archiver(&mut node.threads, workers)?;
+            service.spawn_archiver(&mut node.threads, workers, is_nonmember)?;
         }
         Ok((node, observers))
     }

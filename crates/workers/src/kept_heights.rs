@@ -25,6 +25,8 @@ pub struct ImportProgress {
     is_archive_behind: AtomicBool,
     /// Whether the archives may lack heights that count as archived.
     is_catalog_unconfirmed: AtomicBool,
+    /// Whether the node has left the validator set, and has finished a search since its start.
+    is_former_validator: AtomicBool,
 }
 
 impl ImportProgress {
@@ -43,7 +45,13 @@ impl ImportProgress {
 
     /// Whether the archive may have heights above the last block, which the node imports once it has caught up.
     pub(crate) fn may_have_later_bundle(&self) -> bool {
-        !self.is_archive_behind.load(SeqCst)
+        !self.is_archive_behind.load(SeqCst) && !self.is_former_validator.load(SeqCst)
+    }
+
+    /// A former validator never catches up, so it gets no further block or tile that would let it import more. Set it only
+    /// after the first `finish_search`.
+    pub fn set_former_validator(&self, is_former_validator: bool) {
+        self.is_former_validator.store(is_former_validator, SeqCst);
     }
 
     /// The backfill is pending while it is set. Clear it after the lost heights have left the catalog.
@@ -62,7 +70,8 @@ impl ImportProgress {
 
     /// Whether the archive may have heights that the node has yet to record.
     pub(crate) fn may_import(&self) -> bool {
-        !(self.can_verify_bundles.load(SeqCst) && self.is_finished())
+        let awaits_tiles = !self.can_verify_bundles.load(SeqCst) && !self.is_former_validator.load(SeqCst);
+        awaits_tiles || !self.is_finished()
     }
 
     fn is_finished(&self) -> bool {

@@ -804,6 +804,32 @@ fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
 }
 
 #[test]
+fn former_validator_denies_a_height_without_its_tiles_and_despite_a_later_bundle() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut source = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut source, 0));
+    let (archive, progress) =
+        (TestArchive { heights: 0..=0, blocks: None }, node.workers.backfill.get_import_progress());
+    node.workers.serving.get_archived_pages().attach_archive(archive, progress.clone());
+    assert!(node.workers.backfill.handle_job(BackfillJob::Scan).unwrap().is_in_tile_pass);
+    let mut is_denied = || {
+        let response =
+            node.workers.serving.handle_request(SyncRequest::Page { height: Height(7), offset: 0 });
+        matches!(response, SyncResponse::PageUnavailable { next_height, .. } if next_height < Height(7))
+    };
+    progress.set_former_validator(true);
+    assert!(!is_denied(), "no search has followed the scan");
+    progress.finish_search(progress.start_search());
+    for has_later_bundle in [false, true] {
+        progress.record_later_bundle(has_later_bundle);
+        for is_former_validator in [true, false] {
+            progress.set_former_validator(is_former_validator);
+            assert_eq!(is_denied(), is_former_validator);
+        }
+    }
+}
+
+#[test]
 fn backlog_has_the_gaps_of_the_archive_up_to_its_limit() {
     let archived = build_heights(&[(11, 90)]);
     let count_blocks = |end_height, retained_blocks| {
