@@ -1,4 +1,4 @@
-# Seven more gaps of former IDs
+# Ten more gaps of former IDs
 
 **Found by:** A second model tester of [that design](former-ids.md), on the unchanged programs. Each has a script. Most need the reuse of an ID, or a wrong clock.
 
@@ -10,6 +10,8 @@
 | `slow-clock-disables-former-id`, case `payment` | One payment with a clock 10 minutes slow made the cancel miss | The [first fix](bug-former-ids-first-version.md) moved a renaming to the time of any later signing | Only an order with one of its IDs moves it |
 | `full-retry-drops-former-ids` | 80 of 150 orders stayed open after the retry of a long batch | An order without room for a former ID drops that link, but this one had just continued it | Such a replacement keeps it |
 | `decode-hides-former-ids` | `tx decode` and `query transaction` did not show what else a cancel removes | `Payload` has no field for it, which would break programs that construct one | Both show them. Python and the RPC's decoded `payload` still do not |
+| `sign-only-order-removed-by-stored-renaming` | A cancel removed an order that `--sign-only` had signed with an old ID | Such a command stored no change of the earlier renamings | It drops only its own |
+| `resolved-atomic-cancel-gets-no-trailing-cancel` | An order that was signed ahead opened after a successful atomic cancel-all | Only a submission passed its receipt on, and `resolve_transaction` did not | Both do. The missed orders stay for 120 s after the window |
 
 **Test:** `retry_without_room_for_former_ids_keeps_its_renamings`, `command_cancels_the_new_id_of_an_earlier_command_that_was_refused`, `only_the_signed_orders_decide_what_the_cancel_of_a_new_id_removes` and `cancel_all_reaches_a_former_id_that_is_an_ended_alias`. The model had one market and no slow clock.
 
@@ -19,5 +21,8 @@
 
 - **`slow-clock-disables-former-id`, case `renaming`.** The renaming itself has the slow time, which is below its order's. The order log drops what is over 125 s ahead, because a fast clock looks the same. The highest
   earlier `valid_from` as a bound would fix it, but after a fast clock it would disable the protection of other processes' orders for as long as that step. A verified block time would serve both, and a signer has none. Neither was built.
+- **`trailing-cancel-removes-aliased-order`.** `order_not_found` for an alias releases the trailing cancel, which then reaches the order by that alias. The order log would have to learn from the first receipt that the ID
+  never opened, and still trail a plain cancel of it. There was no time to try that.
+- **A restart between a renaming and a cancel with a lower `valid_from`** (seed 202147 of the simulator). No alias applies before its renaming, and the new process does not know of the step. The oracle exempts that case.
 - **`ahead-replacement-removes-later-order`.** A cancel cannot void a replacement with a later `valid_from`, so that executes on whichever order has its old ID by then. The documents now extend their ban on reuse to that ID.
   A fix needs a cancel that voids future times, which would make each order of the signer read the cancel log until then. It was not tried.

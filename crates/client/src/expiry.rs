@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::ancestry::Ancestry;
 use crate::id_lists::{get_prefix, is_pruned};
 use crate::routing::Router;
+use crate::trailing_cancels::OrderTracking;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
 /// Time between two scans. The requests of that time share the next one.
@@ -59,8 +60,22 @@ impl Request {
 impl Client {
     /// Waits for the end of the validity window of `transaction`, and then verifies whether it was
     /// included. Sends it nowhere. The outcome is `Confirmed`, `Expired` or `Unknown`.
-    pub async fn resolve_transaction(&self, transaction: &Transaction) -> Outcome {
-        self.verify_outcome(transaction, None).await
+    /// A confirmation releases the trailing cancels that wait for its receipt.
+    pub fn resolve_transaction(
+        &self,
+        transaction: &Transaction,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        let tracking = OrderTracking::find_for(self.get_chain_id(), transaction);
+        let (client, transaction) = (self.clone(), transaction.clone());
+        async move {
+            let outcome = client.verify_outcome(&transaction, None).await;
+            if let (Some(tracking), Outcome::Confirmed(confirmation)) = (tracking, &outcome) {
+                let cancels = tracking.record_confirmation(confirmation);
+                client.context.submit_trailing_cancels(client.route.id, &cancels);
+                Box::pin(client.wait_for_trailing_cancels(&cancels)).await;
+            }
+            outcome
+        }
     }
 
     /// Every `Expired` of the library comes from here. `successor_id` is a confirmed transaction of the same session with

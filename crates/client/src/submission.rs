@@ -128,7 +128,7 @@ impl Client {
                     let may_be_repeated = first_submission.as_ref().is_none_or(FirstSubmission::is_repeated);
                     Box::pin(client.review_refusal(&transaction, error, may_be_repeated)).await
                 }
-                Resolution::WindowEnded => Box::pin(client.resolve_transaction(&transaction)).await,
+                Resolution::WindowEnded => Box::pin(client.verify_outcome(&transaction, None)).await,
                 Resolution::Superseded(successor_id) => {
                     Box::pin(client.verify_outcome(&transaction, Some(successor_id))).await
                 }
@@ -165,7 +165,7 @@ impl Client {
         let is_invalid =
             error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::InvalidTransaction);
         if has_ended && is_authentic() {
-            self.resolve_transaction(transaction).await
+            self.verify_outcome(transaction, None).await
         } else if may_be_repeated && (!is_invalid || is_authentic()) {
             Outcome::Unknown(error)
         } else {

@@ -14,6 +14,7 @@ use jonquil_api::locks::Mutex;
 use jonquil_exchange::{
     Delegation, FormerId, Operation, Payload, Receipt, append_former_ids, decode_payload,
 };
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     Address, ChainId, Hash, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts,
 };
@@ -118,7 +119,12 @@ impl Shard {
         transaction: &Transaction,
         now: Timestamp,
     ) {
-        while self.cancels.first_key_value().is_some_and(|((expires_at, _), _)| *expires_at <= now) {
+        // A caller can ask for the receipt after the window.
+        while self
+            .cancels
+            .first_key_value()
+            .is_some_and(|((expires_at, _), _)| *expires_at + MAX_VALIDITY_WINDOW <= now)
+        {
             self.cancels.pop_first();
         }
         let signer_id = self.compute_signer_id(signer.chain_id, signer.get_address(), payload.delegation);

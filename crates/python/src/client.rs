@@ -219,8 +219,9 @@ impl NativeClient {
     /// Wait for the end of the validity window without sending, and verify what happened to `transaction`.
     fn resolve_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
         let Transaction(transaction) = transaction;
-        self.start_call(py, async move |client| {
-            Submitted(transaction.get_id(), client.resolve_transaction(&transaction).await, None)
+        self.start_call(py, |client| {
+            let (id, outcome) = (transaction.get_id(), client.resolve_transaction(&transaction));
+            async move { Submitted(id, outcome.await, None) }
         })
     }
 

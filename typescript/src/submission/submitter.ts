@@ -123,7 +123,14 @@ export class Submitter {
     const submission = new Submission(transaction, true);
     this.#resolutions.add(submission);
     void this.#scanner.addSubmission(submission);
-    return submission.outcome.finally(() => this.#resolutions.delete(submission));
+    return submission.outcome.then((outcome) => {
+      this.#resolutions.delete(submission);
+      if (outcome.status !== "confirmed") return outcome;
+      recordConfirmation(this.#reader.chainId, transaction, outcome);
+      return hasTrailingCancels(transaction)
+        ? this.#submitTrailingCancels(transaction, submission.outcome)
+        : outcome;
+    });
   }
 
   getSessionQueue(signer: Address, sessionId: bigint): SendQueue {

@@ -66,11 +66,14 @@ pub fn record_signing(
     log.remove_orders(now + MAX_VALIDITY_WINDOW);
     let (ahead_orders, capacity) = (&log.list_orders(valid_from), compute_capacity(payload.to_bytes().len()));
     let signing = Signing { operation, valid_from, now, ahead_orders, capacity };
-    let former_ids =
-        update_state(session, signer, "renamings", |renamings: &mut Renamings| match awaits_receipt {
-            true => renamings.record_signing(&signing),
-            false => renamings.clone().record_signing(&signing),
-        })?;
+    let former_ids = update_state(session, signer, "renamings", |renamings: &mut Renamings| {
+        let former_ids = renamings.record_signing(&signing);
+        if !awaits_receipt {
+            // No receipt would ever end its own renamings. Its orders still count for the earlier ones.
+            renamings.record_receipt(valid_from, operation, &[], &Receipt::EMPTY_SUCCESS);
+        }
+        former_ids
+    })?;
     let missed = log.find_missed_orders(valid_from, operation, &former_ids);
     Ok((former_ids, missed))
 }

@@ -47,6 +47,8 @@ pub(super) struct Application {
     /// The highest `valid_from` with which each order was placed or replaced, and the same as of the last restart.
     order_times: BTreeMap<OrderId, Timestamp>,
     inherited_order_times: BTreeMap<OrderId, Timestamp>,
+    /// The highest `valid_from` of a renaming of each order before the last restart.
+    inherited_renaming_times: BTreeMap<OrderId, Timestamp>,
     /// To be submitted later, each with whether it was submitted before.
     stored: Vec<(Transaction, bool)>,
     next_funding_at: MonotonicTime,
@@ -115,6 +117,7 @@ impl Application {
             last_number: 0,
             open_order_ids: Vec::new(),
             renamings: Vec::new(),
+            inherited_renaming_times: BTreeMap::new(),
             order_times: BTreeMap::new(),
             inherited_order_times: BTreeMap::new(),
             stored: Vec::new(),
@@ -173,6 +176,8 @@ impl Application {
         if context.draw_event(Duration::from_secs(6)) {
             context.write_trace(format_args!("the application of {} restarts", self.address));
             for (renaming, order_id, is_ahead) in self.renamings.drain(..) {
+                let time = self.inherited_renaming_times.entry(order_id / ORDER_ID_STRIDE).or_default();
+                *time = renaming.get_window().valid_from.max(*time);
                 if is_ahead || context.checker.get_inclusion_height(renaming.get_id()).is_none() {
                     context.history.record_lost_renaming(self.address, order_id);
                 }
@@ -318,6 +323,12 @@ impl Application {
     /// If the order is pending with a later `valid_from`, the library must add a cancel that follows it.
     fn submit_cancel(&mut self, order_id: OrderId, context: &mut Context<'_>) -> Checked {
         let cancel = self.submit_payload(&build_cancel(order_id), draw_lifetime(context), context);
+        // No alias applies before its renaming, and this process does not know that the clock has stepped back.
+        if self.inherited_renaming_times.get(&(order_id / ORDER_ID_STRIDE))
+            > Some(&cancel.get_window().valid_from)
+        {
+            context.history.record_lost_renaming(self.address, order_id);
+        }
         let is_later_order = |it: &&Transaction| {
             matches!(decode_payload(it), Some(Payload { operation: Operation::Place { order_id: id, .. }, .. }) if id == order_id)
                 && it.get_window().valid_from > cancel.get_window().valid_from
