@@ -64,6 +64,7 @@ impl Archive {
         match read_listed_manifest(location, id, digest) {
             Ok(manifest) => manifest.is_listed(location, id, digest),
             Err(error) if is_unreachable(&error) => Err(error),
+            Err(error) if is_refused(&error) => Err(build_unreachable_error(error.to_string())),
             Err(_) => Ok(false),
         }
     }
@@ -94,7 +95,11 @@ impl Archive {
             Ok(Some(content)) => return Ok(content),
             Ok(None) => (self.is_current(location)?, "is an outdated copy, without the newest bundle"),
             Err(error) if is_unreachable(&error) => return Err(error),
-            Err(_) => (self.accepts_location(location)?, "lacks this node's marker and its newest bundle"),
+            Err(error) => match self.accepts_location(location)? {
+                // The marker may be intact, and one of an operator needs no bundle.
+                false if is_refused(&error) => return Err(build_unreachable_error(error.to_string())),
+                is_accepted => (is_accepted, "lacks this node's marker and its newest bundle"),
+            },
         };
         if is_accepted {
             return self.write_marker(location, self.catalog.get_marker_sequence());

@@ -726,6 +726,29 @@ fn unreadable_marker_is_replaced_only_beside_the_newest_bundle() {
 }
 
 #[test]
+fn refused_read_of_the_marker_or_the_newest_manifest_is_no_lost_copy() {
+    for (extension, removed_extension) in
+        [("", None), (".marker", Some(".manifest")), (".manifest", Some(".marker"))]
+    {
+        for is_refused in [true, false] {
+            let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+            let (node, location) = (chain.start_node(&chain.build_disk(1), &locations), &locations[0]);
+            node.upload_bundles().unwrap();
+            let objects = location.objects.lock().clone();
+            location.objects.lock().retain(|path, _| removed_extension.is_none_or(|it| !path.ends_with(it)));
+            let paths = if is_refused { &location.refused_paths } else { &location.unreadable_paths };
+            paths.lock().extend(location.list_paths(extension));
+            let error = node.archiver.bind_locations().unwrap_err();
+            assert!(is_unreachable(&error) && !error.to_string().contains("lacks"), "{extension}: {error}");
+            paths.lock().clear();
+            *location.objects.lock() = objects;
+            node.archiver.bind_locations().unwrap();
+            assert_eq!(node.count_lost_copies(), 0);
+        }
+    }
+}
+
+#[test]
 fn archive_without_markers_is_adopted_by_its_bundles() {
     let (chain, locations) = (Chain::new(1), create_locations());
     let disk = chain.build_disk(1);
