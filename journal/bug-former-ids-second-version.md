@@ -26,3 +26,6 @@
 - **A restart between a renaming and a cancel with a lower `valid_from`** (seed 202147 of the simulator). No alias applies before its renaming, and the new process does not know of the step. The oracle exempts that case.
 - **`ahead-replacement-removes-later-order`.** A cancel cannot void a replacement with a later `valid_from`, so that executes on whichever order has its old ID by then. The documents now extend their ban on reuse to that ID.
   A fix needs a cancel that voids future times, which would make each order of the signer read the cancel log until then. It was not tried.
+- **A renaming that a step back has moved can miss its order.** Both cases were read from traces of long runs, and no fix was tried. In seed 301313 of the simulator (4 to 7 validators, `--sessions`), a restart had lost the
+  `valid_from` of an order that was signed ahead. In program 28116 of the model (`RENAMING_SEED_COUNT=15000`), the failed order that moved the renaming also ended the alias that it named.
+- **Seed 205117 fails `superseded_without_consent`.** A cancel was reported as `Refused` in an overload, and a later transaction passed it, so the caller's outcome was true. Why the oracle still required that cancel was not traced.

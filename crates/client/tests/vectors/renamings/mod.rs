@@ -356,3 +356,10 @@ fn cancel_of_a_new_id_by_another_process_removes_the_old_order() {
     run.renamings = Renamings::default();
     require_removal(run, order_id);
 }
+
+/// Known issue: the failed order that moves the renaming also ends the alias that it names.
+#[test]
+#[should_panic(expected = "order 2 at 5 stays open")]
+fn renaming_that_a_clock_step_has_moved_reaches_its_order() {
+    run_seed(28116);
+}
