@@ -15,10 +15,13 @@ A listing replaces the probe only while all of these hold:
 
 Each imported bundle is probed too.
 
+The first version required the full check only where an upload replaces an operator's marker. A model's reading found that the identity check replaces one too: after a refused or failed read, and when two archives have equal, empty ones.
+Those writes now require it too, unless another read returns an own marker. Keeping a refused marker instead would stop the uploads for as long as the bucket refuses that object. `identity_check_replaces_no_operator_marker_without_requiring_a_full_check` failed before.
+
 **Rejected:** A probe of every bundle at each start. A year of 80 ms blocks has 1.5 million bundles. At an assumed 25 ms per request and 16 at a time, that is 80 minutes for each node of a rolling restart, and more with several data objects per bundle.
 
 **Tests:** `listed_bundle_is_confirmed_only_with_its_manifest_and_its_data` and `loss_or_operator_marker_requires_a_check_of_every_bundle_also_after_a_restart`. Both failed before.
 
-**Cost:** Up to 34 probes after each start, failure or lost copy. A single bundle that no archive has makes the node unready for the whole check that is estimated above.
+**Cost:** Up to 34 probes after each start, failure or lost copy. A single bundle that no archive has makes the node unready for the whole check that is estimated above. So do two failed reads of the only archive's marker while its newest bundle is readable.
 
 **Limit:** Under a valid marker, a few lost files between the sampled bundles, or changed bytes that no probe reads, stay unnoticed until a read or the audit finds the first. Only `archive verify` reads everything.

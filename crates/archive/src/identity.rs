@@ -55,6 +55,16 @@ impl Archive {
         }
     }
 
+    /// Call it before replacing a marker that may be an operator's. Requires a check of every bundle, unless a location
+    /// returns an own marker.
+    fn record_operator_marker(&self) -> io::Result<()> {
+        let has_own_marker = self.locations.iter().any(|it| self.has_own_marker(&**it).unwrap_or(false));
+        if !has_own_marker && self.catalog.get_lowest_height().is_some() {
+            self.catalog.set_full_check_required(true).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
     fn has_highest_bundle(&self, location: &dyn Location) -> io::Result<bool> {
         let id = BundleId::for_height(self.catalog.find_included_height(Height(u64::MAX)));
         let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)? else {
@@ -98,6 +108,10 @@ impl Archive {
             Err(error) => match self.accepts_location(location)? {
                 // The marker may be intact, and one of an operator needs no bundle.
                 false if is_refused(&error) => return Err(build_unreachable_error(error.to_string())),
+                true if is_refused(&error) => {
+                    self.record_operator_marker()?;
+                    return self.write_marker(location, self.catalog.get_marker_sequence());
+                }
                 is_accepted => (is_accepted, "lacks this node's marker and its newest bundle"),
             },
         };
@@ -142,6 +156,7 @@ impl Archive {
             for (other_index, other) in locations().enumerate().take(index) {
                 // A copy of an archive has the same nonce too, but does not change with the original.
                 if nonces[index] == nonces[other_index] {
+                    self.record_operator_marker()?;
                     nonces[index] = self.write_marker(location, self.catalog.get_marker_sequence())?;
                     if self.verify_identity(other)? == nonces[index] {
                         return Err(build_unreachable_error(format!(

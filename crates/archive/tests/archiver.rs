@@ -616,6 +616,25 @@ fn loss_or_operator_marker_requires_a_check_of_every_bundle_also_after_a_restart
 }
 
 #[test]
+fn identity_check_replaces_no_operator_marker_without_requiring_a_full_check() {
+    let chain = Chain::new(1);
+    for fault in ["refused", "unreadable", "equal"] {
+        let (disk, locations) = (chain.build_disk(1), create_locations());
+        let locations = &locations[..if fault == "equal" { 2 } else { 1 }];
+        let node = chain.start_node(&disk, locations);
+        node.delete_segments().unwrap();
+        let path = locations[0].list_paths(".marker").remove(0);
+        locations.iter().for_each(|location| location.write_object(&path, Bytes::new()).unwrap());
+        locations[0].refused_paths.lock().extend((fault == "refused").then(|| path.clone()));
+        locations[0].unreadable_paths.lock().extend((fault == "unreadable").then(|| path.clone()));
+        node.archiver.bind_locations().unwrap();
+        let is_replaced = locations.iter().any(|location| !location.objects.lock()[&path].is_empty());
+        let is_required = BundleCatalog::open_catalog(disk.to_shared()).unwrap().is_full_check_required();
+        assert_eq!([is_replaced, is_required], [true; 2], "{fault}");
+    }
+}
+
+#[test]
 fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
     for (has_marker, is_confirmed) in [(true, true), (true, false), (false, false)] {
         let (chain, [volume, copy]) = (Chain::new(1), create_locations());
