@@ -1,5 +1,6 @@
 //! Traffic counters, shared between the network threads and their readers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use jonquil_types::metrics::NetworkMetrics;
@@ -30,6 +31,8 @@ pub struct NetworkCounters {
     recovered_frames: Counter,
     resent_frames: Counter,
     pub(crate) links: LinkTable,
+    /// Each running dial holds a clone.
+    pub(crate) dial_token: Arc<()>,
 }
 
 impl Counter {
@@ -53,6 +56,11 @@ impl NetworkCounters {
     /// Returns one entry for each other node of the mesh. It is up to a second old.
     pub fn list_links(&self) -> Vec<LinkStatus> {
         self.links.list_links()
+    }
+
+    /// Counts the addresses that this node is dialling, or waits to dial again.
+    pub fn count_dials(&self) -> usize {
+        Arc::strong_count(&self.dial_token) - 1
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {

@@ -149,6 +149,7 @@ impl PeerSessions {
     }
 
     async fn dial_address(&self, dialer: &Dialer, mut backoff: Backoff) -> [Stream; 2] {
+        let _dial_token = self.shared.counters.dial_token.clone();
         let (mut reported_error_kind, mut peer_epoch) = (None, None);
         loop {
             let is_rejected = reported_error_kind == Some(ErrorKind::InvalidData);

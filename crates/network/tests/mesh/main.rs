@@ -359,6 +359,17 @@ fn validator_that_cannot_be_dialled_joins() {
     }
 }
 
+/// Counts the connections to the ports of `addresses` that neither side has closed, also before `accept`.
+fn count_inbound_connections(addresses: &[SocketAddr]) -> usize {
+    const ESTABLISHED: &str = "01";
+    let is_inbound = |line: &&str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        addresses.iter().any(|address| fields[1].ends_with(&format!(":{:04X}", address.port())))
+            && fields[3] == ESTABLISHED
+    };
+    std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_inbound).count()
+}
+
 #[test]
 fn simultaneous_dials_give_one_session_that_is_never_replaced() {
     let addresses = ports::reserve_addresses(12);
@@ -377,8 +388,10 @@ fn simultaneous_dials_give_one_session_that_is_never_replaced() {
     for node in &nodes {
         (1..nodes.len()).for_each(|_| assert!(matches!(node.receive_event(), Connected(_))));
     }
-    // This exceeds the longest delay between two dials.
-    thread::sleep(Duration::from_secs(1));
+    wait_until("no dial and no connection remains that could replace a session", || {
+        nodes.iter().all(|node| node.network.get_counters().count_dials() == 0)
+            && count_inbound_connections(&addresses) == nodes.len() * (nodes.len() - 1)
+    });
     exchange_frames(&nodes);
     assert!(
         nodes.iter().all(|node| node.events.is_empty() && node.get_counter("network_disconnections") == 0)
