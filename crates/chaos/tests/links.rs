@@ -1,4 +1,4 @@
-//! Clusters on emulated links. They need root, so `.ci/run` selects them with `--ignored` where it has that.
+//! Clusters on emulated links. They need root, so `.ci/run` selects them with `--ignored`, and fails without that.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
