@@ -32,7 +32,8 @@ def generate_session_mutations(history: History) -> Iterator[Mutation]:
         return append_call(replace(record, transactions=[*record.transactions, *transactions]), block)
 
     def replace_load(entries: list[SessionEntry]) -> Record:
-        return replace(record, session_entries=[(height, encode_session_entries(entries))])
+        empty_bodies = [(earlier, "") for earlier in range(record.first_height, height)]
+        return replace(record, session_entries=[*empty_bodies, (height, encode_session_entries(entries))])
 
     # Without this control, a check that rejects every forged block would report all mutations.
     oldest_successor = replace(second, after=block_time - MAX_WINDOW_MICROSECONDS)

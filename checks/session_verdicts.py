@@ -1,7 +1,8 @@
 """The checks of client sessions (docs/formats.md). Each yields its violations."""
 
+from bisect import bisect
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from block_bodies import SessionEntry, decode_session_entries
 from exchange_verdicts import MIN_CASE_COUNT
@@ -23,23 +24,40 @@ def build_entry(item: Transaction) -> SessionEntry:
     return SessionEntry(decode_address(item.signer), item.nonce, *window, item.after or 0, item.is_skip)
 
 
-def find_floor_violations(history: History, entries: Iterable[tuple[int, SessionEntry]]) -> Iterator[str]:
-    last_times: dict[tuple[bytes, int], int] = {}
+def find_floor_violations(
+    history: History, entries: Iterable[tuple[int, SessionEntry]], read_heights: Collection[int]
+) -> Iterator[str]:
+    """`entries` are those of `read_heights`. Any other block may have the predecessor of a later entry."""
+    heights = range(history.record.first_height, max(read_heights, default=0))
+    unread_heights = [height for height in heights if height not in read_heights]
+    last_entries: dict[tuple[bytes, int], tuple[int, int]] = {}
+    unjudged_count = 0
     for height, entry in entries:
         session, block_time = (entry.signer, entry.session_id), history.blocks[height][0].time
-        floor = max(last_times.get(session, 0), block_time - MAX_WINDOW_MICROSECONDS)
-        if not entry.after <= floor < entry.valid_from <= block_time < entry.expires_at:
+        last_height, last_time = last_entries.get(session, (0, 0))
+        floor = max(last_time, block_time - MAX_WINDOW_MICROSECONDS)
+        is_in_order = entry.after <= floor
+        if not is_in_order and bisect(unread_heights, last_height) < bisect(unread_heights, height):
+            is_in_order, unjudged_count = True, unjudged_count + 1
+        if not (is_in_order and floor < entry.valid_from <= block_time < entry.expires_at):
             yield f"height {height} has {entry} with {floor=} and {block_time=}"
-        last_times[session] = entry.valid_from
+        last_entries[session] = height, entry.valid_from
+    if unjudged_count:
+        yield (
+            f"the record is incomplete: {len(unread_heights)} unread blocks from height {unread_heights[0]} "
+            f"may have the predecessors of {unjudged_count} transactions"
+        )
 
 
 def check_session_floors(history: History) -> Iterator[str]:
     """Each version 2 transaction, also of the load, is in its window with `after <= floor < valid_from`."""
     own_entries = ((height, build_entry(item)) for height, item in list_session_transactions(history))
-    yield from find_floor_violations(history, own_entries)
-    bodies = sorted(dict(history.record.session_entries).items())
-    entries = ((height, entry) for height, encoded in bodies for entry in decode_session_entries(encoded))
-    yield from find_floor_violations(history, entries)
+    yield from find_floor_violations(history, own_entries, history.blocks)
+    bodies = dict(history.record.session_entries)
+    entries = (
+        (height, entry) for height in sorted(bodies) for entry in decode_session_entries(bodies[height])
+    )
+    yield from find_floor_violations(history, entries, bodies)
 
 
 def check_signing_order(history: History) -> Iterator[str]:

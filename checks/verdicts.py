@@ -12,6 +12,7 @@ from history import History, describe_call
 from link_verdicts import LINK_CHECKS
 from market_verdicts import MARKET_CHECKS, has_market_rules
 from session_verdicts import SESSION_CHECKS
+from transactions import MAX_WINDOW_MICROSECONDS
 
 REFUSAL_DELAY = 3.0
 """Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
@@ -45,6 +46,12 @@ def check_agreement(history: History) -> Iterator[str]:
             yield f"height {height} does not extend height {height - 1}"
 
 
+def has_restored_without_first_block(history: History, node: int) -> bool:
+    """A restore also fetches the blocks of the longest validity window before its snapshot."""
+    first, restored = (history.blocks.get(it) for it in (1, history.record.get_restored_height(node)))
+    return bool(first and restored and first[0].time + MAX_WINDOW_MICROSECONDS < restored[0].time)
+
+
 def check_durability(history: History) -> Iterator[str]:
     """The chain that is served after the last fault contains each confirmed transaction."""
     healed_at = history.record.healed_at
@@ -59,7 +66,12 @@ def check_durability(history: History) -> Iterator[str]:
         # `check_history` judges the refusals of pages.
         is_read = "minHeight" in call.parameters and call.method != "getAccountHistory"
         is_final_read = is_read and call.sent_at > healed_at
-        position = history.own_positions.get(call.parameters.get("id"), (final_height, 0))
+        # The search for a transaction that no block has needs every block.
+        lacks_blocks = call.method == "getTransaction" and has_restored_without_first_block(
+            history, call.node
+        )
+        default_height = 1 if lacks_blocks else final_height
+        position = history.own_positions.get(call.parameters.get("id"), (default_height, 0))
         height = call.parameters.get("height", position[0])
         if (
             is_final_read

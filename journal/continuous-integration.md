@@ -80,8 +80,10 @@ The fixture was written with a clock three years behind, so that no machine's cl
 At 40 ms, ten of eleven scenarios passed at a load average of 200 to 350. `parameters` failed: it converted seconds to blocks with the interval of the genesis, so after the change to 250 ms it waited for 37.5 s of blocks within a timeout of 45 s.
 It now waits for the block counts that it had at 80 ms, and passed. At load averages of 500 to 770, several scenarios missed their deadlines. Two of their further violations were the checker's own:
 
-- After a timeout, the record lacks some bodies, and `check_session_floors` reports their successors.
-- If a follower restores a snapshot over 120 s after the start, it rightly answers `HistoryPruned` for a transaction that no block has. `check_durability` does not excuse that.
+- After a timeout, the record lacks some bodies, and `check_session_floors` reported their successors as out of order. It still fails, but says that the record is incomplete.
+- If a follower restores a snapshot over 120 s after the start, it rightly answers `HistoryPruned` for a transaction that no block has. `check_durability` now excuses that case alone.
+
+`python/tests/test_verdicts.py` has both, and failed before.
 
 Records are now judged after the last scenario, which lengthens the run by about a minute. The largest took 123 s of CPU time and 1.4 GB.
 
@@ -89,4 +91,6 @@ Records are now judged after the last scenario, which lengthens the run by about
 
 - `running_restarted_and_empty_nodes_follow_the_fee_and_the_interval` failed 1 of 8 runs with the four gaps after the first. After a late block the chain returns to its slots, so any fixed span can be short. One span among 15 would pass after a single stall, so it requires four gaps of 290 ms each among 24.
 - `a_node_that_drops_some_submissions_is_avoided` runs on a stopped clock. Its first version hung, because the client paces its calls with a timer. It fails if the client never suspends that node.
-- `simultaneous_dials_give_one_session_that_is_never_replaced` keeps its sleep, which can hide a failure but not cause one.
+- `simultaneous_dials_give_one_session_that_is_never_replaced` slept for 1 s, which could hide a late dial. It now waits until no dial runs and the kernel has only the connections of the sessions.
+  Its first version also counted half-closed ones and timed out, because the unpaired connection of a cancelled dial stays until the handshake timeout. It passed 30 of 30 runs, and failed 6 of 6 once the selector followed newer sessions too.
+- The tests on emulated links printed a line and passed without root. `.ci/run` now fails at its start, unless `SKIP_LINK_TESTS` is set.
