@@ -81,3 +81,33 @@ fn fill_of_a_bid_from_before_the_deposit_creates_no_balance_without_one() {
     let held_amount: u128 = accounts.iter().map(|account| account.get_balance(QUOTE_ASSET).held).sum();
     assert_eq!(held_amount, DEPOSIT.into(), "the balance has no deposit");
 }
+
+/// Known issue: an order has aliases for at most `MAX_ORDER_ALIASES` signers, and is cancelled instead of a further one.
+#[test]
+#[should_panic(expected = "the aborted batch has removed order 1")]
+fn aborted_batch_without_room_for_an_alias_keeps_its_order() {
+    let mut chain = build_chain_with_bids();
+    let batch = build_batch(BatchMode::AllOrNothing, &[build_replacement(1, 10, 0)]);
+    for grant_id in 1..=MAX_ORDER_ALIASES as u64 {
+        chain.commit_operations([(1, Operation::GrantKey { key: get_address(1 + grant_id) })]);
+        let delegation = Some(Delegation { account: get_address(1), grant_id });
+        chain.commit_timed(1 + grant_id, 1, Payload { delegation, ..batch.clone().into() });
+    }
+    assert_eq!(chain.list_order_ids(1), [1, 2]);
+    assert_eq!(chain.commit_timed(1, 1, batch).get_failure_reason(), Some(FailureReason::ZeroAmount));
+    assert_eq!(chain.list_order_ids(1), [1, 2], "the aborted batch has removed order 1");
+}
+
+/// Known issue: the cancel refunds the deposits to the sponsor, whose allowance pays no further fee.
+#[test]
+#[should_panic(expected = "the sponsored order stays open")]
+fn sponsored_order_is_cancelled_by_its_id_without_a_free_balance() {
+    let mut chain = Chain::with_deposit(1, StateLimits::DEFAULT, 100, [(1, 0, 10_000), (2, 1, 1)]);
+    let build_sponsored =
+        |operation: Operation| Payload { sponsor: Some(get_address(1)), ..operation.into() };
+    chain.commit_operations([(1, Operation::GrantAllowance { account: get_address(2), limit: 801 })]);
+    chain.commit_operations([(2, build_sponsored(build_order(1, Side::Sell, 9, 1)))]);
+    assert_eq!(chain.list_order_ids(2), [1]);
+    chain.commit_operations([(2, build_sponsored(build_cancel(1)))]);
+    assert_eq!(chain.list_order_ids(2), [0; 0], "the sponsored order stays open");
+}
