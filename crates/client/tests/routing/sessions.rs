@@ -349,6 +349,14 @@ fn overdue_payment_passes_a_predecessor_whose_copy_is_invalid() {
 }
 
 #[test]
+fn overdue_cancel_passes_a_predecessor_whose_copy_is_invalid() {
+    let mut fixture = Fixture::with_pending_payment();
+    fixture.submit_operation(CANCEL);
+    fixture.accept_call();
+    assert_eq!(fixture.answer_until_skip(500, |_| build_refusal(InvalidTransaction)), "skip(0) 1");
+}
+
+#[test]
 fn cancel_passes_a_payment_that_a_node_keeps_accepting() {
     for was_pending in [false, true] {
         let mut fixture = Fixture::new(&[0]);
