@@ -22,4 +22,4 @@ a Byzantine peer can raise the request timeout of a restore to 30 s, and the tim
 timeouts follow the fastest chunk of any upstream, and it leaves a source only for one whose chunk took under 3 s, or half as long. On a busy machine, in one run each, the script took 61 s,
 and 156 s at 70 kB/s. `follower_on_a_slow_link_finishes_its_first_restore_although_the_checkpoints_differ` covers it.
 
-With equal checkpoints at 70 kB/s it still took 227 s, probably because concurrent chunks outlast the timeout's limit of 30 s. That limit no longer applies to a measured chunk time; the script was not run again.
+With equal checkpoints at 70 kB/s it still took 227 s, probably because concurrent chunks outlast the timeout's limit of 30 s. That limit no longer applies to a measured chunk time; the script then took 179 s.

@@ -34,7 +34,7 @@ range by holding the UDP port of the same number, which the kernel releases at e
 CI once went from four cores per scenario to six, after a validator had needed 48 s for its first vote, against a limit of 45 s. All nine scenarios ran again with four
 each, on cores that other work had brought to a load average of 150. Eight passed. In `disks`, the validator with damaged checkpoints voted after 47.6 s, and its log has the cause:
 it executed 645 blocks with 8.0 s of CPU time in 42 s, and waited 51 ms for downloads and none for the disk. With a fifth of a core it gained only 6 blocks a second on the chain.
-One stream replay of that scenario also [timed out](tests-under-cpu-load.md). CI runs the scenarios alone, so it is back at four cores.
+One stream replay of that scenario also [timed out](tests-under-cpu-load.md). CI went back to four cores, and later to 16, when the final replays timed out. Their cause is fixed, but four cores were not tried again.
 
 ## Limits of tests that were raised on purpose
 
@@ -94,3 +94,13 @@ Records are now judged after the last scenario, which lengthens the run by about
 - `simultaneous_dials_give_one_session_that_is_never_replaced` slept for 1 s, which could hide a late dial. It now waits until no dial runs and the kernel has only the connections of the sessions.
   Its first version also counted half-closed ones and timed out, because the unpaired connection of a cancelled dial stays until the handshake timeout. It passed 30 of 30 runs, and failed 6 of 6 once the selector followed newer sessions too.
 - The tests on emulated links printed a line and passed without root. `.ci/run` now fails at its start, unless `SKIP_LINK_TESTS` is set.
+
+## Reruns
+
+Each ran once on 916ef2ce, on a busy machine.
+
+| Run | Result |
+|---|---|
+| `proposer-freeze-exceeds-latency-limit --control`, with 16 validators | 999 ms against 850, at a load average of 130 to 230. The control is therefore not known to pass |
+| `slow-chunks-abort-restore --slower-link --control` | Active after 179 s, against 227 s before its last fix |
+| Names and regions with HTML markup, through `init`, `genesis assemble` and `load --html` | The page has each as text |

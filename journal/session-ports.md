@@ -58,6 +58,20 @@ Of 54 scripts of fixed bugs about order, fees and resends, 46 passed on the firs
 Two ports needed a second attempt. `follower-loses-cancel-after-invalid-predecessor` passed only because its payment had a nonce, and so was no predecessor of the cancel.
 The first port of the withheld payment rejected `Refused`, which 1 of 32 got; it now requires a verified expiry after that.
 
+## The earlier package
+
+A model later ran the 40 scripts of da41a81 on order, fees and resends unchanged, with that release's Python package, on the nodes of 916ef2ce. Each ran once, and 31 passed. The other nine fail in the same way on e1ff64c6:
+
+| Scripts | Result |
+|---|---|
+| `unpaid-payment-executes-after-later-ones`, `equal-valid-from-reorders-unpaid-payment`, `dropped-payment-is-resent-after-later-one`, `follower-resends-passed-payment`, `passed-payment-reserves-balance` | A payment that could not pay executes after its successors, once it can |
+| `late-cancel-all-removes-later-order` | So does a cancel-all, which then removes a later order |
+| `follower-resend-drops-chain-sum`, `fee-hold-reorders-behind-follower` | A follower's resend or fee hold reorders payments |
+| `dropped-replacement-leaves-order-open` | That package [states no former ID](bug-dropped-renaming-leaves-order-open.md) |
+
+The first eight are the known issue that [version 1 has no order](session-limits.md#version-1-has-no-order). With the package of e1ff64c6, eight of the nine pass; the other sets its own window, and so signs version 1.
+The scripts are not part of `checks/check_upgrade.py`, which would need a checkout of that commit.
+
 ## The upgrade
 
 A chain of da41a81 with 59,708 transactions and 905 open orders, whose load ran up to the halt height, kept every block, receipt, balance and order on five nodes.
