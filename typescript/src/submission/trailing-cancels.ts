@@ -30,6 +30,7 @@ interface SignedOrder extends OrderKey {
   /** The chain, the key and its delegation. */
   signerId: string;
   validFrom: number;
+  isReplacement: boolean;
 }
 
 export type TrailingCancelSigner = () => Promise<Transaction>;
@@ -61,8 +62,11 @@ export function listAheadOrders(signerId: string, validFrom: number): SignedOrde
 
 /** Call it for each signing whose `validFrom` follows the clock. */
 export function recordOrders(signerId: string, operation: Operation, validFrom: number): void {
-  const placed = listItems(operation).flatMap((item) => findPlacedOrder(item) ?? []);
-  recentOrders.splice(findIndex(validFrom), 0, ...placed.map((key) => ({ ...key, signerId, validFrom })));
+  const placed = listItems(operation).flatMap((item) => {
+    const key = findPlacedOrder(item);
+    return key ? { ...key, signerId, validFrom, isReplacement: item.op === "replace" } : [];
+  });
+  recentOrders.splice(findIndex(validFrom), 0, ...placed);
   const outdatedCount = Math.max(findIndex(validFrom - RETENTION_US), recentOrders.length - MAX_ORDER_COUNT);
   if (outdatedCount >= MIN_REMOVAL_COUNT) recentOrders.splice(0, outdatedCount);
 }
@@ -76,9 +80,10 @@ export function prepareTrailingCancels(
 ): CancelSignerList | undefined {
   const { operation, formerIds = [] } = payload;
   const canAbort = operation.op === "batch" && operation.mode === "all_or_nothing";
+  // A replacement opens no further order, and a cancel of its new ID would remove the one that it has kept.
   const namesOrder = (item: Operation, index: number, order: SignedOrder) =>
     isRenaming(item)
-      ? isSameOrder(item, order)
+      ? !order.isReplacement && isSameOrder(item, order)
       : cancelsOrder(item, order) ||
         (isRemoval(item) &&
           formerIds.some(

@@ -25,9 +25,17 @@ pub struct SignedOrder {
     pub order_id: OrderId,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LoggedOrder {
+    #[serde(flatten)]
+    order: SignedOrder,
+    #[serde(default)]
+    is_replacement: bool,
+}
+
 /// Orders by ascending `valid_from`. Each stays until one is recorded whose `valid_from` is 125 s later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OrderLog(VecDeque<SignedOrder>);
+pub struct OrderLog(VecDeque<LoggedOrder>);
 
 /// The orders that a transaction cancels or renames, but cannot void because their `valid_from` is not below its own.
 #[derive(Default)]
@@ -83,17 +91,20 @@ impl MissedOrders {
     }
 }
 
-impl SignedOrder {
+impl LoggedOrder {
     pub(super) fn iter_orders(valid_from: Timestamp, operation: &Operation) -> impl Iterator<Item = Self> {
         operation.get_items().iter().filter_map(move |item| match *item {
             Operation::Place { market, order_id, .. }
             | Operation::Replace { market, new_order_id: order_id, .. } => {
-                Some(Self { valid_from, market, order_id })
+                let is_replacement = matches!(item, Operation::Replace { .. });
+                Some(Self { order: SignedOrder { valid_from, market, order_id }, is_replacement })
             }
             _ => None,
         })
     }
+}
 
+impl SignedOrder {
     fn is_renamed_by(&self, item: &Operation) -> bool {
         matches!(*item, Operation::Replace { market, order_id, new_order_id, .. }
             if (market, order_id) == (self.market, self.order_id) && new_order_id != order_id)
@@ -107,22 +118,22 @@ impl SignedOrder {
 
 impl OrderLog {
     pub fn record_operation(&mut self, valid_from: Timestamp, operation: &Operation) {
-        while self.0.pop_front_if(|order| order.valid_from <= valid_from - RETENTION).is_some() {}
-        SignedOrder::iter_orders(valid_from, operation).for_each(|order| self.insert_order(order));
+        while self.0.pop_front_if(|it| it.order.valid_from <= valid_from - RETENTION).is_some() {}
+        LoggedOrder::iter_orders(valid_from, operation).for_each(|order| self.insert_order(order));
     }
 
-    pub(super) fn insert_order(&mut self, order: SignedOrder) {
-        self.0.insert(self.0.partition_point(|other| other.valid_from <= order.valid_from), order);
+    pub(super) fn insert_order(&mut self, logged: LoggedOrder) {
+        self.0.insert(self.0.partition_point(|it| it.order.valid_from <= logged.order.valid_from), logged);
     }
 
     /// Forgets the orders from `valid_from` on.
     pub fn remove_orders(&mut self, valid_from: Timestamp) {
-        self.0.retain(|order| order.valid_from < valid_from);
+        self.0.retain(|it| it.order.valid_from < valid_from);
     }
 
     /// Returns the orders that a cancel with `valid_from` cannot void.
     pub fn list_orders(&self, valid_from: Timestamp) -> Vec<SignedOrder> {
-        self.0.iter().filter(|order| order.valid_from >= valid_from).copied().collect()
+        self.0.iter().map(|it| it.order).filter(|order| order.valid_from >= valid_from).collect()
     }
 
     pub fn find_missed_orders(
@@ -133,13 +144,16 @@ impl OrderLog {
     ) -> MissedOrders {
         let can_abort = matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. });
         let (items, mut missed) = (operation.get_items(), MissedOrders::default());
-        for order in self.list_orders(valid_from) {
+        for &LoggedOrder { order, is_replacement } in
+            self.0.iter().filter(|it| it.order.valid_from >= valid_from)
+        {
             let formers = former_ids.iter().filter(|former| order.has_former_id(former));
             let former_indexes =
                 formers.map(|it| usize::from(it.item_index)).filter(|it| items[*it].is_removal());
+            // A replacement opens no further order, and a cancel of its new ID would remove the one that it has kept.
             let names_order = |index: &usize| {
                 cancels_order(&items[*index], order.market, order.order_id)
-                    || order.is_renamed_by(&items[*index])
+                    || !is_replacement && order.is_renamed_by(&items[*index])
             };
             let indexes = (0..items.len()).filter(names_order).chain(former_indexes);
             missed

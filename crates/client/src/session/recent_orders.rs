@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, Operation};
 use jonquil_types::Timestamp;
 
-use super::order_log::{MissedOrders, OrderLog, RETENTION, SignedOrder};
+use super::order_log::{LoggedOrder, MissedOrders, OrderLog, RETENTION, SignedOrder};
 
 /// 5 MB. Beyond it, the oldest orders are forgotten.
 const MAX_ORDER_COUNT: usize = 1 << 17;
@@ -15,7 +15,7 @@ const MAX_ORDER_COUNT: usize = 1 << 17;
 #[derive(Default)]
 pub struct RecentOrders {
     /// The time of signing, in ascending order, and the signer.
-    orders: VecDeque<(Timestamp, u64, SignedOrder)>,
+    orders: VecDeque<(Timestamp, u64, LoggedOrder)>,
     ahead_orders: BTreeMap<u64, OrderLog>,
     /// The latest time of signing among `ahead_orders`.
     ahead_until: Timestamp,
@@ -65,7 +65,7 @@ impl RecentOrders {
         let follows_earlier_time = valid_from <= now && now < self.latest_time;
         let signed_at = if follows_earlier_time { now.max(valid_from + CLOCK_SKEW_ALLOWANCE) } else { now };
         self.orders.extend(
-            SignedOrder::iter_orders(valid_from, operation).map(|order| (signed_at, signer_id, order)),
+            LoggedOrder::iter_orders(valid_from, operation).map(|order| (signed_at, signer_id, order)),
         );
         // The orders stay, because this cancel may never be submitted.
         let log = self.ahead_orders.get(&signer_id);

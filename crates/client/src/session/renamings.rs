@@ -205,11 +205,8 @@ impl Renamings {
         }
         for (&(market, old_id, _), renaming) in self.renamings.iter_mut().filter(|(_, it)| it.signed_at > now)
         {
-            let has_id =
-                |order: SignedOrder| order.order_id == old_id || renaming.new_ids.contains(&order.order_id);
-            if renaming.applies_from == Timestamp(0)
-                && SignedOrder::iter_orders(valid_from, signing.operation).any(has_id)
-            {
+            let has_id = |item: &Operation| matches!(*item, Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } if order_id == old_id || renaming.new_ids.contains(&order_id));
+            if renaming.applies_from == Timestamp(0) && signing.operation.get_items().iter().any(has_id) {
                 renaming.signed_before = renaming.signed_before.min(signing.compute_bound(market, old_id));
             }
         }

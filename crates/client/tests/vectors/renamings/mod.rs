@@ -363,3 +363,25 @@ fn cancel_of_a_new_id_by_another_process_removes_the_old_order() {
 fn renaming_that_a_clock_step_has_moved_reaches_its_order() {
     run_seed(28116);
 }
+
+#[test]
+fn failed_renaming_trails_only_a_place_that_is_ahead() {
+    for (is_alias, expected_count) in [(true, 0), (false, 1)] {
+        let run = &mut Run::new(1);
+        rename_order(run, 0, 0);
+        let ahead = match is_alias {
+            true => run.build_replacement(1, 2, EXCESSIVE_QUANTITY),
+            false => run.build_order(2, 1, TimeInForce::Gtc),
+        };
+        let index = run.sign_operation(ahead);
+        is_alias.then(|| run.execute_signed(index));
+        run.now = run.now - Duration::from_secs(12);
+        let renaming = run.build_replacement(2, 3, 1);
+        let index = run.sign_operation(renaming);
+        let receipt = run.execute_signed(index);
+        assert_eq!(run.deliver_receipt(index, &receipt).len(), expected_count);
+        if is_alias {
+            require_removal(run, 3);
+        }
+    }
+}
