@@ -19,13 +19,6 @@
 
 ## Open
 
-- **`slow-clock-disables-former-id`, case `renaming`.** The renaming itself has the slow time, which is below its order's. The order log drops what is over 125 s ahead, because a fast clock looks the same. The highest
-  earlier `valid_from` as a bound would fix it, but after a fast clock it would disable the protection of other processes' orders for as long as that step. A verified block time would serve both, and a signer has none. Neither was built.
-- **`trailing-cancel-removes-aliased-order`.** `order_not_found` for an alias releases the trailing cancel, which then reaches the order by that alias. The order log would have to learn from the first receipt that the ID
-  never opened, and still trail a plain cancel of it. There was no time to try that.
-- **A restart between a renaming and a cancel with a lower `valid_from`** (seed 202147 of the simulator). No alias applies before its renaming, and the new process does not know of the step. The oracle exempts that case.
-- **`ahead-replacement-removes-later-order`.** A cancel cannot void a replacement with a later `valid_from`, so that executes on whichever order has its old ID by then. The documents now extend their ban on reuse to that ID.
-  A fix needs a cancel that voids future times, which would make each order of the signer read the cancel log until then. It was not tried.
-- **A renaming that a step back has moved can miss its order.** Both cases were read from traces of long runs, and no fix was tried. In seed 301313 of the simulator (4 to 7 validators, `--sessions`), a restart had lost the
-  `valid_from` of an order that was signed ahead. In program 28116 of the model (`RENAMING_SEED_COUNT=15000`), the failed order that moved the renaming also ended the alias that it named.
+The cases with a wrong clock were [fixed later](bug-renamings-at-clock-steps.md), as was [that of the trailing cancel](bug-trailing-cancel-removes-aliased-order.md).
+
 - **Seed 205117 fails `superseded_without_consent`.** A cancel was reported as `Refused` in an overload, and a later transaction passed it, so the caller's outcome was true. Why the oracle still required that cancel was not traced.

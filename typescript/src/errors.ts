@@ -36,6 +36,21 @@ export class RpcError extends JonquilError {
   }
 }
 
+/** The clock has stepped back, and a replacement that was signed before could remove an order with `orderId`. */
+export class OrderIdInUseError extends JonquilError {
+  override name = "OrderIdInUseError";
+
+  constructor(
+    readonly orderId: bigint,
+    readonly delayMs: number,
+  ) {
+    super(
+      `the clock has stepped back, and a replacement that was signed before could remove an order with orderId ${orderId}; ` +
+        `use another ID, or sign again in ${delayMs} ms`,
+    );
+  }
+}
+
 /** No connection could be opened, so the request was not sent. */
 export class UnreachableError extends JonquilError {
   override name = "UnreachableError";

@@ -4,6 +4,7 @@ export {
   ConflictingCertificatesError,
   JonquilError,
   NoResponseError,
+  OrderIdInUseError,
   type RetryHint,
   RpcError,
   UnprovableBlockError,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use jonquil_exchange::{
-    CLOCK_SKEW_ALLOWANCE, Delegation, FormerId, Operation, Payload, PayloadError, check_payload,
+    CLOCK_SKEW_ALLOWANCE, Delegation, FormerId, Operation, OrderId, Payload, PayloadError, check_payload,
 };
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
@@ -50,6 +50,12 @@ pub enum SigningError {
     WindowOutOfOrder { valid_from: Timestamp, previous_valid_from: Timestamp },
     #[error("the session was opened before a fork; open another one in this process")]
     InheritedSession,
+    #[error(
+        "the clock has stepped back, and a replacement that was signed before could remove an order with order_id \
+         {order_id}; use another ID, or sign again in {} ms",
+        delay.as_micros().div_ceil(1000)
+    )]
+    OrderIdInUse { order_id: OrderId, delay: Duration },
 }
 
 /// Returns a window of 30 s that starts 5 s before `now`.
@@ -170,6 +176,7 @@ impl TransactionSigner {
         let valid_from = reservation.window.valid_from;
         self.sign_and_track(payload, bytes, valid_from, None, |bytes| reservation.sign_payload(bytes))
             .inspect(record_signing)
+            .inspect_err(|_| reservation.release_position())
     }
 
     /// Signs version 1, which is independent of all other transactions, with a random nonce.

@@ -206,13 +206,13 @@ impl TransactionSigner {
             match (&self.former_ids, nonce.filter(|_| payload.operation.get_items().iter().any(names_order)))
             {
                 (Some(former_ids), _) => former_ids.clone(),
-                (None, None) => list_former_ids(),
+                (None, None) => list_former_ids()?,
                 // A repeated call must give the same bytes, or the second would be `Expired` once the first has executed.
                 (None, Some(nonce)) => {
                     let key =
                         (valid_from, hash_parts(&[&self.get_address().0, &nonce.to_le_bytes(), &bytes]));
                     let known = lock_shard(self.get_address()).repeatable_signings.get(&key).cloned();
-                    let former_ids = known.unwrap_or_else(list_former_ids);
+                    let former_ids = known.map_or_else(list_former_ids, Ok)?;
                     let signings = &mut lock_shard(self.get_address()).repeatable_signings;
                     signings.insert(key, former_ids.clone());
                     if signings.len() > MAX_REPEATABLE_SIGNING_COUNT {
@@ -231,13 +231,26 @@ impl TransactionSigner {
     }
 
     /// Also records the renamings of `payload`.
-    fn list_former_ids(&self, payload: &Payload, valid_from: Timestamp, capacity: usize) -> Vec<FormerId> {
+    fn list_former_ids(
+        &self,
+        payload: &Payload,
+        valid_from: Timestamp,
+        capacity: usize,
+    ) -> Result<Vec<FormerId>, SigningError> {
         let (mut shard, operation) = (lock_shard(self.get_address()), &payload.operation);
         let signer_id = shard.compute_signer_id(self.chain_id, self.get_address(), payload.delegation);
-        let Some(renamings) = shard.open_renamings(signer_id, operation) else { return Vec::new() };
+        let Some(renamings) = shard.open_renamings(signer_id, operation) else { return Ok(Vec::new()) };
+        let time_before_step = shard.orders.get_time_before_step(valid_from);
         let now = Timestamp::read_system_clock();
         let ahead_orders = &shard.orders.list_ahead_orders(signer_id, valid_from, now);
-        renamings.lock().record_signing(&Signing { operation, valid_from, now, ahead_orders, capacity })
+        renamings.lock().record_signing(&Signing {
+            operation,
+            valid_from,
+            now,
+            ahead_orders,
+            time_before_step,
+            capacity,
+        })
     }
 
     /// Returns the orders that this process signed before a step back of the clock, and that a cancel with the current
@@ -387,8 +400,15 @@ mod tests {
             quantity: 1,
             post_only: false,
         };
-        let signing = Signing { operation, valid_from: now, now, ahead_orders: &[], capacity: 0 };
-        shard.open_renamings(0, operation).unwrap().lock().record_signing(&signing);
+        let signing = Signing {
+            operation,
+            valid_from: now,
+            now,
+            ahead_orders: &[],
+            time_before_step: now,
+            capacity: 0,
+        };
+        shard.open_renamings(0, operation).unwrap().lock().record_signing(&signing).unwrap();
         (1..1000).for_each(|signer_id| drop(shard.open_renamings(signer_id, operation)));
         assert!(shard.renamings.contains_key(&0) && shard.renamings.len() <= 4);
     }

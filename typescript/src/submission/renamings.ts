@@ -4,6 +4,7 @@
  * or takes, and the chain decides which orders those name. The Rust client has the same rules.
  */
 
+import { OrderIdInUseError } from "../errors.js";
 import {
   cancelsOrder,
   type FormerId,
@@ -15,14 +16,16 @@ import {
   type OrderKey,
 } from "../formats/payload.js";
 import type { Receipt } from "../formats/receipt.js";
+import { CLOCK_SKEW_ALLOWANCE_US, RETENTION_US } from "./trailing-cancels.js";
 
 /** Its key has the old ID. */
 interface Renaming extends OrderKey {
   validFrom: number;
-  /** The reading of the clock at its signing. */
-  signedAt: number;
-  /** Its `validFrom`, unless the clock has stepped back since the signing of its order. */
-  signedBefore: number;
+  /**
+   * The values of `signedBefore`, in ascending order: its `validFrom`, or more if an order with the old ID is ahead, and one
+   * for the other side of each step back of over `RETENTION_US`. No node accepts both sides, and either may be the correct one.
+   */
+  bounds: [number, ...number[]];
   /** No transaction with a lower `validFrom` means its order. It is 0 unless the renaming is post-dated. */
   appliesFrom: number;
   /** Its own new ID, and those of the replacements that continue it. */
@@ -37,6 +40,8 @@ export interface Signing {
   now: number;
   /** The orders that were signed before a step back of the clock, and have no lower `validFrom`. */
   aheadOrders: (OrderKey & { validFrom: number })[];
+  /** The last `validFrom` before the latest step back of over `RETENTION_US`, or 0. */
+  timeBeforeStep: number;
   /** The number of former IDs that it can have. */
   capacity: number;
 }
@@ -48,13 +53,32 @@ const MAX_NEW_ID_COUNT = 64;
 /** A transaction with such a reason has executed no item. */
 const TRANSACTION_FAILURES = ["insufficient_fee", "malformed_payload", "unauthorized_key", "no_account"];
 
-/** A `validFrom` that follows the clock is at most this old. */
-const MAX_CLOCK_DISTANCE_US = 10_000_000;
-
-/** Returns the `signedBefore` of a renaming of `key` in the transaction of `signing`. */
-function computeBound({ aheadOrders, validFrom }: Signing, key: OrderKey): number {
+/** Returns the lowest time from `minTime` on that is above the orders with `key` that are ahead. */
+function computeBound({ aheadOrders }: Signing, key: OrderKey, minTime: number): number {
   const ahead = aheadOrders.filter((order) => isSameOrder(order, key));
-  return ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), validFrom);
+  return ahead.reduce((time, order) => Math.max(time, order.validFrom + 1), minTime);
+}
+
+/** Whether `time` is above the `validFrom` of `signing` because the clock has stepped back. */
+function isAhead({ validFrom, now }: Signing, time: number): boolean {
+  return time > validFrom && time + CLOCK_SKEW_ALLOWANCE_US > now;
+}
+
+/** Returns the bound that belongs to the reading `now` of the clock. */
+function getBound({ bounds }: Renaming, now: number): number {
+  return bounds.reduce((selected, bound) => (bound <= now ? bound : selected));
+}
+
+/** Returns the lowest `validFrom` of a further order with the old ID that the renaming spares. */
+function computeReuseTime({ validFrom, bounds }: Renaming): number {
+  const canExecute = validFrom <= bounds[0] + RETENTION_US;
+  return canExecute ? Math.max(bounds[0], validFrom) : bounds[0];
+}
+
+/** Whether `item` is a replacement of the same order. */
+function isContinuedBy({ market, orderId, newIds }: Renaming, item: Operation): boolean {
+  if (item.op !== "replace" || item.market !== market) return false;
+  return item.orderId === orderId || newIds.includes(item.orderId);
 }
 
 /** The renamings that have each order ID. */
@@ -80,7 +104,6 @@ export class Renamings {
   readonly #renamings = new Set<Renaming>();
   readonly #oldIds = new RenamingIndex();
   readonly #newIds = new RenamingIndex();
-  #maxSignedAt = 0;
 
   get isEmpty(): boolean {
     return this.#renamings.size === 0;
@@ -89,18 +112,24 @@ export class Renamings {
   /** Records the renamings of a transaction, and returns the former IDs to sign with it. */
   recordSigning(signing: Signing): FormerId[] {
     this.#followClock(signing);
+    this.#checkOldIds(signing);
     const items = listItems(signing.operation);
     let statements = items.flatMap((item, itemIndex) =>
-      this.#recordItem(item, signing).map((renaming) => ({ renaming, item, itemIndex })),
+      this.#recordItem(item, signing).map((renaming) => ({
+        renaming,
+        item,
+        itemIndex,
+        signedBefore: getBound(renaming, signing.now),
+      })),
     );
     // An order has the old ID of the first renaming that has not executed. That is an old one after an outage, and a new
     // one if the receipts go to another process.
     statements.sort(
-      ({ renaming: left, itemIndex: leftIndex }, { renaming: right, itemIndex: rightIndex }) =>
+      (left, right) =>
         left.signedBefore - right.signedBefore ||
-        leftIndex - rightIndex ||
-        left.market - right.market ||
-        Number(left.orderId - right.orderId),
+        left.itemIndex - right.itemIndex ||
+        left.renaming.market - right.renaming.market ||
+        Number(left.renaming.orderId - right.renaming.orderId),
     );
     if (statements.length > signing.capacity) {
       // Of the attempts to rename one order, the latest names it too.
@@ -114,12 +143,10 @@ export class Renamings {
     for (const { renaming, item } of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
       const placed = findPlacedOrder(item);
       // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
-      const isContinued =
-        item.op === "replace" && [renaming.orderId, ...renaming.newIds].includes(item.orderId);
-      if (placed && !isContinued) this.#removeNewId(renaming, placed.orderId);
+      if (placed && !isContinuedBy(renaming, item)) this.#removeNewId(renaming, placed.orderId);
     }
     this.#evictRenamings();
-    return statements.map(({ renaming: { market, orderId, signedBefore }, itemIndex }) => ({
+    return statements.map(({ renaming: { market, orderId }, itemIndex, signedBefore }) => ({
       itemIndex,
       market,
       orderId,
@@ -133,39 +160,63 @@ export class Renamings {
     const ended = formerIds.flatMap(({ itemIndex, market, orderId, signedBefore }) => {
       const result = results[itemIndex];
       if (!result || "reason" in result) return [];
-      return this.#oldIds.listRenamings(market, orderId).filter((it) => it.signedBefore === signedBefore);
+      return this.#oldIds.listRenamings(market, orderId).filter((it) => it.bounds.includes(signedBefore));
     });
     // A replacement that fails leaves an alias. An order that was signed ahead can still execute, and gets none then.
     if (receipt.result !== "failure" || !TRANSACTION_FAILURES.includes(receipt.reason)) {
       for (const { market, orderId } of listItems(operation).filter(isRenaming)) {
         const renamings = this.#oldIds.listRenamings(market, orderId);
-        ended.push(...renamings.filter((it) => it.validFrom === validFrom && it.signedBefore === validFrom));
+        ended.push(...renamings.filter((it) => it.validFrom === validFrom && it.bounds.includes(validFrom)));
       }
     }
-    for (const renaming of ended) this.#removeRenaming(renaming);
+    for (const renaming of ended) {
+      for (const newId of renaming.newIds) this.#removeNewId(renaming, newId);
+      // Otherwise the transaction has not voided it, so its old ID stays in use.
+      if (computeReuseTime(renaming) <= validFrom) this.#removeRenaming(renaming);
+    }
   }
 
   /**
-   * After a step back of the clock, a renaming counts as signed directly before an order with one of its IDs, which it would
-   * otherwise name. No other signing moves it, because the new reading may be the wrong one.
+   * After a step back of over `RETENTION_US`, a renaming counts as signed directly before the next transaction. It also removes
+   * the renamings that have no new ID and are not ahead.
    */
   #followClock(signing: Signing): void {
     const { validFrom, now } = signing;
-    if (now >= this.#maxSignedAt || validFrom > now || now >= validFrom + MAX_CLOCK_DISTANCE_US) return;
-    const placedIds = listItems(signing.operation).flatMap((item) => findPlacedOrder(item)?.orderId ?? []);
+    if (validFrom > now || now >= validFrom + 2 * CLOCK_SKEW_ALLOWANCE_US) return;
     for (const renaming of this.#renamings) {
-      const hasId = (orderId: bigint) => orderId === renaming.orderId || renaming.newIds.includes(orderId);
-      if (renaming.signedAt > now && renaming.appliesFrom === 0 && placedIds.some(hasId))
-        renaming.signedBefore = Math.min(renaming.signedBefore, computeBound(signing, renaming));
+      if (renaming.bounds[0] > validFrom + RETENTION_US && renaming.appliesFrom === 0)
+        renaming.bounds.unshift(computeBound(signing, renaming, validFrom - 1));
+      if (renaming.newIds.length === 0 && computeReuseTime(renaming) <= validFrom)
+        this.#removeRenaming(renaming);
     }
+  }
+
+  /**
+   * Throws if another order would get the old ID of a renaming and a lower `validFrom`. The renaming, or a cancel of its new
+   * ID, would take it for the old order.
+   */
+  #checkOldIds(signing: Signing): void {
+    const { operation, validFrom } = signing;
+    const reused = listItems(operation).flatMap((item) => {
+      const placed = findPlacedOrder(item);
+      const renamings = placed ? this.#oldIds.listRenamings(placed.market, placed.orderId) : [];
+      return renamings.filter((it) => it.appliesFrom <= validFrom && !isContinuedBy(it, item));
+    });
+    const ahead = reused.filter((it) => isAhead(signing, computeReuseTime(it)));
+    const [latest] = ahead.sort((left, right) => computeReuseTime(right) - computeReuseTime(left));
+    if (latest)
+      throw new OrderIdInUseError(latest.orderId, Math.ceil((computeReuseTime(latest) - validFrom) / 1000));
+    // No bound may name the new order.
+    for (const renaming of reused)
+      renaming.bounds.splice(renaming.bounds.indexOf(getBound(renaming, validFrom)) + 1);
   }
 
   /** Returns the renamings that `item` must state. */
   #recordItem(item: Operation, signing: Signing): Renaming[] {
     if (item.op === "cancel") return this.#findRenamings(item.market, item.orderId, signing);
-    if (item.op === "place") return this.#takeId(item.orderId, signing);
+    if (item.op === "place") return this.#takeId(item, item.orderId, signing);
     if (isRenaming(item)) {
-      const ended = this.#takeId(item.newOrderId, signing);
+      const ended = this.#takeId(item, item.newOrderId, signing);
       this.#insertRenaming(item, item.newOrderId, signing);
       return ended;
     }
@@ -183,26 +234,34 @@ export class Renamings {
   }
 
   /**
-   * Returns the renamings that the chain ends if an order of any market gets `newId`. The others lose that ID now: those
-   * that have been continued with a later ID, and those of an order that is ahead.
+   * Returns the renamings that the chain ends if `item` gives `newId` to an order of any market. The others lose that ID now:
+   * those that have been continued with a later ID, and those of an order that is ahead.
    */
-  #takeId(newId: bigint, signing: Signing): Renaming[] {
-    for (const renaming of this.#findRenamings(undefined, newId, signing)) {
-      if (renaming.newIds.at(-1) !== newId || renaming.signedBefore > signing.validFrom)
-        this.#removeNewId(renaming, newId);
-    }
-    return this.#findRenamings(undefined, newId, signing);
+  #takeId(item: Operation, newId: bigint, signing: Signing): Renaming[] {
+    return this.#findRenamings(undefined, newId, signing).filter((renaming) => {
+      const [isNewest, isContinued] = [renaming.newIds.at(-1) === newId, isContinuedBy(renaming, item)];
+      const { bounds } = renaming;
+      const bound = getBound(renaming, signing.now);
+      if (isNewest && !isContinued && isAhead(signing, bound))
+        bounds[bounds.indexOf(bound)] = computeBound(signing, renaming, signing.validFrom);
+      const canEnd = isNewest && getBound(renaming, signing.now) <= signing.validFrom;
+      if (!canEnd && !(isNewest && isContinued)) this.#removeNewId(renaming, newId);
+      return canEnd;
+    });
   }
 
   #insertRenaming({ market, orderId }: OrderKey, newId: bigint, signing: Signing): void {
-    const { validFrom, now } = signing;
-    this.#maxSignedAt = Math.max(this.#maxSignedAt, now);
-    const own = this.#oldIds.listRenamings(market, orderId).find((it) => it.validFrom === validFrom) ?? {
+    const { validFrom, now, timeBeforeStep } = signing;
+    const own: Renaming = this.#oldIds
+      .listRenamings(market, orderId)
+      .find((it) => it.validFrom === validFrom) ?? {
       market,
       orderId,
       validFrom,
-      signedAt: now,
-      signedBefore: computeBound(signing, { market, orderId }),
+      bounds: [
+        computeBound(signing, { market, orderId }, validFrom),
+        ...(timeBeforeStep + 1 > now ? [timeBeforeStep + 1] : []),
+      ],
       appliesFrom: validFrom > now ? validFrom : 0,
       newIds: [],
     };

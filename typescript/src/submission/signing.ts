@@ -21,8 +21,10 @@ import type { Confirmation } from "../verification/confirmation.js";
 import { Renamings } from "./renamings.js";
 import {
   type CancelSignerList,
+  CLOCK_SKEW_ALLOWANCE_US,
   listAheadOrders,
   prepareTrailingCancels,
+  RETENTION_US,
   recordOrders,
   type TrailingCancelSigner,
 } from "./trailing-cancels.js";
@@ -43,7 +45,6 @@ export interface SigningOptions {
   validFrom?: number;
 }
 
-const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 const DEFAULT_LIFETIME_MS = 25_000;
 /** The delay after the first failure of a signing that the client requests. It doubles, because each call can prompt a wallet's user. */
 export const SIGNING_RETRY_DELAY_MS = 200;
@@ -51,6 +52,8 @@ const MAX_SIGNING_ATTEMPT_COUNT = 3;
 
 /** A cancel voids the orders with a lower `validFrom` in any session, so all signers of the process share this. */
 let lastValidFrom = 0;
+/** Its value before the latest step back of over `RETENTION_US`. */
+let timeBeforeStep = 0;
 const unsubmittedTransactions = new WeakSet<Transaction>();
 /** The key is the ID of the caller's cancel. */
 const trailingCancels = new Map<Hash, CancelSignerList>();
@@ -107,6 +110,7 @@ export function drawRandomU64(): bigint {
 /** `validFrom` increases strictly, unless the clock has stepped back so far that a transaction would be delayed. */
 function reserveValidFrom(): number {
   const now = readClock();
+  if (lastValidFrom > now - CLOCK_SKEW_ALLOWANCE_US + RETENTION_US) timeBeforeStep = lastValidFrom;
   lastValidFrom = Math.max(now - CLOCK_SKEW_ALLOWANCE_US, lastValidFrom > now ? 0 : lastValidFrom + 1);
   return lastValidFrom;
 }
@@ -142,14 +146,14 @@ export function prepareTransaction(
   const start = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
   const signerId = buildSignerId(chainId, signer.address, delegation);
   const aheadOrders = validFrom === undefined ? listAheadOrders(signerId, start) : [];
-  if (validFrom === undefined) recordOrders(signerId, operation, start);
   // A repeated call must give the same bytes, or the second would be `expired` once the first has executed.
   const isRepeatable = nonce !== undefined && validFrom !== undefined;
   const key = isRepeatable ? `${signerId} ${nonce} ${start} ${bytesToHex(hashBytes(payloadBytes))}` : "";
   const capacity = computeCapacity(payloadBytes.length);
-  const signing = { operation, validFrom: start, now: readClock(), aheadOrders, capacity };
+  const signing = { operation, validFrom: start, now: readClock(), aheadOrders, timeBeforeStep, capacity };
   const formerIds =
     repeatableSignings.get(key) ?? openRenamings(signerId, operation)?.recordSigning(signing) ?? [];
+  if (validFrom === undefined) recordOrders(signerId, operation, start);
   if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
   if (formerIds.length > 0) payload.formerIds = formerIds;
   return {

@@ -40,8 +40,9 @@ export type TrailingCancelSigner = () => Promise<Transaction>;
  */
 export type CancelSignerList = (receipt?: Receipt) => TrailingCancelSigner[];
 
+export const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 /** No node accepts a transaction that is post-dated by more, with the allowance for the skew of clocks. */
-const RETENTION_US = MAX_WINDOW_US + 5_000_000;
+export const RETENTION_US = MAX_WINDOW_US + CLOCK_SKEW_ALLOWANCE_US;
 const WINDOW_US = 30_000_000;
 const MAX_ORDER_COUNT = 1 << 17;
 /** Orders are forgotten in groups, because each removal moves the rest of the array. */

@@ -117,3 +117,18 @@ test("of too many former IDs, a cancel has the oldest and the newest", async () 
   const formerIds = listFormerIds(await session.signOperation(cancel));
   expect([formerIds.length, formerIds[0], formerIds.at(-1)]).toEqual([221, 300n, 2n]);
 });
+
+test("the old ID of a renaming that is ahead is refused until it has passed", async () => {
+  const [session, now] = [client.openSession(key), Date.now()];
+  vi.setSystemTime(now + 15_000);
+  await session.signOperation(buildRenaming(2n, 1n));
+  vi.setSystemTime(now);
+  await session.submitOperation(cancel);
+  const order = { ...place, orderId: 2n };
+  await expect(session.signOperation(order)).rejects.toMatchObject({
+    name: "OrderIdInUseError",
+    delayMs: 15_000,
+  });
+  vi.setSystemTime(now + 15_000);
+  await session.signOperation(order);
+});

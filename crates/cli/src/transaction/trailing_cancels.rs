@@ -57,22 +57,23 @@ pub fn record_signing(
 ) -> Result<(Vec<FormerId>, MissedOrders)> {
     let (valid_from, operation, now) =
         (reserved.window.valid_from, &payload.operation, Timestamp::read_system_clock());
-    let mut log = update_state(session, signer, "orders", |log: &mut OrderLog| {
-        let earlier = log.clone();
-        log.record_operation(valid_from, operation);
-        earlier
-    })?;
+    let mut log = update_state(session, signer, "orders", |log: &mut OrderLog| log.clone())?;
     // No node accepts an order or a cancel that is further ahead.
-    log.remove_orders(now + MAX_VALIDITY_WINDOW);
+    let step_time = now + MAX_VALIDITY_WINDOW;
+    let time_before_step = log.list_orders(step_time).last().map(|it| it.valid_from).unwrap_or_default();
+    log.remove_orders(step_time);
     let (ahead_orders, capacity) = (&log.list_orders(valid_from), compute_capacity(payload.to_bytes().len()));
-    let signing = Signing { operation, valid_from, now, ahead_orders, capacity };
+    let signing = Signing { operation, valid_from, now, ahead_orders, time_before_step, capacity };
     let former_ids = update_state(session, signer, "renamings", |renamings: &mut Renamings| {
         let former_ids = renamings.record_signing(&signing);
-        if !awaits_receipt {
+        if !awaits_receipt && former_ids.is_ok() {
             // No receipt would ever end its own renamings. Its orders still count for the earlier ones.
             renamings.record_receipt(valid_from, operation, &[], &Receipt::EMPTY_SUCCESS);
         }
         former_ids
+    })??;
+    update_state(session, signer, "orders", |log: &mut OrderLog| {
+        log.record_operation(valid_from, operation)
     })?;
     let missed = log.find_missed_orders(valid_from, operation, &former_ids);
     Ok((former_ids, missed))

@@ -207,15 +207,17 @@ impl State {
 }
 
 impl Reservation {
-    pub fn sign_payload(self, payload: &[u8]) -> Result<Transaction, SigningError> {
-        self.session.sign_at_position(self.after, self.window, payload).map_err(|error| {
-            let mut state = self.session.0.state.lock();
-            state.abandon_slot(self.window.valid_from, Reason::Unsubmitted);
-            if state.last_valid_from == self.window.valid_from {
-                state.last_valid_from = self.previous_valid_from;
-            }
-            error.into()
-        })
+    pub fn sign_payload(&self, payload: &[u8]) -> Result<Transaction, SigningError> {
+        Ok(self.session.sign_at_position(self.after, self.window, payload)?)
+    }
+
+    /// Call it if the signing has failed.
+    pub fn release_position(&self) {
+        let mut state = self.session.0.state.lock();
+        state.abandon_slot(self.window.valid_from, Reason::Unsubmitted);
+        if state.last_valid_from == self.window.valid_from {
+            state.last_valid_from = self.previous_valid_from;
+        }
     }
 }
 
@@ -263,7 +265,8 @@ impl Session {
     ) -> Result<Transaction, SigningError> {
         let mut bytes = encode_payload(payload)?;
         append_former_ids(&mut bytes, former_ids);
-        self.reserve_position(payload, || window)?.sign_payload(&bytes)
+        let reservation = self.reserve_position(payload, || window)?;
+        reservation.sign_payload(&bytes).inspect_err(|_| reservation.release_position())
     }
 
     /// `select_window` runs under the lock, so that concurrent calls get their windows and

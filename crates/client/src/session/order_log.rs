@@ -118,8 +118,10 @@ impl SignedOrder {
 
 impl OrderLog {
     pub fn record_operation(&mut self, valid_from: Timestamp, operation: &Operation) {
-        while self.0.pop_front_if(|it| it.order.valid_from <= valid_from - RETENTION).is_some() {}
-        LoggedOrder::iter_orders(valid_from, operation).for_each(|order| self.insert_order(order));
+        for order in LoggedOrder::iter_orders(valid_from, operation) {
+            while self.0.pop_front_if(|it| it.order.valid_from <= valid_from - RETENTION).is_some() {}
+            self.insert_order(order);
+        }
     }
 
     pub(super) fn insert_order(&mut self, logged: LoggedOrder) {

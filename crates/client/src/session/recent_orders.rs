@@ -21,12 +21,24 @@ pub struct RecentOrders {
     ahead_until: Timestamp,
     /// The highest recent reading of the clock.
     latest_time: Timestamp,
+    /// That of the latest signing which was not post-dated.
+    last_valid_from: Timestamp,
+    time_before_step: Timestamp,
 }
 
 impl RecentOrders {
     /// Takes a reading of the clock from another signing of the process.
     pub fn record_time(&mut self, time: Timestamp) {
         self.latest_time = self.latest_time.clamp(time, time + RETENTION);
+    }
+
+    /// Returns the last `valid_from` before the latest step back of over 125 s up to a signing with `valid_from`, or 0.
+    pub fn get_time_before_step(&self, valid_from: Timestamp) -> Timestamp {
+        if self.last_valid_from > valid_from + RETENTION {
+            self.last_valid_from
+        } else {
+            self.time_before_step
+        }
     }
 
     fn advance_clock(&mut self, now: Timestamp) {
@@ -61,6 +73,10 @@ impl RecentOrders {
         now: Timestamp,
     ) -> MissedOrders {
         self.advance_clock(now);
+        if valid_from <= now {
+            (self.time_before_step, self.last_valid_from) =
+                (self.get_time_before_step(valid_from), valid_from);
+        }
         // After a small step back, `valid_from` still follows the earlier reading.
         let follows_earlier_time = valid_from <= now && now < self.latest_time;
         let signed_at = if follows_earlier_time { now.max(valid_from + CLOCK_SKEW_ALLOWANCE) } else { now };

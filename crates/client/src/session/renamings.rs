@@ -5,6 +5,7 @@
 //! play no part here. `vectors/renamings.json` has test cases, and `journal/former-ids.md` the design.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use jonquil_exchange::{
     CLOCK_SKEW_ALLOWANCE, FORMER_ID_BYTES, FailureReason, FormerId, MAX_FORMER_IDS, MarketId, Operation,
@@ -14,8 +15,9 @@ use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{SESSION_ENVELOPE_BYTES, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::order_log::cancels_order;
+use super::order_log::{RETENTION, cancels_order};
 use super::{POSITION_STEP, SignedOrder};
+use crate::SigningError;
 
 /// At twice this count, all but this many with the highest `valid_from` are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
@@ -31,16 +33,13 @@ pub struct Renamings {
     renamings: BTreeMap<Key, Renaming>,
     /// The renamings that have each new ID.
     index: BTreeMap<OrderId, BTreeSet<Key>>,
-    /// No renaming has a later `signed_at`.
-    max_signed_at: Timestamp,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Renaming {
-    /// The reading of the clock at its signing.
-    signed_at: Timestamp,
-    /// Its `valid_from`, unless the clock has stepped back since the signing of its order.
-    signed_before: Timestamp,
+    /// The values of `signed_before`, in ascending order: its `valid_from`, or more if an order with the old ID is ahead, and one
+    /// for the other side of each step back of over [`RETENTION`]. No node accepts both sides, and either may be the correct one.
+    bounds: Vec<Timestamp>,
     /// No transaction with a lower `valid_from` means its order. It is 0 unless the renaming is post-dated.
     applies_from: Timestamp,
     /// Its own new ID, and those of the replacements that continue it.
@@ -55,6 +54,8 @@ pub struct Signing<'a> {
     pub now: Timestamp,
     /// The result of [`super::RecentOrders::list_ahead_orders`].
     pub ahead_orders: &'a [SignedOrder],
+    /// The result of [`super::RecentOrders::get_time_before_step`].
+    pub time_before_step: Timestamp,
     /// The number of former IDs that it can have.
     pub capacity: usize,
 }
@@ -65,11 +66,43 @@ pub fn compute_capacity(payload_size: usize) -> usize {
     MAX_FORMER_IDS.min(free_bytes / FORMER_ID_BYTES)
 }
 
+fn build_key_range(market: MarketId, old_id: OrderId) -> RangeInclusive<Key> {
+    (market, old_id, Timestamp(0))..=(market, old_id, Timestamp(u64::MAX))
+}
+
 impl Signing<'_> {
-    /// Returns the `signed_before` of a renaming of `order_id` in this transaction.
-    fn compute_bound(&self, market: MarketId, order_id: OrderId) -> Timestamp {
+    /// Returns the lowest time from `min_time` on that is above the orders with `order_id` that are ahead.
+    fn compute_bound(&self, market: MarketId, order_id: OrderId, min_time: Timestamp) -> Timestamp {
         let ahead = self.ahead_orders.iter().filter(|it| (it.market, it.order_id) == (market, order_id));
-        ahead.map(|order| order.valid_from + POSITION_STEP).fold(self.valid_from, Ord::max)
+        ahead.map(|order| order.valid_from + POSITION_STEP).fold(min_time, Ord::max)
+    }
+
+    /// Whether `time` is above `valid_from` because the clock has stepped back.
+    fn is_ahead(&self, time: Timestamp) -> bool {
+        time > self.valid_from && time + CLOCK_SKEW_ALLOWANCE > self.now
+    }
+}
+
+impl Renaming {
+    /// Returns the index of the bound that belongs to the reading `now` of the clock.
+    fn find_bound_index(&self, now: Timestamp) -> usize {
+        self.bounds.iter().rposition(|bound| *bound <= now).unwrap_or(0)
+    }
+
+    fn get_bound(&self, now: Timestamp) -> Timestamp {
+        self.bounds[self.find_bound_index(now)]
+    }
+
+    /// Returns the lowest `valid_from` of a further order with the old ID that this renaming spares.
+    fn compute_reuse_time(&self, (.., valid_from): Key) -> Timestamp {
+        let can_execute = valid_from <= self.bounds[0] + RETENTION;
+        if can_execute { self.bounds[0].max(valid_from) } else { self.bounds[0] }
+    }
+
+    /// Whether `item` is a replacement of the same order.
+    fn is_continued_by(&self, key: Key, item: &Operation) -> bool {
+        matches!(*item, Operation::Replace { market, order_id, .. }
+            if market == key.0 && (order_id == key.1 || self.new_ids.contains(&order_id)))
     }
 }
 
@@ -84,7 +117,6 @@ impl From<Vec<(Key, Renaming)>> for Renamings {
         let mut renamings = Self::default();
         for (key, renaming) in entries {
             renaming.new_ids.iter().for_each(|id| _ = renamings.index.entry(*id).or_default().insert(key));
-            renamings.max_signed_at = renamings.max_signed_at.max(renaming.signed_at);
             renamings.renamings.insert(key, renaming);
         }
         renamings
@@ -97,8 +129,9 @@ impl Renamings {
     }
 
     /// Records the renamings of a transaction, and returns the former IDs to sign with it.
-    pub fn record_signing(&mut self, signing: &Signing<'_>) -> Vec<FormerId> {
+    pub fn record_signing(&mut self, signing: &Signing<'_>) -> Result<Vec<FormerId>, SigningError> {
         self.follow_clock(signing);
+        self.check_old_ids(signing)?;
         let items = signing.operation.get_items();
         let mut statements = Vec::new();
         for (item_index, item) in (0..=u8::MAX).zip(items) {
@@ -107,9 +140,9 @@ impl Renamings {
                     self.find_renamings(Some(market), order_id, signing)
                 }
                 Operation::CancelAll { .. } => self.find_missed_renamings(item, signing),
-                Operation::Place { order_id, .. } => self.take_id(order_id, signing),
+                Operation::Place { order_id, .. } => self.take_id(item, order_id, signing),
                 Operation::Replace { market, order_id, new_order_id, .. } if order_id != new_order_id => {
-                    let keys = self.take_id(new_order_id, signing);
+                    let keys = self.take_id(item, new_order_id, signing);
                     self.insert_renaming(market, order_id, new_order_id, signing);
                     keys
                 }
@@ -122,7 +155,7 @@ impl Renamings {
                         item_index,
                         market,
                         order_id,
-                        signed_before: self.renamings[&key].signed_before,
+                        signed_before: self.renamings[&key].get_bound(signing.now),
                     },
                 )
             };
@@ -143,8 +176,7 @@ impl Renamings {
         for (key, former) in statements.drain(start..start + excess) {
             // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
             match items[usize::from(former.item_index)] {
-                Operation::Replace { order_id, .. }
-                    if order_id == key.1 || self.renamings[&key].new_ids.contains(&order_id) => {}
+                ref item if self.renamings[&key].is_continued_by(key, item) => {}
                 Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } => {
                     self.remove_new_id(key, order_id)
                 }
@@ -152,7 +184,7 @@ impl Renamings {
             }
         }
         self.evict_renamings();
-        statements.into_iter().map(|(_, former)| former).collect()
+        Ok(statements.into_iter().map(|(_, former)| former).collect())
     }
 
     /// Forgets what the chain has had with a transaction. `receipt` must be verified.
@@ -168,10 +200,9 @@ impl Renamings {
         };
         let mut keys = Vec::new();
         for former in former_ids.iter().filter(|former| has_succeeded(former.item_index.into())) {
-            let range = (former.market, former.order_id, Timestamp(0))
-                ..=(former.market, former.order_id, Timestamp(u64::MAX));
+            let range = build_key_range(former.market, former.order_id);
             let stated =
-                self.renamings.range(range).filter(|(_, it)| it.signed_before == former.signed_before);
+                self.renamings.range(range).filter(|(_, it)| it.bounds.contains(&former.signed_before));
             keys.extend(stated.map(|(key, _)| *key));
         }
         // A replacement that fails leaves an alias, unless its transaction fails before any item.
@@ -188,28 +219,61 @@ impl Renamings {
             if let Operation::Replace { market, order_id, .. } = *item {
                 // An order that was signed ahead can still execute, and gets no alias then.
                 let is_current =
-                    |key: &Key| self.renamings.get(key).is_some_and(|it| it.signed_before == valid_from);
+                    |key: &Key| self.renamings.get(key).is_some_and(|it| it.bounds.contains(&valid_from));
                 keys.extend(Some((market, order_id, valid_from)).filter(is_current));
             }
         }
-        keys.into_iter().for_each(|key| self.remove_renaming(key));
-    }
-
-    /// After a step back of the clock, a renaming counts as signed directly before an order with one of its IDs, which it would
-    /// otherwise name. No other signing moves it, because the new reading may be the wrong one.
-    fn follow_clock(&mut self, signing: &Signing<'_>) {
-        let Signing { valid_from, now, .. } = *signing;
-        let follows_clock = valid_from <= now && now < valid_from + 2 * CLOCK_SKEW_ALLOWANCE;
-        if now >= self.max_signed_at || !follows_clock {
-            return;
-        }
-        for (&(market, old_id, _), renaming) in self.renamings.iter_mut().filter(|(_, it)| it.signed_at > now)
-        {
-            let has_id = |item: &Operation| matches!(*item, Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } if order_id == old_id || renaming.new_ids.contains(&order_id));
-            if renaming.applies_from == Timestamp(0) && signing.operation.get_items().iter().any(has_id) {
-                renaming.signed_before = renaming.signed_before.min(signing.compute_bound(market, old_id));
+        for key in keys {
+            match self.renamings.get(&key).filter(|it| it.compute_reuse_time(key) > valid_from) {
+                // The transaction has not voided it, so its old ID stays in use.
+                Some(it) => it.new_ids.clone().into_iter().for_each(|id| self.remove_new_id(key, id)),
+                None => self.remove_renaming(key),
             }
         }
+    }
+
+    /// After a step back of over [`RETENTION`], a renaming counts as signed directly before the next transaction.
+    /// It also removes the renamings that have no new ID and are not ahead.
+    fn follow_clock(&mut self, signing: &Signing<'_>) {
+        let Signing { valid_from, now, .. } = *signing;
+        if now < valid_from || valid_from + 2 * CLOCK_SKEW_ALLOWANCE <= now {
+            return;
+        }
+        self.renamings.retain(|&key @ (market, old_id, _), renaming| {
+            if renaming.bounds[0] > valid_from + RETENTION && renaming.applies_from == Timestamp(0) {
+                renaming.bounds.insert(0, signing.compute_bound(market, old_id, valid_from - POSITION_STEP));
+            }
+            !renaming.new_ids.is_empty() || renaming.compute_reuse_time(key) > valid_from
+        });
+    }
+
+    /// Fails if another order would get the old ID of a renaming and a lower `valid_from`. The renaming, or a cancel of its new
+    /// ID, would take it for the old order.
+    fn check_old_ids(&mut self, signing: &Signing<'_>) -> Result<(), SigningError> {
+        let mut reused = Vec::new();
+        for item in signing.operation.get_items() {
+            let (Operation::Place { market, order_id, .. }
+            | Operation::Replace { market, new_order_id: order_id, .. }) = *item
+            else {
+                continue;
+            };
+            for (&key, renaming) in self.renamings.range(build_key_range(market, order_id)) {
+                if renaming.applies_from > signing.valid_from || renaming.is_continued_by(key, item) {
+                    continue;
+                }
+                reused.push((renaming.compute_reuse_time(key), key));
+            }
+        }
+        if let Some(&(time, (_, order_id, _))) = reused.iter().max().filter(|it| signing.is_ahead(it.0)) {
+            return Err(SigningError::OrderIdInUse { order_id, delay: time - signing.valid_from });
+        }
+        // No bound may name the new order.
+        for (_, key) in reused {
+            self.renamings
+                .entry(key)
+                .and_modify(|it| it.bounds.truncate(it.find_bound_index(signing.valid_from) + 1));
+        }
+        Ok(())
     }
 
     fn find_renamings(&self, market: Option<MarketId>, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
@@ -230,24 +294,36 @@ impl Renamings {
         self.renamings.iter().filter(is_missed).map(|(key, _)| *key).collect()
     }
 
-    /// Returns the renamings that the chain ends if an order of any market gets `new_id`. The others lose that ID now: those
-    /// that have been continued with a later ID, and those of an order that is ahead.
-    fn take_id(&mut self, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
-        let can_end =
-            |it: &Renaming| it.new_ids.back() == Some(&new_id) && it.signed_before <= signing.valid_from;
-        let keys = self.find_renamings(None, new_id, signing).into_iter();
-        let (ended, others): (Vec<_>, _) = keys.partition(|key| can_end(&self.renamings[key]));
-        others.into_iter().for_each(|key| self.remove_new_id(key, new_id));
-        ended
+    /// Returns the renamings that the chain ends if `item` gives `new_id` to an order of any market. The others lose that ID
+    /// now: those that have been continued with a later ID, and those of an order that is ahead.
+    fn take_id(&mut self, item: &Operation, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
+        let mut keys = self.find_renamings(None, new_id, signing);
+        keys.retain(|&key @ (market, old_id, _)| {
+            let renaming = self.renamings.get_mut(&key).expect("the renaming is recorded");
+            let (is_newest, is_continued) =
+                (renaming.new_ids.back() == Some(&new_id), renaming.is_continued_by(key, item));
+            let index = renaming.find_bound_index(signing.now);
+            if is_newest && !is_continued && signing.is_ahead(renaming.bounds[index]) {
+                renaming.bounds[index] = signing.compute_bound(market, old_id, signing.valid_from);
+            }
+            let can_end = is_newest && renaming.bounds[index] <= signing.valid_from;
+            if !(can_end || is_newest && is_continued) {
+                self.remove_new_id(key, new_id);
+            }
+            can_end
+        });
+        keys
     }
 
     fn insert_renaming(&mut self, market: MarketId, old_id: OrderId, new_id: OrderId, signing: &Signing<'_>) {
         let (mut keys, valid_from) = (self.find_renamings(Some(market), old_id, signing), signing.valid_from);
-        self.max_signed_at = self.max_signed_at.max(signing.now);
+        let bound_before_step = Some(signing.time_before_step + POSITION_STEP).filter(|it| *it > signing.now);
         keys.push((market, old_id, valid_from));
         self.renamings.entry((market, old_id, valid_from)).or_insert(Renaming {
-            signed_at: signing.now,
-            signed_before: signing.compute_bound(market, old_id),
+            bounds: [signing.compute_bound(market, old_id, valid_from)]
+                .into_iter()
+                .chain(bound_before_step)
+                .collect(),
             applies_from: if valid_from > signing.now { valid_from } else { Timestamp(0) },
             new_ids: VecDeque::new(),
         });

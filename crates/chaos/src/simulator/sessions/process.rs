@@ -166,8 +166,10 @@ impl Process {
             valid_from,
             now,
             ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
+            time_before_step: self.recent_orders.get_time_before_step(valid_from),
             capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
         });
+        let former_ids = former_ids.expect("the application reuses no order ID");
         former_ids.iter().for_each(|_| context.count_effect("former IDs"));
         let transaction =
             self.default_session.insert(session).sign_with_former_ids(payload, &former_ids, window);

@@ -5,13 +5,14 @@
 
 mod clock_steps;
 mod reused_ids;
+mod wrong_clocks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_api::Base64;
-use jonquil_client::build_next_window;
 use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Signing, compute_capacity};
+use jonquil_client::{SigningError, build_next_window};
 use jonquil_exchange::{
     Exchange, FormerId, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt, Side, TimeInForce,
     append_former_ids,
@@ -115,6 +116,11 @@ impl Run {
 
     /// Returns the index of the transaction in `signed`.
     fn sign_operation(&mut self, operation: Operation) -> usize {
+        self.try_sign_operation(operation)
+            .unwrap_or_else(|error| panic!("{}\n{error}", self.trace.join("\n")))
+    }
+
+    fn try_sign_operation(&mut self, operation: Operation) -> Result<usize, SigningError> {
         self.now = self.now + Duration::from_millis(10);
         let last_valid_from = self.signed.last().map(|it| it.window.valid_from).unwrap_or_default();
         let (window, now) = (build_next_window(last_valid_from, self.now), self.now);
@@ -124,8 +130,9 @@ impl Run {
             valid_from,
             now,
             ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
+            time_before_step: self.recent_orders.get_time_before_step(valid_from),
             capacity: compute_capacity(payload.len()),
-        });
+        })?;
         append_former_ids(&mut payload, &former_ids);
         let missed = self.recent_orders.record_operation(0, valid_from, &operation, &former_ids, now);
         let cancels = describe_cancels(&missed.list_cancels(None));
@@ -137,7 +144,7 @@ impl Run {
             valid_from.0
         ));
         self.signed.push(Signed { operation, former_ids, window, payload, missed });
-        self.signed.len() - 1
+        Ok(self.signed.len() - 1)
     }
 
     /// Returns the trailing cancels that follow from the receipt of the transaction at `index`.
@@ -328,13 +335,16 @@ fn retry_without_room_for_former_ids_keeps_its_renamings() {
     rename_order(run, 2, 0);
     let operation = &run.build_replacement(2, 3, 1);
     let valid_from = run.signed[2].window.valid_from + Duration::from_micros(1);
-    run.renamings.record_signing(&Signing {
-        operation,
-        valid_from,
-        now: run.now,
-        ahead_orders: &[],
-        capacity: 0,
-    });
+    run.renamings
+        .record_signing(&Signing {
+            operation,
+            valid_from,
+            now: run.now,
+            ahead_orders: &[],
+            time_before_step: Timestamp(0),
+            capacity: 0,
+        })
+        .unwrap();
     require_removal(run, 3);
 }
 
@@ -355,13 +365,6 @@ fn cancel_of_a_new_id_by_another_process_removes_the_old_order() {
     let order_id = rename_order(run, 1, 0);
     run.renamings = Renamings::default();
     require_removal(run, order_id);
-}
-
-/// Known issue: the failed order that moves the renaming also ends the alias that it names.
-#[test]
-#[should_panic(expected = "order 2 at 5 stays open")]
-fn renaming_that_a_clock_step_has_moved_reaches_its_order() {
-    run_seed(28116);
 }
 
 #[test]

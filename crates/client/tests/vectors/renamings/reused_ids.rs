@@ -1,6 +1,6 @@
 //! Programs that draw every ID from a few. The oracle follows the signed items and their results, and knows no former ID.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jonquil_exchange::{BatchMode, FailureReason, Operation, OrderId, Payload, Receipt, TimeInForce};
@@ -58,6 +58,18 @@ impl Oracle {
             }
             if result == ItemResult::Succeeded {
                 order.allowed_ids.remove(&order_id);
+            }
+        }
+    }
+
+    /// Known issue: the library cannot tell an order with a slow clock from one that follows the correction of a fast clock.
+    fn reuse_with_slow_clock(&mut self, operation: &Operation) {
+        for item in operation.get_items() {
+            if let Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } =
+                item
+            {
+                let has_id = |it: &&mut Order| it.order_id == *order_id || it.allowed_ids.contains(order_id);
+                self.0.iter_mut().filter(has_id).for_each(|order| order.required_ids.clear());
             }
         }
     }
@@ -209,23 +221,32 @@ fn reuse_in_other_process(run: &mut Run, oracle: &mut Oracle) {
 
 pub(super) fn run_program(run: &mut Run) {
     let (mut oracle, mut receipts, mut next_index) = (Oracle::default(), Vec::new(), 0);
-    let mut refused_indexes = BTreeSet::new();
+    let mut refused_indexes = BTreeMap::new();
     while next_index < TRANSACTION_COUNT {
         match run.rng.random_range(0..10) {
             0..3 if run.signed.len() < TRANSACTION_COUNT => {
-                // No node accepts what is signed with so fast a clock.
-                if run.signed.len() + 1 < TRANSACTION_COUNT && run.rng.random_ratio(1, 12) {
+                // No node accepts what is signed with so wrong a clock.
+                if run.signed.len() + 2 < TRANSACTION_COUNT && run.rng.random_ratio(1, 8) {
+                    let (is_slow, step) = (run.rng.random_bool(0.5), Duration::from_secs(600));
+                    // Known issue: with a slow clock, the library misses the orders of other processes since its last signing.
+                    if is_slow {
+                        let operation = draw_operation(run);
+                        run.sign_operation(operation);
+                    }
                     let (operation, now) = (draw_operation(run), run.now);
-                    run.now = now + Duration::from_secs(600);
-                    refused_indexes.insert(run.sign_operation(operation));
+                    run.now = if is_slow { now - step } else { now + step };
+                    refused_indexes.insert(run.sign_operation(operation), is_slow);
                     run.now = now;
                 }
                 let operation = draw_operation(run);
                 run.sign_operation(operation);
             }
             3..7 if next_index < run.signed.len() => {
-                let is_executed = run.rng.random_ratio(3, 5) && !refused_indexes.contains(&next_index);
+                let is_executed = run.rng.random_ratio(3, 5) && !refused_indexes.contains_key(&next_index);
                 let receipt = is_executed.then(|| run.execute_signed(next_index));
+                if refused_indexes.get(&next_index) == Some(&true) {
+                    oracle.reuse_with_slow_clock(&run.signed[next_index].operation);
+                }
                 oracle.check_transaction(run, &run.signed[next_index].operation, receipt.as_ref());
                 // A faulty proposer can include a transaction that cannot pay.
                 let unpaid = run.rng.random_ratio(1, 4).then_some(FailureReason::InsufficientFee.into());
@@ -236,11 +257,7 @@ pub(super) fn run_program(run: &mut Run) {
                 let (index, receipt) = receipts.remove(run.rng.random_range(0..receipts.len()));
                 run.deliver_receipt(index, &receipt);
             }
-            // It could not tell its orders from those of a clock that is ahead.
-            9 if refused_indexes.is_empty()
-                && next_index == run.signed.len()
-                && run.rng.random_ratio(1, 4) =>
-            {
+            9 if next_index == run.signed.len() && run.rng.random_ratio(1, 4) => {
                 reuse_in_other_process(run, &mut oracle)
             }
             _ => {}
