@@ -17,8 +17,6 @@
 
 **Cost:** A renaming that was signed with a fast clock also names the orders that another process gives its old ID until that time, so the model no longer combines the two.
 
-## Open
+## Later
 
 The cases with a wrong clock were [fixed later](bug-renamings-at-clock-steps.md), as was [that of the trailing cancel](bug-trailing-cancel-removes-aliased-order.md).
-
-- **Seed 205117 fails `superseded_without_consent`.** A cancel was reported as `Refused` in an overload, and a later transaction passed it, so the caller's outcome was true. Why the oracle still required that cancel was not traced.

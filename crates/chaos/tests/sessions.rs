@@ -140,10 +140,3 @@ fn order_between_two_clock_steps_gets_a_trailing_cancel() {
     let (cancel_time, trailing_cancels) = record_signing(1003, build_cancel(1));
     assert!(cancel_time > order_time || !trailing_cancels.is_empty(), "no trailing cancel");
 }
-
-/// Known issue: in an overload, a later transaction passes a refused cancel that the oracle still requires.
-#[test]
-#[should_panic(expected = "SupersededWithoutConsent")]
-fn refused_cancel_is_passed_only_with_a_reason() {
-    assert_passing(1, |_| RunOptions { has_sessions: true, ..RunOptions::new(205_117, 4..=7) }, &[]);
-}

@@ -81,14 +81,14 @@ impl History {
         }
     }
 
-    /// Call it after each step of a library.
-    pub fn allow_refused_removals(&mut self) {
+    /// Call it after each step of the library of `signer`. A successor does not count once `block_time`, which that library has
+    /// verified, has ended it.
+    pub fn allow_refused_removals(&mut self, signer: Address, block_time: Timestamp) {
+        let has_ended =
+            |it: &Transaction| it.get_signer() == signer && it.get_window().expires_at <= block_time;
         for position @ (session, _) in self.refused_removals.iter().rev() {
-            if self
-                .retained
-                .range(position..=&(*session, Timestamp(u64::MAX)))
-                .all(|(other, _)| other == position)
-            {
+            let mut successors = self.retained.range(position..=&(*session, Timestamp(u64::MAX)));
+            if successors.all(|(other, transaction)| other == position || has_ended(transaction)) {
                 self.retained.remove(position);
             }
         }
@@ -197,5 +197,32 @@ impl Context<'_> {
             require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::derive_account_key;
+    use jonquil_types::{ChainId, SessionPosition, ValidityWindow};
+
+    use super::*;
+
+    #[test]
+    fn refused_cancel_is_required_until_the_verified_block_time_ends_its_successor() {
+        let (key, mut history) = (derive_account_key(0, 0), History::default());
+        let payload = Payload::from(Operation::Cancel { market: 0, order_id: 1 }).to_bytes();
+        let [cancel, successor] = [(1, 100), (2, 50)].map(|(start, end)| {
+            let window = ValidityWindow { valid_from: Timestamp(start), expires_at: Timestamp(end) };
+            let position = SessionPosition { session_id: 1, after: None };
+            Transaction::sign_in_session(&key, ChainId::default(), position, window, &payload).unwrap()
+        });
+        [&cancel, &successor].into_iter().for_each(|it| history.require_retention(it));
+        history.record_refusal(&cancel);
+        let (signer, other) = (key.get_public_key(), derive_account_key(0, 1).get_public_key());
+        for (address, block_time, is_required) in [(signer, 49, true), (other, 50, true), (signer, 50, false)]
+        {
+            history.allow_refused_removals(address, Timestamp(block_time));
+            assert_eq!(history.retained.contains_key(&get_position(&cancel)), is_required);
+        }
     }
 }

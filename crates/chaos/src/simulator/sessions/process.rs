@@ -318,7 +318,7 @@ impl Process {
                 }
             }
         }
-        context.history.allow_refused_removals();
+        context.history.allow_refused_removals(self.config.key.get_public_key(), self.library.block_time);
         let (height, time) = (context.checker.get_height(), context.checker.get_block_time());
         let ended = self.scans.extract_if(.., |it| it.transaction.get_window().expires_at <= time);
         outcomes.extend(ended.map(|Submission { transaction, .. }| {
