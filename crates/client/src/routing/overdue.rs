@@ -107,7 +107,10 @@ impl OverdueChecks {
             record.negative_count = 0;
         }
         record.is_checking = true;
-        let target = routes.select_alternative(route, endpoint, record.negative_count).unwrap_or(endpoint);
+        // A suspension can outlast the window, so a node that only waits for its end is better than `endpoint`.
+        let target = (routes.select_alternative(route, endpoint, record.negative_count))
+            .or_else(|| routes.select_successor(route, |index| index == endpoint))
+            .unwrap_or(endpoint);
         Some(Call { endpoint: target, purpose: CallPurpose::OverdueCheck(endpoint), ..call })
     }
 

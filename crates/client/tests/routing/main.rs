@@ -451,3 +451,29 @@ fn slow_first_answer_after_a_stalled_node_causes_no_refusal() {
     network.run_load(20, 1);
     assert_eq!(finish_run(&mut network, 0).refused_count, 0);
 }
+
+#[test]
+fn transaction_at_a_stalled_node_reaches_a_recovered_one_during_its_suspension() {
+    let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+    network.behaviors[2] = Behavior::Down;
+    let run_light_load = |network: &mut Network, duration: u64| {
+        for _ in 0..duration / 250 {
+            network.run_load(1, 1);
+            network.run_load(249, 0);
+        }
+    };
+    // Each outage doubles the suspension of endpoint 0, the last one to 30 s.
+    for exponent in 0..7 {
+        network.behaviors[0] = Behavior::Healthy;
+        run_light_load(&mut network, 5000 + (250 << exponent));
+        network.behaviors[0] = Behavior::Down;
+        run_light_load(&mut network, 1000);
+    }
+    network.run_load(1000, 0);
+    (network.behaviors[0], network.behaviors[1]) = (Behavior::Healthy, Behavior::Dropping);
+    let start_time = network.time;
+    network.run_load(1, 1);
+    network.run_load(100, 0);
+    network.behaviors[1] = Behavior::Stalled;
+    assert!(finish_run(&mut network, start_time).max_latency <= 5000);
+}
