@@ -64,3 +64,6 @@ No run of the unchanged code showed a double payment, a reordered session, or an
 
 The first checker reported five things that were no faults: trailing cancels are batches; the 400 ms timeout is one tick shorter; a superseded order needs no cancel; the final cancel cannot pay if its order
 was never placed; and three immediate retries all meet the same full pool. The last two relaxed the progress check, which now allows three attempts 2 s apart, but no expiry of a prepaid cancel.
+
+An audit found that this excused any refusal. In 1,200 seeds with all faults, nodes refused a prepaid cancel twice, with `ChainStalled` and `RateLimited`. A verdict on the transaction itself now fails the run, unless a Byzantine node got it.
+`final_cancel_needs_one_attempt_if_no_validator_is_faulty` also counted a cancel whose order never opened and whose account could not pay, as in seed 17 after a change of the router. No node may include that one, so it has its own counter.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use jonquil_client::{ClientError, ErrorKind};
 use jonquil_exchange::{AccountQuery, Exchange, Operation, OrderId, Payload, Query, Side, TimeInForce};
 use jonquil_state::Application as _;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
@@ -29,7 +30,7 @@ const CLOCK_OFFSETS_MS: [i64; 6] = [0, 0, 0, -1500, 3000, 7000];
 /// No other client sells at this price, so only a cancel removes an order.
 const ORDER_PRICE: u64 = 1;
 const FINAL_LIFETIME: Duration = Duration::from_secs(25);
-/// Byzantine nodes, and those with a wrong clock, may refuse a final cancel. None may make it expire.
+/// Only a Byzantine or an unavailable node may refuse a prepaid final cancel. None may make it expire.
 const MAX_FINAL_ATTEMPTS: u32 = 3;
 /// A full pool needs this long to drop the blocked transactions of the previous attempt.
 const FINAL_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -79,6 +80,12 @@ fn build_order(order_id: OrderId, quantity: u64) -> Payload {
 
 fn build_cancel(order_id: OrderId) -> Payload {
     Operation::Cancel { market: 0, order_id }.into()
+}
+
+/// Whether `error` reports a stall, a lack of capacity or no answer, and so does not judge the transaction.
+fn is_unavailability(error: &ClientError) -> bool {
+    let verdicts = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing];
+    !matches!(error, ClientError::Rpc { error, .. } if verdicts.contains(&error.kind))
 }
 
 fn decode_payload(transaction: &Transaction) -> Option<Payload> {
@@ -220,20 +227,29 @@ impl Application {
         outcome: Outcome,
         context: &mut Context<'_>,
     ) -> Checked {
+        let error = self.process.refusal_errors.remove(&transaction.get_id());
         if let FinalCancel::Submitted { order_id, cancel } = &self.final_cancel
             && *cancel == transaction
         {
             let is_confirmed = matches!(outcome, Outcome::Confirmed(_));
             // Only the order prepays the cancel. A transaction of another session may have spent its funds.
             let is_prepaid = context.list_open_order_ids(self.address).contains(order_id);
-            let may_retry =
-                (outcome == Outcome::Refused || !is_prepaid) && self.final_attempt_count < MAX_FINAL_ATTEMPTS;
+            let is_excused = !is_prepaid
+                || error.as_ref().is_some_and(|error| {
+                    is_unavailability(error) || context.history.has_byzantine_receiver(transaction.get_id())
+                });
+            let may_retry = is_excused && self.final_attempt_count < MAX_FINAL_ATTEMPTS;
             require!(
                 is_confirmed || may_retry,
                 SessionBlocked,
-                "the final cancel {transaction:?} is {outcome:?}"
+                "the final cancel {transaction:?} is {outcome:?}: {error:?}"
             );
-            context.count_effect(if is_confirmed { "final cancels" } else { "refused final cancels" });
+            let (balance, fee) = self.read_funds(context);
+            context.count_effect(match outcome {
+                Outcome::Confirmed(_) => "final cancels",
+                _ if !is_prepaid && balance < fee => "unpayable final cancels",
+                _ => "refused final cancels",
+            });
             self.next_attempt_at = context.now + FINAL_RETRY_DELAY;
             self.final_cancel = if is_confirmed { FinalCancel::Confirmed } else { FinalCancel::NotSubmitted };
         } else if outcome == Outcome::Refused && context.rng.random_ratio(1, 4) {

@@ -6,9 +6,9 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::build_next_window;
 use jonquil_client::routing::{Event, Resolution};
 use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Session, Signing};
+use jonquil_client::{ClientError, build_next_window};
 use jonquil_exchange::{MAX_FORMER_IDS, Payload, Receipt, decode_payload};
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
@@ -59,6 +59,8 @@ pub(super) struct Process {
     missed_orders: BTreeMap<TransactionId, MissedOrders>,
     /// The key is the ID of the application's cancel.
     pub trailing_cancels: BTreeMap<TransactionId, Vec<Transaction>>,
+    /// The error of each outcome `Refused`, until the application takes it.
+    pub refusal_errors: BTreeMap<TransactionId, ClientError>,
     /// The application has stored these bytes, so they survive a restart.
     unresolved: BTreeMap<TransactionId, Submission>,
     /// These wait for the end of their windows.
@@ -102,6 +104,7 @@ impl Process {
             renamings: Renamings::default(),
             missed_orders: BTreeMap::new(),
             trailing_cancels: BTreeMap::new(),
+            refusal_errors: BTreeMap::new(),
             unresolved,
             scans,
             unconfirmed_ends: BTreeMap::new(),
@@ -302,7 +305,10 @@ impl Process {
                 Resolution::Confirmed(_) | Resolution::Superseded(_)
                     if context.defect == Some(Defect::SignsAgain) => {}
                 Resolution::Confirmed(height) => outcomes.push((transaction, Outcome::Confirmed(height))),
-                Resolution::Refused(_) if !is_repeated => outcomes.push((transaction, Outcome::Refused)),
+                Resolution::Refused(error) if !is_repeated => {
+                    self.refusal_errors.insert(id, error);
+                    outcomes.push((transaction, Outcome::Refused));
+                }
                 Resolution::Refused(_) | Resolution::WindowEnded => self.scans.push(submission),
                 Resolution::Superseded(successor_id) => {
                     context.count_effect("early resolutions");
