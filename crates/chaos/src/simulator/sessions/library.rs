@@ -177,7 +177,8 @@ impl Library {
                 Action::Probe(endpoint) => self.start_call(endpoint, Purpose::Probe, endpoints, context)?,
                 Action::Watch(endpoint) => self.start_call(endpoint, Purpose::Watch, endpoints, context)?,
                 Action::FetchRegion(endpoint) => {
-                    self.handle_event(Event::RegionFetched { endpoint, region: None }, context)
+                    let region = endpoints[endpoint].as_ref().map(|_| (endpoint % 2).to_string());
+                    self.handle_event(Event::RegionFetched { endpoint, region }, context)
                 }
                 Action::Activate { .. } => {}
                 Action::Resolve { id, resolution, .. } => resolutions.push((id, resolution)),
