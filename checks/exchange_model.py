@@ -198,6 +198,9 @@ class State:
     """The items that the current signer signed after the current transaction, and that executed before it."""
     next_items: list[Json] = field(default_factory=list)
     """The items that follow the current one in its batch."""
+    former_ids: list[Json] = field(default_factory=list)
+    """Of the current transaction."""
+    item_index: int = 0
     has_scheduled: bool = False
     """Whether the current transaction has set or cleared a deadline."""
 
@@ -286,7 +289,8 @@ class State:
     def apply_settings(self, settings: Settings) -> None:
         self.assets |= {item[0]: item[1:] for item in settings.assets}
         self.markets |= {item[0]: item[1:] for item in settings.markets}
-        self.rules |= dict(settings.rules)
+        for market, fields in settings.rules:
+            self.rules[market] = self.get_rules(market)._replace(**fields)
         self.fee = self.fee if settings.fee is None else settings.fee
         self.deposit = self.deposit if settings.deposit is None else settings.deposit
         self.step_fee = self.step_fee if settings.step_fee is None else settings.step_fee
@@ -397,11 +401,41 @@ class State:
             if order in self.find_aliased_orders(owner, {"market": order.market, "orderId": alias.order_id})
         ]
 
-    def select_aliased_orders(self, owner: str, item: Json) -> list[Order]:
+    def omit_replaced_orders(self, orders: list[Order]) -> list[Order]:
         """Leaves out the orders that a later item of the batch replaces."""
         replaced = {(it["market"], it["orderId"]) for it in self.next_items if it["op"] == "replace"}
-        orders = self.list_matched_orders(owner, item)
         return [order for order in orders if (order.market, order.order_id) not in replaced]
+
+    def select_aliased_orders(self, owner: str, item: Json) -> list[Order]:
+        return self.omit_replaced_orders(self.list_matched_orders(owner, item))
+
+    def list_former_ids(self) -> list[Json]:
+        """Returns those of the current item."""
+        return [former for former in self.former_ids if former["itemIndex"] == self.item_index]
+
+    def find_former_orders(self, owner: str, former: Json) -> list[Order]:
+        origin, signed_before, aliased = self.origin, former["signedBefore"], []
+        for valid_from in signed_before - 1, signed_before:
+            self.origin = replace(origin, valid_from=valid_from)
+            aliased.append(self.find_aliased_orders(owner, former))
+        self.origin = origin
+        named = self.find_named_order(owner, former["market"], former["orderId"])
+        orders = [named, *(order for order in aliased[0] if order in aliased[1])]
+        return [order for order in orders if order and order.origin.valid_from < signed_before]
+
+    def cancel_former_orders(self, owner: str) -> int:
+        """Returns their number."""
+        order_count = len(self.orders)
+        for former in self.list_former_ids():
+            self.end_orders(self.omit_replaced_orders(self.find_former_orders(owner, former)), "cancelled")
+        return order_count - len(self.orders)
+
+    def end_former_ids(self, owner: str) -> None:
+        for former in self.list_former_ids():
+            for order in self.find_former_orders(owner, former):
+                valid_from = max(order.origin.valid_from, min(former["signedBefore"], self.origin.valid_from))
+                origin = replace(order.origin, valid_from=valid_from)
+                self.orders[owner, order.order_id] = replace(order, origin=origin)
 
     def find_named_order(self, owner: str, market: int, order_id: int) -> Order | None:
         order = self.orders.get((owner, order_id))
@@ -414,9 +448,10 @@ class State:
         return self.find_own_alias(order) if order else None
 
     def cancel_order(self, owner: str, operation: Json) -> None:
+        former_count = self.cancel_former_orders(owner)
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
         orders = self.select_aliased_orders(owner, operation) + ([named] if named else [])
-        require_condition(bool(orders), "order_not_found")
+        require_condition(bool(orders or former_count), "order_not_found")
         self.end_orders(orders, "cancelled")
 
     def set_alias(self, order: Order, alias: Alias) -> None:
@@ -461,6 +496,8 @@ class State:
         fees = self.get_rules(maker.market).compute_fees(taker_amount, maker_amount)
         self.move_funds(maker.owner, taker.owner, taker_asset, taker_amount)
         self.move_funds(taker.owner, maker.owner, maker_asset, maker_amount)
+        buyer = (taker if taker.side == "buy" else maker).owner
+        self.entries.setdefault((buyer, "balance", maker.market + 1), (buyer, 0))
         payers = (taker.owner, taker_asset), (maker.owner, maker_asset), (maker.owner, taker_asset)
         for (payer, asset), fee in zip(
             payers, (fees.taker_fee, fees.maker_fee, -fees.maker_rebate), strict=True
@@ -497,7 +534,8 @@ class State:
         require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
         asset, hold = order.get_hold()
         require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
-        if order.side == "buy":
+        # Without a deposit, only the fill of a bid creates its balance.
+        if order.side == "buy" and self.deposit:
             self.create_entry(order.owner, "balance", order.market + 1)
         deposit = self.deposit * DEPOSIT_COUNTS["order"] if can_rest else 0
         free = self.get_budget(self.payer) - (hold if asset == 0 and self.payer == order.owner else 0)
@@ -552,6 +590,7 @@ class State:
         return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 
     def cancel_orders(self, owner: str, operation: Json) -> bytes:
+        former_count = self.cancel_former_orders(owner)
         aliased = self.select_aliased_orders(owner, operation)
         orders = [
             order
@@ -560,13 +599,13 @@ class State:
             if matches_order(operation, order.market, order.order_id) or order in aliased
         ]
         self.end_orders(orders, "cancelled")
-        return struct.pack("<BIB", CANCELLED_ALL_TAG, len(orders), 0)
+        return struct.pack("<BIB", CANCELLED_ALL_TAG, former_count + len(orders), 0)
 
     def execute_batch(self, account: str, mode: str, items: list[Json]) -> bytes:
         require_condition(all(item["op"] in ORDER_OPERATIONS for item in items), "malformed_payload")
         before, receipts = self.copy_state(), []
         for index, item in enumerate(items):
-            self.next_items = items[index + 1 :]
+            self.item_index, self.next_items = index, items[index + 1 :]
             receipts.append(receipt := self.execute_operation(account, item))
             if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
                 vars(self).update(vars(before))
@@ -632,6 +671,8 @@ class State:
         before, inherited = self.copy_state(), self.find_inherited_alias(account, operation)
         try:
             receipt = self.apply_operation(account, operation)
+            if operation["op"] in ("place", "replace"):
+                self.end_former_ids(account)
         except OperationError as error:
             vars(self).update(vars(before))
             receipt = encode_failure(error.args[0])
@@ -691,6 +732,7 @@ class State:
     def execute_payload(self, signer: str, payload: Json) -> bytes:
         self.free_step_count = OWN_STEP_COUNT + len(payload["operation"].get("items", []))
         self.payer, self.paid_fee = signer, 0
+        self.former_ids, self.item_index = payload.get("formerIds", []), 0
         if reason := self.find_delegation_error(signer, payload):
             return encode_failure(reason if self.charge_fee() else "insufficient_fee")
         sponsor = payload.get("sponsor", "")

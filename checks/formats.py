@@ -96,6 +96,7 @@ def hash_value(domain: str, encoding: bytes) -> bytes:
     return hash_bytes(encode_string(domain) + encoding)
 
 
+@cache
 def encode_address(public_key: bytes) -> str:
     data = bech32.convertbits(public_key, 8, 5) or []
     checksum = bech32.bech32_polymod(bech32.bech32_hrp_expand("jq") + data + [0] * 6) ^ BECH32M_CONSTANT

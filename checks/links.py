@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from formats import InvalidAnswerError, Json, Reader, decode_address, require_valid, verify_balance_record
 from market_model import FEES_FLAG
-from transactions import DELEGATION_TAG, check_payload, decode_envelope, split_sponsor
+from transactions import DELEGATION_TAG, decode_envelope, decode_payload, split_sponsor
 
 Position = tuple[int, int]
 """The height, and the index in the block. For fills, the index is the market."""
@@ -109,7 +109,7 @@ def verify_heads(state_root: bytes, address: str, proof: str) -> Heads:
 
 def has_valid_delegation(payload: bytes) -> bool:
     try:
-        check_payload(payload)
+        decode_payload(payload)
     except InvalidAnswerError:
         return False
     return split_sponsor(payload)[1][0] == DELEGATION_TAG

@@ -104,14 +104,15 @@ def run_markets(run: Run) -> None:
     clients.start_thread(partial(run_scripted_traders, clients, OWN_MARKETS[0], maker, taker))
     first, second = OWN_MARKETS
     [fee_account] = clients.fee_accounts = list(map(get_address, generate_keys(1)))
-    with_rebate, with_fee = MarketRules(1, -70_000, 90_000), MarketRules(1, 12_345, 33_333)
-    scaled = with_rebate._replace(price_scale=PRICE_SCALE)
+    with_rebate, with_fee = (
+        MarketRules(1, -70_000, 90_000)._asdict(),
+        MarketRules(1, 12_345, 33_333)._asdict(),
+    )
+    scaled = with_rebate | {"price_scale": PRICE_SCALE}
 
     def build_settings(*statuses: str) -> Settings:
         items = zip(OWN_MARKETS, (with_rebate, with_fee), statuses, strict=True)
-        return Settings(
-            rules=tuple((market, rules._replace(status=status)) for market, rules, status in items)
-        )
+        return Settings(rules=tuple((market, rules | {"status": status}) for market, rules, status in items))
 
     steps: list[tuple[Settings, list[int], int]] = [
         (

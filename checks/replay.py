@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from dataclasses import replace
 from itertools import groupby
 
 from charges import Charges
@@ -10,7 +11,7 @@ from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
 from settings import Settings
-from transactions import ORDER_OPERATIONS
+from transactions import ORDER_OPERATIONS, list_items
 
 
 def build_link(positions: list[Position], position: Position) -> Link:
@@ -23,6 +24,18 @@ def build_link(positions: list[Position], position: Position) -> Link:
 def find_head(positions: list[Position], height: int) -> Position:
     index = bisect_left(positions, (height + 1, 0))
     return positions[index - 1] if index else NO_ENTRY
+
+
+def list_former_cancels(state: State, operation: Json) -> list[tuple[Origin, Json]]:
+    """A cancel or a cancel-all also voids its former IDs, each up to its `signedBefore`."""
+    return [
+        (
+            replace(state.origin, valid_from=min(former["signedBefore"], state.origin.valid_from)),
+            {"op": "cancel", "market": former["market"], "orderId": former["orderId"]},
+        )
+        for former in state.former_ids
+        if list_items(operation)[former["itemIndex"]]["op"] in ("cancel", "cancel_all")
+    ]
 
 
 class Replay:
@@ -111,6 +124,7 @@ class Replay:
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
             if receipt != encode_failure("insufficient_fee"):
                 past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
+                past_items += list_former_cancels(state, operation)
         sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None
         if sponsor:
             self.sponsored_account_refunds[transaction.id] = old_deposits[account] - state.sum_deposits(

@@ -2,7 +2,7 @@
 
 from bisect import bisect
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from block_bodies import SessionEntry, decode_session_entries
 from exchange_verdicts import MIN_CASE_COUNT
@@ -25,15 +25,15 @@ def build_entry(item: Transaction) -> SessionEntry:
 
 
 def find_floor_violations(
-    history: History, entries: Iterable[tuple[int, SessionEntry]], read_heights: Collection[int]
+    block_times: Mapping[int, int], entries: Iterable[tuple[int, SessionEntry]], first_height: int
 ) -> Iterator[str]:
-    """`entries` are those of `read_heights`. Any other block may have the predecessor of a later entry."""
-    heights = range(history.record.first_height, max(read_heights, default=0))
-    unread_heights = [height for height in heights if height not in read_heights]
+    """`entries` are those of the heights in `block_times`. Any other block may have a predecessor."""
+    heights = range(first_height, max(block_times, default=0))
+    unread_heights = [height for height in heights if height not in block_times]
     last_entries: dict[tuple[bytes, int], tuple[int, int]] = {}
     unjudged_count = 0
     for height, entry in entries:
-        session, block_time = (entry.signer, entry.session_id), history.blocks[height][0].time
+        session, block_time = (entry.signer, entry.session_id), block_times[height]
         last_height, last_time = last_entries.get(session, (0, 0))
         floor = max(last_time, block_time - MAX_WINDOW_MICROSECONDS)
         is_in_order = entry.after <= floor
@@ -52,12 +52,14 @@ def find_floor_violations(
 def check_session_floors(history: History) -> Iterator[str]:
     """Each version 2 transaction, also of the load, is in its window with `after <= floor < valid_from`."""
     own_entries = ((height, build_entry(item)) for height, item in list_session_transactions(history))
-    yield from find_floor_violations(history, own_entries, history.blocks)
+    times = {height: commit.time for height, (commit, _) in history.blocks.items()}
+    yield from find_floor_violations(times, own_entries, history.record.first_height)
     bodies = dict(history.record.session_entries)
     entries = (
         (height, entry) for height in sorted(bodies) for entry in decode_session_entries(bodies[height])
     )
-    yield from find_floor_violations(history, entries, bodies)
+    body_times = {height: times[height] for height in bodies}
+    yield from find_floor_violations(body_times, entries, history.record.first_height)
 
 
 def check_signing_order(history: History) -> Iterator[str]:

@@ -3,7 +3,7 @@
 import struct
 from dataclasses import dataclass
 
-from formats import Reader, decode_address, encode_address, encode_string, require_valid
+from formats import Json, Reader, decode_address, encode_address, encode_string, require_valid
 from market_model import STATUSES, MarketRules
 
 ASSET_TAG, MARKET_TAG, FEE_TAG, FEE_ACCOUNT_TAG = range(4)
@@ -20,8 +20,8 @@ class Settings:
     fee: int | None = None
     fee_account: str | None = None
     deposit: int | None = None
-    rules: tuple[tuple[int, MarketRules], ...] = ()
-    """By market. Each is three consecutive settings."""
+    rules: tuple[tuple[int, dict[str, Json]], ...] = ()
+    """A market, and the changed fields of its `MarketRules`. `encode_settings` needs all of them."""
     step_fee: int | None = None
 
 
@@ -32,7 +32,8 @@ def encode_settings(settings: Settings) -> bytes:
         items += struct.pack("<BH", ASSET_TAG, asset) + encode_string(symbol) + bytes([decimals])
         items += b"\1" + decode_address(issuer) if issuer else b"\0"
     items += b"".join(struct.pack("<BHQQ", MARKET_TAG, *market) for market in settings.markets)
-    for market, rules in settings.rules:
+    for market, fields in settings.rules:
+        rules = MarketRules(**fields)
         items += struct.pack("<BHQ", PRICE_SCALE_TAG, market, rules.price_scale)
         items += struct.pack("<BHiI", TRADING_FEES_TAG, market, rules.maker_fee_ppm, rules.taker_fee_ppm)
         items += struct.pack("<BHB", STATUS_TAG, market, STATUSES.index(rules.status))
@@ -58,8 +59,14 @@ def read_settings(reader: Reader) -> Settings:
         if tag[0] == MARKET_TAG:
             markets.append(items.read_fields("<HQQ"))
         elif tag[0] == PRICE_SCALE_TAG:
-            market, price_scale, maker_fee_ppm, taker_fee_ppm, status = items.read_fields("<HQ3xiI3xB")
-            rules.append((market, MarketRules(price_scale, maker_fee_ppm, taker_fee_ppm, STATUSES[status])))
+            market, price_scale = items.read_fields("<HQ")
+            rules.append((market, {"price_scale": price_scale}))
+        elif tag[0] == TRADING_FEES_TAG:
+            market, maker_fee_ppm, taker_fee_ppm = items.read_fields("<HiI")
+            rules.append((market, {"maker_fee_ppm": maker_fee_ppm, "taker_fee_ppm": taker_fee_ppm}))
+        elif tag[0] == STATUS_TAG:
+            market, status = items.read_fields("<HB")
+            rules.append((market, {"status": STATUSES[status]}))
         elif tag[0] == STEP_FEE_TAG:
             step_fee = items.read_fields("<Q")[0]
         elif tag[0] == FEE_TAG:

@@ -11,7 +11,15 @@ from nacl.exceptions import BadSignatureError
 from nacl.exceptions import RuntimeError as NaclError
 from nacl.signing import SigningKey, VerifyKey
 
-from formats import InvalidAnswerError, Json, Reader, build_signed_bytes, decode_address, require_valid
+from formats import (
+    InvalidAnswerError,
+    Json,
+    Reader,
+    build_signed_bytes,
+    decode_address,
+    encode_address,
+    require_valid,
+)
 
 TRANSACTION_TAG = b"jonquil/transaction"
 ENVELOPE_LAYOUT = "<B32sQQQ"
@@ -19,6 +27,7 @@ SPONSOR_TAG, DELEGATION_TAG = 254, 255
 MAX_WINDOW_MICROSECONDS = 120_000_000
 MAX_MEMO_BYTES = 4096
 MAX_FORMER_IDS = 221
+FORMER_ID_FIELDS = "itemIndex", "market", "orderId", "signedBefore"
 MAX_BATCH_ITEMS = 221
 IDENTITY_POINT = bytes([1]) + bytes(31)
 
@@ -129,34 +138,40 @@ def is_small_order(point: bytes) -> bool:
     return point == IDENTITY_POINT
 
 
-def check_operation(reader: Reader, allowed_names: set[str]) -> list[str]:
-    """Returns the name of the operation, or those of the items of a batch."""
-    item_names: list[str] = []
+def read_field(reader: Reader, name: str, kind: str, allows_small_order: bool) -> Json:
+    match kind:
+        case "key":
+            key = reader.read_fields("32s")[0]
+            require_valid(allows_small_order or not is_small_order(key), f"{name} has a small order")
+            return encode_address(key)
+        case "enum":
+            index = reader.read_integer("B")
+            require_valid(index < len(ENUMERATIONS[name]), f"{name} is unknown")
+            return ENUMERATIONS[name][index]
+        case "optional u16" | "optional u64":
+            tag = reader.read_integer("B")
+            require_valid(tag < 2, f"{name} has the option tag {tag}")
+            return reader.read_integer(INTEGER_LAYOUTS[kind.split()[1]]) if tag else None
+        case "operations":
+            item_count = reader.read_integer()
+            require_valid(1 <= item_count <= MAX_BATCH_ITEMS, f"a batch has {item_count} items")
+            return [read_operation(reader, ORDER_OPERATIONS) for _ in range(item_count)]
+    return reader.read_integer(INTEGER_LAYOUTS[kind])
+
+
+def read_operation(reader: Reader, allowed_names: set[str]) -> Json:
     index = reader.read_integer("B")
     require_valid(index < len(OPERATIONS), f"operation {index} is unknown")
     operation_name, fields = list(OPERATIONS.items())[index]
     require_valid(operation_name in allowed_names, f"{operation_name} is not allowed here")
-    for name, kind in fields.items():
-        match kind:
-            case "key":
-                is_weak = is_small_order(reader.read_fields("32s")[0])
-                require_valid(
-                    not is_weak or operation_name.startswith("revoke_"), f"{name} has a small order"
-                )
-            case "enum":
-                require_valid(reader.read_integer("B") < len(ENUMERATIONS[name]), f"{name} is unknown")
-            case "optional u16" | "optional u64":
-                tag = reader.read_integer("B")
-                require_valid(tag < 2, f"{name} has the option tag {tag}")
-                reader.read_fields(f"<{tag}{INTEGER_LAYOUTS[kind.split()[1]][1]}")
-            case "operations":
-                item_count = reader.read_integer()
-                require_valid(1 <= item_count <= MAX_BATCH_ITEMS, f"a batch has {item_count} items")
-                for _ in range(item_count):
-                    item_names += check_operation(reader, ORDER_OPERATIONS)
-            case _:
-                reader.read_fields(INTEGER_LAYOUTS[kind])
-    return item_names or [operation_name]
+    is_revocation = operation_name.startswith("revoke_")
+    values = {name: read_field(reader, name, kind, is_revocation) for name, kind in fields.items()}
+    return {"op": operation_name, **values}
+
+
+def list_items(operation: Json) -> list[Json]:
+    """Returns the items of a batch, or else the operation itself."""
+    return list(operation.get("items", [operation]))
 
 
 def split_sponsor(payload: bytes) -> tuple[bytes, bytes]:
@@ -164,25 +179,30 @@ def split_sponsor(payload: bytes) -> tuple[bytes, bytes]:
     return (payload[1:33], payload[33:]) if payload.startswith(bytes([SPONSOR_TAG])) else (b"", payload)
 
 
-def check_payload(payload: bytes) -> None:
-    _, payload = split_sponsor(payload)
-    reader = Reader(payload)
-    if payload.startswith(bytes([DELEGATION_TAG])):
-        reader.read_fields("<B32sQ")
-        item_names = check_operation(reader, ORDER_OPERATIONS | {"batch"})
-    else:
-        item_names = check_operation(reader, set(OPERATIONS))
-    memo_length = reader.read_integer()
-    require_valid(
-        len(reader.read(memo_length)) == memo_length <= MAX_MEMO_BYTES, "the memo length is invalid"
-    )
+def decode_payload(encoding: bytes) -> Json:
+    """Raises `InvalidAnswerError` if a node must refuse the payload. Absent members are omitted."""
+    sponsor, rest = split_sponsor(encoding)
+    reader, allowed_names = Reader(rest), set(OPERATIONS)
+    payload: Json = {"sponsor": encode_address(sponsor)} if len(sponsor) == 32 else {}
+    if rest.startswith(bytes([DELEGATION_TAG])):
+        _, account, grant_id = reader.read_fields("<B32sQ")
+        payload["delegation"] = {"account": encode_address(account), "grantId": grant_id}
+        allowed_names = ORDER_OPERATIONS | {"batch"}
+    payload["operation"] = read_operation(reader, allowed_names)
+    memo = reader.read(memo_length := reader.read_integer())
+    require_valid(len(memo) == memo_length <= MAX_MEMO_BYTES, "the memo length is invalid")
+    if memo:
+        payload["memo"] = memo.hex()
     if count := reader.read(1):
         require_valid(1 <= count[0] <= MAX_FORMER_IDS, f"the payload has {count[0]} former IDs")
-        for _ in range(count[0]):
-            item_index, *_ = reader.read_fields("<BHQQ")
-            name = item_names[item_index] if item_index < len(item_names) else None
-            require_valid(name in {"place", "replace", "cancel", "cancel_all"}, f"a former ID is for {name}")
+        records = [reader.read_fields("<BHQQ") for _ in range(count[0])]
         reader.require_end()
+        items = list_items(payload["operation"])
+        for item_index, *_ in records:
+            name = items[item_index]["op"] if item_index < len(items) else None
+            require_valid(name in {"place", "replace", "cancel", "cancel_all"}, f"a former ID is for {name}")
+        payload["formerIds"] = [dict(zip(FORMER_ID_FIELDS, record, strict=True)) for record in records]
+    return payload
 
 
 def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
@@ -191,7 +211,7 @@ def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
     signer, _, valid_from, expires_at, after, payload = decode_envelope(transaction)
     require_valid(0 < expires_at - valid_from <= MAX_WINDOW_MICROSECONDS, "the validity window is invalid")
     if payload or after is None:
-        check_payload(payload)
+        decode_payload(payload)
     try:
         VerifyKey(signer).verify(build_signed_bytes(TRANSACTION_TAG, chain_id, message), signature)
     except BadSignatureError as error:
