@@ -317,3 +317,17 @@ The same network ran the JavaScript walk-through, reductions, mints and burns, t
 
 **Not fixed.** Regions are ordered by their first validator, and a change appends the added ones. Replacing all genesis validators of a region can therefore
 reorder the rotation. Stored change proofs depend on the order of the set, so `validators propose` only warns, and says how to restore it.
+
+## The libraries under random faults
+
+`run_checks.py` uses only its own clients and fixed schedules, so it cannot show a wrong answer of a library. Model testers wrote a second recorder for that, which is now `checks/check_random_faults.py`.
+It uses the verifier and the model of `checks/`. The testers had patched three gaps of those from outside, which are now closed there: former IDs, a change of only some rules of a market, and a bid that creates no balance while the deposit is 0.
+
+| Option | Verdict |
+|---|---|
+| A scenario of `run_checks.py` | Rejected: that one shares no code with the product, and needs no root |
+| A run in CI | Rejected: its faults are random, and its readiness has a deadline |
+| Nodes that start with the previous release | Removed. The model has only the latest rules, and reported the three [overtaken replacements](bug-overtaken-replacement-cancels-order.md) of that release's blocks |
+
+Six runs of 30 to 150 s, with 92,000 transactions, had no violation, and all twelve falsifications were reported. One more reported TypeScript submissions without an outcome. Its proxy had failed on array parameters,
+and the recorder waited 40 s, which is less than a window and `expiryTimeoutMs`. It now waits 75 s.

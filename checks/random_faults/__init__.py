@@ -1,0 +1,1 @@
+"""The parts of `check_random_faults.py`. A record is a directory with JSON lines of each client."""
