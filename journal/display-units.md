@@ -18,7 +18,8 @@ wrong by a power of ten. Released programs pass `--asset GOLD --amount 1000`, wh
 
 One error remained: `--market BTC --price 65000`, which would sell at 0.065 USDC. No released command has a symbol in an order, so such an order refuses
 every bare integer. The same holds for a tick with a lot, and for a genesis that names its assets. `--asset BTC --amount 5` cannot be refused, so its
-receipt prints `0.00000005 BTC`. Python's converter refuses `int` and `float`, and its operations keep plain integers, so typed programs that read them still check.
+receipt prints `0.00000005 BTC`. The README once listed that as a bug without a test. It is a limit: the manual states that result, `crates/client/tests/units.rs` requires it, and a refusal would break released commands.
+Python's converter refuses `int` and `float`, and its operations keep plain integers, so typed programs that read them still check.
 
 The conversion shifts digits in a string and parses the result as a `u64`; there is no arithmetic that could round. A decimal library was not tried: the
 grammar has to be stricter than theirs, and a balance has 128 bits.
