@@ -11,13 +11,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{
-    Delegation, FormerId, Operation, Payload, Receipt, append_former_ids, decode_payload,
-};
+use jonquil_exchange::{Delegation, Operation, Payload, Receipt, append_former_ids, decode_payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{
-    Address, ChainId, Hash, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts,
-};
+use jonquil_types::{Address, ChainId, Hash, Timestamp, Transaction, TransactionId, hash_parts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +21,9 @@ use crate::client::Context;
 use crate::driver::Completion;
 use crate::routing::{Event, Resolution, RouteId, Router};
 use crate::session::registry::has_open_client;
-use crate::session::{MissedOrders, RecentOrders, Renamings, SignedOrder, Signing, compute_capacity};
+use crate::session::{
+    FormerIds, MissedOrders, RecentOrders, Renamings, SignedOrder, Signing, TrailingCancel, compute_capacity,
+};
 use crate::signing::get_reserved_time;
 use crate::{Client, Confirmation, SigningError, TransactionSigner, reserve_window};
 
@@ -50,7 +48,7 @@ struct Shard {
     /// The number of `renamings` at which the empty ones are removed.
     pruning_count: usize,
     /// The former IDs of the signings with a nonce of the caller, by `valid_from` and a hash of the other arguments.
-    repeatable_signings: BTreeMap<(Timestamp, Hash), Vec<FormerId>>,
+    repeatable_signings: BTreeMap<(Timestamp, Hash), FormerIds>,
 }
 
 struct TrailingCancels {
@@ -115,7 +113,7 @@ impl Shard {
         &mut self,
         signer: &TransactionSigner,
         payload: &Payload,
-        former_ids: &[FormerId],
+        former_ids: &FormerIds,
         transaction: &Transaction,
         now: Timestamp,
     ) {
@@ -129,7 +127,9 @@ impl Shard {
         }
         let signer_id = self.compute_signer_id(signer.chain_id, signer.get_address(), payload.delegation);
         let valid_from = transaction.get_window().valid_from;
-        let orders = self.orders.record_operation(signer_id, valid_from, &payload.operation, former_ids, now);
+        let mut orders =
+            self.orders.record_operation(signer_id, valid_from, &payload.operation, &former_ids.stated, now);
+        orders.add_omitted_ids(valid_from, &former_ids.omitted);
         if !orders.is_empty() {
             let mut signer = signer.clone();
             (signer.sponsor, signer.delegation) = (payload.sponsor, payload.delegation);
@@ -140,13 +140,14 @@ impl Shard {
 
 impl TrailingCancels {
     fn sign_cancels(&self, receipt: Option<&Receipt>) -> Vec<Transaction> {
-        let sign_cancel = |(operation, window): (Operation, ValidityWindow)| {
-            let bytes = self.signer.build_payload(operation, &[]).to_bytes();
+        let sign_cancel = |TrailingCancel { operation, former_ids, window }| {
+            let mut bytes = self.signer.build_payload(operation, &[]).to_bytes();
+            append_former_ids(&mut bytes, &former_ids);
             // A repeated cancel gets the same transaction, which costs one fee.
             let digest = hash_parts(&[&window.valid_from.0.to_le_bytes(), &bytes]);
             let nonce = u64::from_le_bytes(digest.0.as_chunks().0[0]);
             let cancel = self.signer.sign_bytes(&bytes, nonce, window).ok()?;
-            tracing::warn!(id = %cancel.get_id(), "the clock stepped back; signed a cancel of the orders that are ahead");
+            tracing::warn!(id = %cancel.get_id(), "signed a trailing cancel, after a step back of the clock or for too many former IDs");
             Some(cancel)
         };
         self.orders.list_cancels(receipt).into_iter().filter_map(sign_cancel).collect()
@@ -205,7 +206,7 @@ impl TransactionSigner {
         let former_ids =
             match (&self.former_ids, nonce.filter(|_| payload.operation.get_items().iter().any(names_order)))
             {
-                (Some(former_ids), _) => former_ids.clone(),
+                (Some(stated), _) => FormerIds { stated: stated.clone(), omitted: Vec::new() },
                 (None, None) => list_former_ids()?,
                 // A repeated call must give the same bytes, or the second would be `Expired` once the first has executed.
                 (None, Some(nonce)) => {
@@ -221,7 +222,7 @@ impl TransactionSigner {
                     former_ids
                 }
             };
-        append_former_ids(&mut bytes, &former_ids);
+        append_former_ids(&mut bytes, &former_ids.stated);
         let transaction = sign_bytes(&bytes)?;
         let mut shard = lock_shard(self.get_address());
         let now = Timestamp::read_system_clock();
@@ -236,10 +237,12 @@ impl TransactionSigner {
         payload: &Payload,
         valid_from: Timestamp,
         capacity: usize,
-    ) -> Result<Vec<FormerId>, SigningError> {
+    ) -> Result<FormerIds, SigningError> {
         let (mut shard, operation) = (lock_shard(self.get_address()), &payload.operation);
         let signer_id = shard.compute_signer_id(self.chain_id, self.get_address(), payload.delegation);
-        let Some(renamings) = shard.open_renamings(signer_id, operation) else { return Ok(Vec::new()) };
+        let Some(renamings) = shard.open_renamings(signer_id, operation) else {
+            return Ok(FormerIds::default());
+        };
         let time_before_step = shard.orders.get_time_before_step(valid_from);
         let now = Timestamp::read_system_clock();
         let ahead_orders = &shard.orders.list_ahead_orders(signer_id, valid_from, now);
@@ -291,7 +294,7 @@ impl Client {
             |router: &Router| cancels.iter().any(|cancel| router.is_unaccepted(cancel.get_id()));
         while self.context.driver.query_router(is_unaccepted) {
             if Instant::now() >= deadline {
-                return tracing::warn!("no node has accepted the cancel of the orders that are ahead");
+                return tracing::warn!("no node has accepted the trailing cancel, so its orders may be open");
             }
             // They may have lacked the fee that the caller's cancel has freed.
             self.context.submit_trailing_cancels(self.route.id, cancels);
@@ -328,7 +331,13 @@ mod tests {
         signer.open_session().sign_in_window(build_order(2), b"", window).unwrap();
         let payload = Payload::from(build_order(1));
         let order = signer.sign_bytes(&payload.to_bytes(), 0, window).unwrap();
-        lock_shard(signer.get_address()).record_transaction(&signer, &payload, &[], &order, fast_time);
+        lock_shard(signer.get_address()).record_transaction(
+            &signer,
+            &payload,
+            &FormerIds::default(),
+            &order,
+            fast_time,
+        );
         assert_eq!(Vec::from_iter(signer.list_post_dated_orders().iter().map(|order| order.order_id)), [1]);
 
         let cancel_all = || Operation::CancelAll { market: None, from_order_id: 0 };

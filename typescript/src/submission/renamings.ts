@@ -46,6 +46,14 @@ export interface Signing {
   capacity: number;
 }
 
+/** The former IDs of one transaction. */
+export interface FormerIds {
+  /** It is signed with these. */
+  stated: FormerId[];
+  /** Those of its cancels that exceed the capacity. They need trailing cancels. */
+  omitted: FormerId[];
+}
+
 /** At twice this count, all but this many with the highest `validFrom` are forgotten. */
 const MAX_RENAMING_COUNT = 4096;
 /** Beyond it, a renaming loses its oldest new ID. */
@@ -110,7 +118,7 @@ export class Renamings {
   }
 
   /** Records the renamings of a transaction, and returns the former IDs to sign with it. */
-  recordSigning(signing: Signing): FormerId[] {
+  recordSigning(signing: Signing): FormerIds {
     this.#followClock(signing);
     this.#checkOldIds(signing);
     const items = listItems(signing.operation);
@@ -140,18 +148,28 @@ export class Renamings {
       statements = statements.filter((_, index) => lastIndexes.has(index));
     }
     const excess = Math.max(0, statements.length - signing.capacity);
-    for (const { renaming, item } of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
-      const placed = findPlacedOrder(item);
-      // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
-      if (placed && !isContinuedBy(renaming, item)) this.#removeNewId(renaming, placed.orderId);
-    }
-    this.#evictRenamings();
-    return statements.map(({ renaming: { market, orderId }, itemIndex, signedBefore }) => ({
+    const buildFormerId = ({
+      renaming: { market, orderId },
+      itemIndex,
+      signedBefore,
+    }: (typeof statements)[0]) => ({
       itemIndex,
       market,
       orderId,
       signedBefore,
-    }));
+    });
+    const omitted: FormerId[] = [];
+    for (const statement of statements.splice(Math.ceil((statements.length - excess) / 2), excess)) {
+      const { renaming, item, itemIndex } = statement;
+      const placed = findPlacedOrder(item);
+      const replacesOrder = (other: Operation, index: number) =>
+        index > itemIndex && other.op === "replace" && isSameOrder(other, renaming);
+      // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
+      if (placed && !isContinuedBy(renaming, item)) this.#removeNewId(renaming, placed.orderId);
+      if (!placed && !items.some(replacesOrder)) omitted.push(buildFormerId(statement));
+    }
+    this.#evictRenamings();
+    return { stated: statements.map(buildFormerId), omitted };
   }
 
   /** Forgets what the chain has had with a transaction. `receipt` must be verified. */

@@ -8,7 +8,6 @@ import {
   computeCapacity,
   type Delegation,
   encodePayload,
-  type FormerId,
   isRenaming,
   listItems,
   type Operation,
@@ -18,7 +17,7 @@ import type { Receipt } from "../formats/receipt.js";
 import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { checkInteger, readClock, rejectUnknownOptions, setBounded, sleepFor } from "../utilities.js";
 import type { Confirmation } from "../verification/confirmation.js";
-import { Renamings } from "./renamings.js";
+import { type FormerIds, Renamings } from "./renamings.js";
 import {
   type CancelSignerList,
   CLOCK_SKEW_ALLOWANCE_US,
@@ -62,7 +61,7 @@ const MAX_TRAILED_CANCEL_COUNT = 4096;
 let renamingsBySigner: Map<string, Renamings> | undefined;
 
 /** The former IDs of the signings with a nonce and a window of the caller, by their arguments. */
-const repeatableSignings = new Map<string, FormerId[]>();
+const repeatableSignings = new Map<string, FormerIds>();
 const MAX_REPEATABLE_SIGNING_COUNT = 4096;
 
 export function enableRenamings(): void {
@@ -151,15 +150,18 @@ export function prepareTransaction(
   const key = isRepeatable ? `${signerId} ${nonce} ${start} ${bytesToHex(hashBytes(payloadBytes))}` : "";
   const capacity = computeCapacity(payloadBytes.length);
   const signing = { operation, validFrom: start, now: readClock(), aheadOrders, timeBeforeStep, capacity };
-  const formerIds =
-    repeatableSignings.get(key) ?? openRenamings(signerId, operation)?.recordSigning(signing) ?? [];
+  const formerIds = repeatableSignings.get(key) ??
+    openRenamings(signerId, operation)?.recordSigning(signing) ?? { stated: [], omitted: [] };
   if (validFrom === undefined) recordOrders(signerId, operation, start);
   if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
-  if (formerIds.length > 0) payload.formerIds = formerIds;
+  if (formerIds.stated.length > 0) payload.formerIds = formerIds.stated;
   return {
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
-    listCancelSigners: prepareTrailingCancels(signer, chainId, payload, aheadOrders),
+    listCancelSigners: prepareTrailingCancels(signer, chainId, payload, {
+      ...signing,
+      omittedIds: formerIds.omitted,
+    }),
   };
 }
 

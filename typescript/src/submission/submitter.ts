@@ -73,11 +73,17 @@ export class Submitter {
 
   submitTransaction(transaction: Transaction): Promise<Outcome> {
     const { outcome } = this.#addDelivery(transaction);
-    return hasTrailingCancels(transaction) ? this.#submitTrailingCancels(transaction, outcome) : outcome;
+    return hasTrailingCancels(transaction)
+      ? this.#submitTrailingCancels(transaction, outcome, true)
+      : outcome;
   }
 
   /** A caller may exit once its cancel is confirmed, so a node should have the trailing cancels by then. */
-  async #submitTrailingCancels(transaction: Transaction, pendingOutcome: Promise<Outcome>): Promise<Outcome> {
+  async #submitTrailingCancels(
+    transaction: Transaction,
+    pendingOutcome: Promise<Outcome>,
+    isSubmission: boolean,
+  ): Promise<Outcome> {
     const deliveries = new Map<TrailingCancelSigner, Delivery | undefined>();
     let signerCount = 0;
     const submitCancels = (confirmation?: Confirmation) => {
@@ -88,7 +94,7 @@ export class Submitter {
         );
       }
     };
-    submitCancels();
+    if (isSubmission) submitCancels();
     const isPending = () =>
       deliveries.size < signerCount ||
       [...deliveries.values()].some((it) => it && !it.isAccepted && !it.isSettled);
@@ -128,7 +134,7 @@ export class Submitter {
       if (outcome.status !== "confirmed") return outcome;
       recordConfirmation(this.#reader.chainId, transaction, outcome);
       return hasTrailingCancels(transaction)
-        ? this.#submitTrailingCancels(transaction, submission.outcome)
+        ? this.#submitTrailingCancels(transaction, submission.outcome, false)
         : outcome;
     });
   }

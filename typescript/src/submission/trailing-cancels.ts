@@ -12,6 +12,7 @@ import {
   buildCancelBatch,
   cancelsOrder,
   encodePayload,
+  type FormerId,
   findPlacedOrder,
   isRemoval,
   isRenaming,
@@ -36,7 +37,7 @@ interface SignedOrder extends OrderKey {
 export type TrailingCancelSigner = () => Promise<Transaction>;
 /**
  * Without a `receipt`, returns the cancels to submit with the caller's transaction. With one, returns those of its
- * renamings and of an `all_or_nothing` batch, which keep the order if they fail.
+ * renamings and of an `all_or_nothing` batch, which keep the order if they fail, and those of its omitted former IDs.
  */
 export type CancelSignerList = (receipt?: Receipt) => TrailingCancelSigner[];
 
@@ -44,6 +45,8 @@ export const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 /** No node accepts a transaction that is post-dated by more, with the allowance for the skew of clocks. */
 export const RETENTION_US = MAX_WINDOW_US + CLOCK_SKEW_ALLOWANCE_US;
 const WINDOW_US = 30_000_000;
+/** A random number. A former ID needs an item, and a cancel of this ID has no other effect. */
+const UNUSED_ORDER_ID = 0xd1c7_3e5a_84b0_6f29n;
 const MAX_ORDER_COUNT = 1 << 17;
 /** Orders are forgotten in groups, because each removal moves the rest of the array. */
 const MIN_REMOVAL_COUNT = 1024;
@@ -72,19 +75,27 @@ export function recordOrders(signerId: string, operation: Operation, validFrom: 
   if (outdatedCount >= MIN_REMOVAL_COUNT) recentOrders.splice(0, outdatedCount);
 }
 
-/** Returns `undefined` if `payload` cancels and renames none of `aheadOrders`. */
+/**
+ * Returns `undefined` if `payload` cancels and renames none of `aheadOrders`, and has no `omittedIds`, which are the former IDs
+ * that exceed its capacity.
+ */
 export function prepareTrailingCancels(
   signer: Signer,
   chainId: Hash,
   payload: Payload,
-  aheadOrders: SignedOrder[],
+  {
+    validFrom,
+    aheadOrders,
+    omittedIds,
+  }: { validFrom: number; aheadOrders: SignedOrder[]; omittedIds: FormerId[] },
 ): CancelSignerList | undefined {
-  const { operation, formerIds = [] } = payload;
+  const { operation, formerIds = [], sponsor, delegation } = payload;
   const canAbort = operation.op === "batch" && operation.mode === "all_or_nothing";
+  const placedKeys = new Set(aheadOrders.filter((order) => !order.isReplacement).map(formatKey));
   // A replacement opens no further order, and a cancel of its new ID would remove the one that it has kept.
   const namesOrder = (item: Operation, index: number, order: SignedOrder) =>
     isRenaming(item)
-      ? !order.isReplacement && isSameOrder(item, order)
+      ? isSameOrder(item, order) && placedKeys.has(formatKey(order))
       : cancelsOrder(item, order) ||
         (isRemoval(item) &&
           formerIds.some(
@@ -93,22 +104,48 @@ export function prepareTrailingCancels(
               isSameOrder(former, order) &&
               order.validFrom < former.signedBefore,
           ));
-  const missed = aheadOrders.flatMap((order) =>
-    listItems(operation).flatMap((item, index) =>
-      namesOrder(item, index, order) ? { order, index, isConditional: canAbort || !isRemoval(item) } : [],
-    ),
-  );
-  if (missed.length === 0) return undefined;
+  const [certain, conditional]: [FormerId[], FormerId[]] = [[], [...omittedIds]];
+  for (const order of aheadOrders) {
+    for (const [itemIndex, item] of listItems(operation).entries()) {
+      if (!namesOrder(item, itemIndex, order)) continue;
+      const former = {
+        itemIndex,
+        market: order.market,
+        orderId: order.orderId,
+        signedBefore: order.validFrom + 1,
+      };
+      // A renaming and an `all_or_nothing` batch keep the order if they fail.
+      (canAbort || !isRemoval(item) ? conditional : certain).push(former);
+    }
+  }
+  if (certain.length + conditional.length === 0) return undefined;
   return (receipt) => {
-    const due = missed.filter(({ index, isConditional }) =>
-      receipt ? isConditional && reportsNoOrder(receipt, index) : !isConditional,
-    );
-    return buildCancelSigners(
-      signer,
-      chainId,
-      payload,
-      due.map(({ order }) => order),
-    );
+    const due = receipt ? conditional.filter(({ itemIndex }) => reportsNoOrder(receipt, itemIndex)) : certain;
+    const sorted = [...due].sort((left, right) => left.signedBefore - right.signedBefore);
+    const start = Math.max(validFrom, sorted.at(-1)?.signedBefore ?? 0);
+    const window = { validFrom: start, expiresAt: start + (receipt ? MAX_WINDOW_US : WINDOW_US) };
+    const orders = [...new Map(sorted.map((order) => [formatKey(order), order])).values()];
+    return splitIntoChunks(orders, MAX_BATCH_ITEMS).map((chunk) => () => {
+      const content = receipt ? buildConditionalCancel(chunk) : { operation: buildCancelBatch(chunk) };
+      const bytes = encodePayload({ sponsor, delegation, ...content, memo: new Uint8Array() });
+      // A repeated cancel gets the same transaction, which costs one fee.
+      const nonce = P.U64LE.decode(
+        hashBytes(concatBytes(P.U64LE.encode(BigInt(start)), bytes)).subarray(0, 8),
+      );
+      return signPayload(signer, chainId, { nonce }, window, bytes);
+    });
+  };
+}
+
+function formatKey({ market, orderId }: OrderKey): string {
+  return `${market} ${orderId}`;
+}
+
+/** The receipt can be late, so it has only former IDs, which spare the later orders. */
+function buildConditionalCancel(orders: FormerId[]): Pick<Payload, "operation" | "formerIds"> {
+  return {
+    operation: buildCancelBatch(orders.map(({ market }) => ({ market, orderId: UNUSED_ORDER_ID }))),
+    formerIds: orders.map((order, itemIndex) => ({ ...order, itemIndex })),
   };
 }
 
@@ -117,26 +154,4 @@ function reportsNoOrder(receipt: Receipt, index: number): boolean {
   if (receipt.result === "batch_aborted" && receipt.itemIndex !== index) return false;
   const result = receipt.result === "batch" ? receipt.results[index] : receipt;
   return result !== undefined && (!("reason" in result) || result.reason === "order_not_found");
-}
-
-/** `orders` have ascending `validFrom`. */
-function buildCancelSigners(
-  signer: Signer,
-  chainId: Hash,
-  { sponsor, delegation }: Payload,
-  orders: SignedOrder[],
-): TrailingCancelSigner[] {
-  const start = (orders.at(-1)?.validFrom ?? 0) + 1;
-  const keys = new Map(orders.map((order) => [`${order.market} ${order.orderId}`, order]));
-  return splitIntoChunks([...keys.values()], MAX_BATCH_ITEMS).map((chunk) => () => {
-    const bytes = encodePayload({
-      sponsor,
-      delegation,
-      operation: buildCancelBatch(chunk),
-      memo: new Uint8Array(),
-    });
-    // A repeated cancel gets the same transaction, which costs one fee.
-    const nonce = P.U64LE.decode(hashBytes(concatBytes(P.U64LE.encode(BigInt(start)), bytes)).subarray(0, 8));
-    return signPayload(signer, chainId, { nonce }, { validFrom: start, expiresAt: start + WINDOW_US }, bytes);
-  });
 }

@@ -35,13 +35,13 @@ async function describeCancels(transaction, confirmation) {
   const cancels = await Promise.all(
     listTrailingCancelSigners(transaction, confirmation).map((sign) => sign()),
   );
-  const listIds = ({ payload }) => payload.operation.items.map(({ orderId }) => Number(orderId));
-  return cancels.map(
-    (it) =>
-      `${it.validFrom}: ${listIds(it)
-        .sort((left, right) => left - right)
-        .join(" ")}`,
-  );
+  return cancels.map(({ validFrom, payload: { operation, formerIds } }) => {
+    const orders = [...(formerIds ?? operation.items)].sort((left, right) =>
+      Number(left.orderId - right.orderId),
+    );
+    const bounds = orders.flatMap(({ signedBefore }) => (signedBefore ? `<${signedBefore}` : []));
+    return `${validFrom}: ${[...orders.map(({ orderId }) => orderId), ...bounds].join(" ")}`;
+  });
 }
 
 test.each(programs)(
@@ -110,12 +110,16 @@ test("retries of renamings use up no former IDs", async () => {
   );
 });
 
-test("of too many former IDs, a cancel has the oldest and the newest", async () => {
+test("of too many former IDs, a cancel has the oldest and the newest, and a trailing cancel the others", async () => {
   const session = client.openSession(key);
   for (let orderId = 300n; orderId > 1n; orderId--)
     await session.signOperation(buildRenaming(orderId, orderId - 1n));
-  const formerIds = listFormerIds(await session.signOperation(cancel));
+  const sent = new Map();
+  node.interceptTransaction = (it) => void sent.set(it.id, it);
+  await client.openSession(key).submitOperation(cancel);
+  const [formerIds, otherIds] = [...sent.values()].map(listFormerIds);
   expect([formerIds.length, formerIds[0], formerIds.at(-1)]).toEqual([221, 300n, 2n]);
+  expect(new Set([...formerIds, ...otherIds]).size).toBe(299);
 });
 
 test("the old ID of a renaming that is ahead is refused until it has passed", async () => {

@@ -31,7 +31,9 @@ async function signAhead(operations, session = client.openSession(key)) {
 }
 
 const listCancelledIds = () =>
-  [...accepted.values()].map(({ payload }) => payload.operation.items.map(({ orderId }) => orderId));
+  [...accepted.values()].map(({ payload }) =>
+    (payload.formerIds ?? payload.operation.items).map(({ orderId }) => orderId),
+  );
 
 test.each([
   [cancel, [1n]],

@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use jonquil_client::session::{MissedOrders, OrderLog, Renamings, Signing, compute_capacity};
+use jonquil_client::session::{MissedOrders, OrderLog, Renamings, Signing, TrailingCancel, compute_capacity};
 use jonquil_client::{Outcome, TransactionSigner};
 use jonquil_exchange::{FormerId, Operation, Payload, PayloadView, Receipt, decode_payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
@@ -75,8 +75,9 @@ pub fn record_signing(
     update_state(session, signer, "orders", |log: &mut OrderLog| {
         log.record_operation(valid_from, operation)
     })?;
-    let missed = log.find_missed_orders(valid_from, operation, &former_ids);
-    Ok((former_ids, missed))
+    let mut missed = log.find_missed_orders(valid_from, operation, &former_ids.stated);
+    missed.add_omitted_ids(valid_from, &former_ids.omitted);
+    Ok((former_ids.stated, missed))
 }
 
 /// `receipt` is the verified one of `transaction`.
@@ -105,10 +106,15 @@ pub fn sign_trailing_cancels(
     receipt: Option<&Receipt>,
     condition: &str,
 ) -> Result<Vec<Transaction>> {
-    let sign_cancel = |(cancel, window)| {
-        let transaction = signer.open_session().sign_in_window(cancel, &[], window)?;
+    let sign_cancel = |TrailingCancel { operation, former_ids, window }| {
+        let session = signer.clone().with_former_ids(former_ids).open_session();
+        let transaction = session.sign_in_window(operation, &[], window)?;
+        let cause = match missed.has_omitted_ids() {
+            true => "the transaction has no capacity for some former IDs",
+            false => "orders were signed while the clock was ahead",
+        };
         eprintln!(
-            "warning: orders were signed while the clock was ahead. They need a further cancel{condition}, which becomes \
+            "warning: {cause}. They need a further cancel{condition}, which becomes \
              valid in {} s; unless this command confirms it, continue with: jonquil tx submit {}",
             (transaction.get_window().valid_from - Timestamp::read_system_clock()).as_secs(),
             encode_transaction(&transaction)

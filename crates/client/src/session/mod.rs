@@ -30,9 +30,9 @@ use jonquil_types::{
 
 use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
-pub use self::order_log::{MissedOrders, OrderLog, SignedOrder};
+pub use self::order_log::{MissedOrders, OrderLog, SignedOrder, TrailingCancel};
 pub use self::recent_orders::RecentOrders;
-pub use self::renamings::{Renamings, Signing, compute_capacity};
+pub use self::renamings::{FormerIds, Renamings, Signing, compute_capacity};
 pub(crate) use self::submissions::RefusalDecision;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;

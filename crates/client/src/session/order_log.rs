@@ -1,11 +1,11 @@
 //! The recent orders of a signer, for the cancels that follow a step back of its clock.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use jonquil_exchange::{
-    BatchMode, CLOCK_SKEW_ALLOWANCE, FailureReason, FormerId, MAX_BATCH_ITEMS, MarketId, Operation, OrderId,
-    Receipt,
+    BatchMode, CLOCK_SKEW_ALLOWANCE, FailureReason, FormerId, MAX_BATCH_ITEMS, MAX_FORMER_IDS, MarketId,
+    Operation, OrderId, Receipt,
 };
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Timestamp, ValidityWindow};
@@ -16,6 +16,9 @@ use crate::signing::DEFAULT_WINDOW_LENGTH;
 
 /// Nodes accept no transaction that is post-dated by more, so an older order has become valid.
 pub(super) const RETENTION: Duration = MAX_VALIDITY_WINDOW.saturating_add(CLOCK_SKEW_ALLOWANCE);
+
+/// A random number. A former ID needs an item, and a cancel of this ID has no other effect.
+const UNUSED_ORDER_ID: OrderId = 0xd1c7_3e5a_84b0_6f29;
 
 /// An order that a signed transaction places, also by a replacement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,11 +40,24 @@ pub(super) struct LoggedOrder {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderLog(VecDeque<LoggedOrder>);
 
-/// The orders that a transaction cancels or renames, but cannot void because their `valid_from` is not below its own.
+/// The orders that a transaction cancels or renames, but does not reach: their `valid_from` is not below its own, or it has no
+/// capacity for their former IDs.
 #[derive(Default)]
 pub struct MissedOrders {
-    /// Each with the index of an item that names it, and with whether only the receipt shows if that item has an effect.
-    orders: Vec<(SignedOrder, usize, bool)>,
+    valid_from: Timestamp,
+    /// Those of its cancels that cannot abort.
+    orders: Vec<SignedOrder>,
+    /// Those for which only the receipt of the item shows whether they must end.
+    conditional_orders: Vec<FormerId>,
+    has_omitted_ids: bool,
+}
+
+/// A transaction that the library adds to a cancel of the caller.
+#[derive(Debug)]
+pub struct TrailingCancel {
+    pub operation: Operation,
+    pub former_ids: Vec<FormerId>,
+    pub window: ValidityWindow,
 }
 
 pub(super) fn cancels_order(item: &Operation, order_market: MarketId, id: OrderId) -> bool {
@@ -65,29 +81,71 @@ fn reports_no_order(receipt: &Receipt, index: usize) -> bool {
         .is_some_and(|it| it.get_failure_reason().is_none_or(|reason| reason == FailureReason::OrderNotFound))
 }
 
+impl TrailingCancel {
+    fn new(
+        items: Vec<Operation>,
+        former_ids: Vec<FormerId>,
+        valid_from: Timestamp,
+        length: Duration,
+    ) -> Self {
+        let window = ValidityWindow { valid_from, expires_at: valid_from + length };
+        Self { operation: Operation::Batch { mode: BatchMode::PerItem, items }, former_ids, window }
+    }
+}
+
 impl MissedOrders {
     pub fn is_empty(&self) -> bool {
-        self.orders.is_empty()
+        self.orders.is_empty() && self.conditional_orders.is_empty()
+    }
+
+    pub fn has_omitted_ids(&self) -> bool {
+        self.has_omitted_ids
+    }
+
+    /// Adds [`FormerIds::omitted`](super::FormerIds::omitted) of the transaction with `valid_from`.
+    pub fn add_omitted_ids(&mut self, valid_from: Timestamp, former_ids: &[FormerId]) {
+        (self.valid_from, self.has_omitted_ids) = (valid_from, !former_ids.is_empty());
+        self.conditional_orders.extend(former_ids);
     }
 
     /// Returns the *trailing cancels*, which become valid directly after the orders. Without a `receipt`, those to submit with
-    /// the transaction. With one, those of its renamings and of an `all_or_nothing` batch, which keep the order if they fail.
+    /// the transaction, and with one the others.
+    pub fn list_cancels(&self, receipt: Option<&Receipt>) -> Vec<TrailingCancel> {
+        receipt.map_or_else(|| self.list_first_cancels(), |receipt| self.list_conditional_cancels(receipt))
+    }
+
     /// They name each ID, because a later cancel-all would also remove the orders that were placed meanwhile.
-    pub fn list_cancels(&self, receipt: Option<&Receipt>) -> Vec<(Operation, ValidityWindow)> {
-        let is_due = |&&(_, index, is_conditional): &&(_, usize, bool)| match receipt {
-            Some(receipt) => is_conditional && reports_no_order(receipt, index),
-            None => !is_conditional,
+    fn list_first_cancels(&self) -> Vec<TrailingCancel> {
+        let Some(last_time) = self.orders.iter().map(|order| order.valid_from).max() else {
+            return Vec::new();
         };
-        let orders = self.orders.iter().filter(is_due).map(|(order, ..)| order);
-        let Some(last_time) = orders.clone().map(|order| order.valid_from).max() else { return Vec::new() };
-        let valid_from = last_time + POSITION_STEP;
-        let window = ValidityWindow { valid_from, expires_at: valid_from + DEFAULT_WINDOW_LENGTH };
-        let keys = BTreeSet::from_iter(orders.map(|order| (order.market, order.order_id)));
-        let cancels = keys.into_iter().map(|(market, order_id)| Operation::Cancel { market, order_id });
-        let build_batch = |items: &[Operation]| {
-            (Operation::Batch { mode: BatchMode::PerItem, items: items.to_vec() }, window)
+        let keys = BTreeSet::from_iter(self.orders.iter().map(|order| (order.market, order.order_id)));
+        let items = keys.into_iter().map(|(market, order_id)| Operation::Cancel { market, order_id });
+        let build_cancel = |items: &[Operation]| {
+            TrailingCancel::new(items.to_vec(), Vec::new(), last_time + POSITION_STEP, DEFAULT_WINDOW_LENGTH)
         };
-        Vec::from_iter(cancels).chunks(MAX_BATCH_ITEMS).map(build_batch).collect()
+        Vec::from_iter(items).chunks(MAX_BATCH_ITEMS).map(build_cancel).collect()
+    }
+
+    /// The receipt can be late, so they have only former IDs, which spare the later orders.
+    fn list_conditional_cancels(&self, receipt: &Receipt) -> Vec<TrailingCancel> {
+        let mut bounds = BTreeMap::new();
+        for former in
+            self.conditional_orders.iter().filter(|it| reports_no_order(receipt, it.item_index.into()))
+        {
+            let bound = bounds.entry((former.market, former.order_id)).or_default();
+            *bound = former.signed_before.max(*bound);
+        }
+        let valid_from = bounds.values().copied().fold(self.valid_from, Ord::max);
+        let build_cancel = |chunk: &[((MarketId, OrderId), Timestamp)]| {
+            let build_item = |(item_index, &((market, order_id), signed_before))| {
+                let former = FormerId { item_index, market, order_id, signed_before };
+                (Operation::Cancel { market, order_id: UNUSED_ORDER_ID }, former)
+            };
+            let (items, former_ids) = (0..=u8::MAX).zip(chunk).map(build_item).unzip();
+            TrailingCancel::new(items, former_ids, valid_from, MAX_VALIDITY_WINDOW)
+        };
+        Vec::from_iter(bounds).chunks(MAX_FORMER_IDS).map(build_cancel).collect()
     }
 }
 
@@ -145,22 +203,29 @@ impl OrderLog {
         former_ids: &[FormerId],
     ) -> MissedOrders {
         let can_abort = matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. });
-        let (items, mut missed) = (operation.get_items(), MissedOrders::default());
-        for &LoggedOrder { order, is_replacement } in
-            self.0.iter().filter(|it| it.order.valid_from >= valid_from)
-        {
+        let (items, mut missed) = (operation.get_items(), MissedOrders { valid_from, ..Default::default() });
+        let orders = self.0.iter().filter(|it| it.order.valid_from >= valid_from);
+        let places = orders.clone().filter(|it| !it.is_replacement);
+        let placed_keys = BTreeSet::from_iter(places.map(|it| (it.order.market, it.order.order_id)));
+        for &LoggedOrder { order, .. } in orders {
+            let SignedOrder { market, order_id, .. } = order;
             let formers = former_ids.iter().filter(|former| order.has_former_id(former));
             let former_indexes =
                 formers.map(|it| usize::from(it.item_index)).filter(|it| items[*it].is_removal());
             // A replacement opens no further order, and a cancel of its new ID would remove the one that it has kept.
             let names_order = |index: &usize| {
-                cancels_order(&items[*index], order.market, order.order_id)
-                    || !is_replacement && order.is_renamed_by(&items[*index])
+                cancels_order(&items[*index], market, order_id)
+                    || order.is_renamed_by(&items[*index]) && placed_keys.contains(&(market, order_id))
             };
-            let indexes = (0..items.len()).filter(names_order).chain(former_indexes);
-            missed
-                .orders
-                .extend(indexes.map(|index| (order, index, can_abort || !items[index].is_removal())));
+            for index in (0..items.len()).filter(names_order).chain(former_indexes) {
+                // A renaming and an `all_or_nothing` batch keep the order if they fail.
+                if can_abort || !items[index].is_removal() {
+                    let (item_index, signed_before) = (index as u8, order.valid_from + POSITION_STEP);
+                    missed.conditional_orders.push(FormerId { item_index, market, order_id, signed_before });
+                } else {
+                    missed.orders.push(order);
+                }
+            }
         }
         missed
     }

@@ -60,6 +60,15 @@ pub struct Signing<'a> {
     pub capacity: usize,
 }
 
+/// The former IDs of one transaction.
+#[derive(Clone, Default)]
+pub struct FormerIds {
+    /// It is signed with these.
+    pub stated: Vec<FormerId>,
+    /// Those of its cancels that exceed the capacity. They need [trailing cancels](super::MissedOrders::add_omitted_ids).
+    pub omitted: Vec<FormerId>,
+}
+
 /// Returns how many former IDs fit into a transaction with a payload of `payload_size` bytes.
 pub fn compute_capacity(payload_size: usize) -> usize {
     let free_bytes = MAX_TRANSACTION_BYTES.saturating_sub(SESSION_ENVELOPE_BYTES + payload_size + 1);
@@ -129,7 +138,7 @@ impl Renamings {
     }
 
     /// Records the renamings of a transaction, and returns the former IDs to sign with it.
-    pub fn record_signing(&mut self, signing: &Signing<'_>) -> Result<Vec<FormerId>, SigningError> {
+    pub fn record_signing(&mut self, signing: &Signing<'_>) -> Result<FormerIds, SigningError> {
         self.follow_clock(signing);
         self.check_old_ids(signing)?;
         let items = signing.operation.get_items();
@@ -173,18 +182,23 @@ impl Renamings {
         }
         let excess = statements.len().saturating_sub(signing.capacity);
         let start = (statements.len() - excess).div_ceil(2);
+        let mut omitted = Vec::new();
         for (key, former) in statements.drain(start..start + excess) {
             // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
-            match items[usize::from(former.item_index)] {
-                ref item if self.renamings[&key].is_continued_by(key, item) => {}
+            let (item, later_items) =
+                items[former.item_index.into()..].split_first().expect("it is of an item");
+            let replaces_order = |item: &Operation| matches!(*item, Operation::Replace { market, order_id, .. } if (market, order_id) == (key.0, key.1));
+            match *item {
+                _ if self.renamings[&key].is_continued_by(key, item) => {}
                 Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } => {
                     self.remove_new_id(key, order_id)
                 }
-                _ => {}
+                _ if later_items.iter().any(replaces_order) => {}
+                _ => omitted.push(former),
             }
         }
         self.evict_renamings();
-        Ok(statements.into_iter().map(|(_, former)| former).collect())
+        Ok(FormerIds { stated: statements.into_iter().map(|(_, former)| former).collect(), omitted })
     }
 
     /// Forgets what the chain has had with a transaction. `receipt` must be verified.

@@ -669,7 +669,7 @@ fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_
     fixture.accept_call();
 
     assert!(orders.record_operation(1, valid_from, &cancel, &[], now).is_empty());
-    let [(operation, window)] =
+    let [jonquil_client::session::TrailingCancel { operation, window, .. }] =
         orders.record_operation(0, valid_from, &cancel, &[], now).list_cancels(None).try_into().unwrap();
     assert_eq!(operation.get_items(), [1, 3].map(|order_id| Operation::Cancel { market: 0, order_id }));
     assert!(window.valid_from > fixture.transactions[2].get_window().valid_from);

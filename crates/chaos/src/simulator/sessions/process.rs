@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::routing::{Event, Resolution};
-use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Session, Signing};
+use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Session, Signing, TrailingCancel};
 use jonquil_client::{ClientError, build_next_window};
-use jonquil_exchange::{MAX_FORMER_IDS, Payload, Receipt, decode_payload};
+use jonquil_exchange::{MAX_FORMER_IDS, Payload, Receipt, append_former_ids, decode_payload};
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
     ValidityWindow,
@@ -172,7 +172,7 @@ impl Process {
             time_before_step: self.recent_orders.get_time_before_step(valid_from),
             capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
         });
-        let former_ids = former_ids.expect("the application reuses no order ID");
+        let former_ids = former_ids.expect("the application reuses no order ID").stated;
         former_ids.iter().for_each(|_| context.count_effect("former IDs"));
         let transaction =
             self.default_session.insert(session).sign_with_former_ids(payload, &former_ids, window);
@@ -193,8 +193,9 @@ impl Process {
         context: &mut Context<'_>,
     ) -> Vec<Transaction> {
         let ProcessConfig { key, chain_id, .. } = &self.config;
-        let sign_cancel = |(operation, window)| {
-            let bytes = Payload::from(operation).to_bytes();
+        let sign_cancel = |TrailingCancel { operation, former_ids, window }| {
+            let mut bytes = Payload::from(operation).to_bytes();
+            append_former_ids(&mut bytes, &former_ids);
             Transaction::sign_payload(key, *chain_id, context.rng.random(), window, &bytes)
                 .expect("the window is valid")
         };

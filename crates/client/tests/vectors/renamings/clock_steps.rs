@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_exchange::{BatchMode, FailureReason, Operation, OrderId, Payload, Receipt, TimeInForce};
-use jonquil_types::ValidityWindow;
+use jonquil_client::session::TrailingCancel;
+use jonquil_exchange::{BatchMode, FailureReason, Operation, OrderId, Receipt, TimeInForce};
 use rand::RngExt;
 
-use super::{EXCESSIVE_QUANTITY, Run, build_cancel};
+use super::{EXCESSIVE_QUANTITY, Run, build_cancel, list_cancelled_ids};
 
 const TRANSACTION_COUNT: usize = 20;
 /// The IDs that one order gets have one quotient by this number.
@@ -34,7 +34,7 @@ struct Program {
     /// The transactions that are neither executed nor dropped, by session.
     sessions: Vec<VecDeque<usize>>,
     receipts: BTreeMap<usize, Receipt>,
-    trailing_cancels: Vec<(Operation, ValidityWindow)>,
+    trailing_cancels: Vec<TrailingCancel>,
 }
 
 impl Program {
@@ -89,14 +89,12 @@ impl Program {
 
     fn execute_trailing_cancel(&mut self, run: &mut Run) {
         let index = run.rng.random_range(0..self.trailing_cancels.len());
-        let (operation, window) = self.trailing_cancels.remove(index);
-        for item in operation.get_items() {
-            let Operation::Cancel { order_id, .. } = item else { panic!("a trailing cancel has {item:?}") };
+        let cancel = self.trailing_cancels.remove(index);
+        for order_id in list_cancelled_ids(&cancel) {
             let may_end = self.orders[(order_id / ID_STRIDE) as usize - 1].may_end;
             run.require_condition(may_end, || format!("the library cancels the kept order {order_id}"));
         }
-        run.trace.push(format!("trailing cancel at {}: {operation:?}", window.valid_from.0));
-        run.execute_payload(&Payload::from(operation).to_bytes(), window);
+        run.execute_cancels(&[cancel]);
     }
 }
 

@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_api::Base64;
-use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Signing, compute_capacity};
+use jonquil_client::session::{
+    FormerIds, MissedOrders, RecentOrders, Renamings, Signing, TrailingCancel, compute_capacity,
+};
 use jonquil_client::{SigningError, build_next_window};
 use jonquil_exchange::{
     Exchange, FormerId, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt, Side, TimeInForce,
@@ -63,17 +65,30 @@ struct Run {
     block_id: BlockId,
 }
 
-fn describe_cancels(cancels: &[(Operation, ValidityWindow)]) -> Value {
-    let describe_cancel = |(operation, window): &(Operation, ValidityWindow)| {
-        let get_id = |item: &Operation| match item {
-            Operation::Cancel { order_id, .. } => order_id.to_string(),
-            _ => panic!("a trailing cancel has the item {item:?}"),
-        };
-        format!(
-            "{}: {}",
-            window.valid_from.0,
-            Vec::from_iter(operation.get_items().iter().map(get_id)).join(" ")
-        )
+fn encode_cancel(cancel: &TrailingCancel) -> Vec<u8> {
+    let mut payload = Payload::from(cancel.operation.clone()).to_bytes();
+    append_former_ids(&mut payload, &cancel.former_ids);
+    payload
+}
+
+/// Returns the former IDs of `cancel`, or the IDs of its items if it has none.
+fn list_cancelled_ids(cancel: &TrailingCancel) -> Vec<OrderId> {
+    let get_id = |item: &Operation| match item {
+        Operation::Cancel { order_id, .. } => *order_id,
+        _ => panic!("a trailing cancel has the item {item:?}"),
+    };
+    match cancel.former_ids.is_empty() {
+        true => cancel.operation.get_items().iter().map(get_id).collect(),
+        false => cancel.former_ids.iter().map(|former| former.order_id).collect(),
+    }
+}
+
+fn describe_cancels(cancels: &[TrailingCancel]) -> Value {
+    let describe_cancel = |cancel: &TrailingCancel| {
+        let ids = Vec::from_iter(list_cancelled_ids(cancel).iter().map(OrderId::to_string));
+        let bounds =
+            String::from_iter(cancel.former_ids.iter().map(|it| format!(" <{}", it.signed_before.0)));
+        format!("{}: {}{bounds}", cancel.window.valid_from.0, ids.join(" "))
     };
     json!(Vec::from_iter(cancels.iter().map(describe_cancel)))
 }
@@ -125,7 +140,7 @@ impl Run {
         let last_valid_from = self.signed.last().map(|it| it.window.valid_from).unwrap_or_default();
         let (window, now) = (build_next_window(last_valid_from, self.now), self.now);
         let (valid_from, mut payload) = (window.valid_from, Payload::from(operation.clone()).to_bytes());
-        let former_ids = self.renamings.record_signing(&Signing {
+        let FormerIds { stated: former_ids, omitted } = self.renamings.record_signing(&Signing {
             operation: &operation,
             valid_from,
             now,
@@ -134,7 +149,8 @@ impl Run {
             capacity: compute_capacity(payload.len()),
         })?;
         append_former_ids(&mut payload, &former_ids);
-        let missed = self.recent_orders.record_operation(0, valid_from, &operation, &former_ids, now);
+        let mut missed = self.recent_orders.record_operation(0, valid_from, &operation, &former_ids, now);
+        missed.add_omitted_ids(valid_from, &omitted);
         let cancels = describe_cancels(&missed.list_cancels(None));
         self.steps
             .push(json!({"clock": now, "payload": Base64::from_bytes(&payload), "trailingCancels": cancels}));
@@ -148,7 +164,7 @@ impl Run {
     }
 
     /// Returns the trailing cancels that follow from the receipt of the transaction at `index`.
-    fn deliver_receipt(&mut self, index: usize, receipt: &Receipt) -> Vec<(Operation, ValidityWindow)> {
+    fn deliver_receipt(&mut self, index: usize, receipt: &Receipt) -> Vec<TrailingCancel> {
         let Signed { operation, former_ids, window, missed, .. } = &self.signed[index];
         self.renamings.record_receipt(window.valid_from, operation, former_ids, receipt);
         let cancels = missed.list_cancels(Some(receipt));
@@ -164,6 +180,13 @@ impl Run {
         self.trace.push(format!("execute {index}"));
         let Signed { payload, window, .. } = &self.signed[index];
         self.execute_payload(&payload.clone(), *window)
+    }
+
+    fn execute_cancels(&mut self, cancels: &[TrailingCancel]) {
+        for cancel in cancels {
+            self.trace.push(format!("{cancel:?}"));
+            self.execute_payload(&encode_cancel(cancel), cancel.window);
+        }
     }
 
     fn execute_payload(&mut self, payload: &[u8], window: ValidityWindow) -> Receipt {
@@ -348,13 +371,41 @@ fn retry_without_room_for_former_ids_keeps_its_renamings() {
     require_removal(run, 3);
 }
 
-/// Known issue: a transaction has at most 221 former IDs.
 #[test]
-#[should_panic(expected = "the old order stays open")]
 fn cancel_behind_many_renamings_reaches_each() {
-    let run = &mut Run::new(0);
-    let order_id = rename_order(run, 222, 111);
-    require_removal(run, order_id);
+    for (count, executed_count) in [(222, 111), (700, 120), (700, 550)] {
+        let run = &mut Run::new(0);
+        let order_id = rename_order(run, count, executed_count);
+        let index = run.sign_operation(build_cancel(order_id));
+        let receipt = run.execute_signed(index);
+        let cancels = run.deliver_receipt(index, &receipt);
+        for order_id in [order_id, executed_count + 2] {
+            let order = run.build_order(order_id, 1, TimeInForce::Gtc);
+            let index = run.sign_operation(order);
+            // Without former IDs, as from another process.
+            let Signed { operation, window, .. } = &run.signed[index];
+            run.execute_payload(&Payload::from(operation.clone()).to_bytes(), *window);
+        }
+        run.execute_cancels(&cancels);
+        assert_eq!(Vec::from_iter(run.list_orders().into_values()), [order_id, executed_count + 2]);
+    }
+}
+
+#[test]
+fn trailing_cancel_of_a_late_receipt_spares_a_later_order() {
+    let run = &mut Run::new(1);
+    let order = run.build_order(1, 1, TimeInForce::Gtc);
+    run.sign_operation(order.clone());
+    run.now = run.now - Duration::from_secs(8);
+    let renaming = run.build_replacement(1, 2, 1);
+    run.sign_operation(renaming);
+    run.now = run.now + Duration::from_secs(20);
+    run.sign_operation(build_cancel(1));
+    run.sign_operation(order);
+    let [receipt, ..] = [1, 0, 2, 3].map(|index| run.execute_signed(index));
+    let cancels = run.deliver_receipt(1, &receipt);
+    run.execute_cancels(&cancels);
+    assert_eq!((cancels.len(), run.list_orders().len()), (1, 1));
 }
 
 /// Known issue: neither the chain nor that process has the old ID.
