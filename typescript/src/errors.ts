@@ -36,7 +36,7 @@ export class RpcError extends JonquilError {
   }
 }
 
-/** The clock has stepped back, and a replacement that was signed before could remove an order with `orderId`. */
+/** An earlier replacement of `orderId` could remove the order, after a step back of the clock or a post-dated order. */
 export class OrderIdInUseError extends JonquilError {
   override name = "OrderIdInUseError";
 
@@ -45,7 +45,7 @@ export class OrderIdInUseError extends JonquilError {
     readonly delayMs: number,
   ) {
     super(
-      `the clock has stepped back, and a replacement that was signed before could remove an order with orderId ${orderId}; ` +
+      `an earlier replacement of orderId ${orderId} could remove this order, because it or its order has a later validFrom; ` +
         `use another ID, or sign again in ${delayMs} ms`,
     );
   }

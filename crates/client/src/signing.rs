@@ -51,8 +51,8 @@ pub enum SigningError {
     #[error("the session was opened before a fork; open another one in this process")]
     InheritedSession,
     #[error(
-        "the clock has stepped back, and a replacement that was signed before could remove an order with order_id \
-         {order_id}; use another ID, or sign again in {} ms",
+        "an earlier replacement of order_id {order_id} could remove this order, because it or its order has a later \
+         valid_from; use another ID, or sign again in {} ms",
         delay.as_micros().div_ceil(1000)
     )]
     OrderIdInUse { order_id: OrderId, delay: Duration },

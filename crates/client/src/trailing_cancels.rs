@@ -245,7 +245,7 @@ impl TransactionSigner {
         };
         let time_before_step = shard.orders.get_time_before_step(valid_from);
         let now = Timestamp::read_system_clock();
-        let ahead_orders = &shard.orders.list_ahead_orders(signer_id, valid_from, now);
+        let ahead_orders = &shard.orders.list_renamable_orders(signer_id, valid_from, operation, now);
         renamings.lock().record_signing(&Signing {
             operation,
             valid_from,

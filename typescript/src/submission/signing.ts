@@ -22,6 +22,7 @@ import {
   type CancelSignerList,
   CLOCK_SKEW_ALLOWANCE_US,
   listAheadOrders,
+  listScheduledOrders,
   prepareTrailingCancels,
   RETENTION_US,
   recordOrders,
@@ -149,17 +150,29 @@ export function prepareTransaction(
   const isRepeatable = nonce !== undefined && validFrom !== undefined;
   const key = isRepeatable ? `${signerId} ${nonce} ${start} ${bytesToHex(hashBytes(payloadBytes))}` : "";
   const capacity = computeCapacity(payloadBytes.length);
-  const signing = { operation, validFrom: start, now: readClock(), aheadOrders, timeBeforeStep, capacity };
+  const now = readClock();
+  const scheduledOrders = listItems(operation).some(isRenaming)
+    ? listScheduledOrders(signerId, start, now)
+    : [];
+  const signing = {
+    operation,
+    validFrom: start,
+    now,
+    aheadOrders: [...aheadOrders, ...scheduledOrders],
+    timeBeforeStep,
+    capacity,
+  };
   const formerIds = repeatableSignings.get(key) ??
     openRenamings(signerId, operation)?.recordSigning(signing) ?? { stated: [], omitted: [] };
-  if (validFrom === undefined) recordOrders(signerId, operation, start);
+  recordOrders(signerId, operation, start, validFrom === undefined ? undefined : now);
   if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
   if (formerIds.stated.length > 0) payload.formerIds = formerIds.stated;
   return {
     window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
     listCancelSigners: prepareTrailingCancels(signer, chainId, payload, {
-      ...signing,
+      validFrom: start,
+      aheadOrders,
       omittedIds: formerIds.omitted,
     }),
   };

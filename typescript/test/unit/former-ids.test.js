@@ -136,3 +136,13 @@ test("the old ID of a renaming that is ahead is refused until it has passed", as
   vi.setSystemTime(now + 15_000);
   await session.signOperation(order);
 });
+
+test("a renaming reaches a post-dated order that has just become valid", async () => {
+  const [order, validFrom] = [{ ...place, orderId: 2n }, (Date.now() + 2000) * 1000];
+  for (const time of [validFrom, validFrom + 1000])
+    await client.openSession(key).signOperation(order, { validFrom: time });
+  vi.setSystemTime(validFrom / 1000);
+  await client.openSession(key).signOperation(buildRenaming(2n, 1n));
+  const { payload } = await client.openSession(key).signOperation(cancel);
+  expect(payload.formerIds).toMatchObject([{ orderId: 2n, signedBefore: validFrom + 1 }]);
+});
