@@ -9,7 +9,7 @@
 | `clock-step-keeps-former-id-of-reused-id` | The cancel of a reused new ID removed the old order too | The chain cannot end a former ID whose time is after the transaction's | The library drops that ID at the signing |
 | `slow-clock-disables-former-id`, case `payment` | One payment with a clock 10 minutes slow made the cancel miss | The [first fix](bug-former-ids-first-version.md) moved a renaming to the time of any later signing | Only an order with one of its IDs moves it |
 | `full-retry-drops-former-ids` | 80 of 150 orders stayed open after the retry of a long batch | An order without room for a former ID drops that link, but this one had just continued it | Such a replacement keeps it |
-| `decode-hides-former-ids` | `tx decode` and `query transaction` did not show what else a cancel removes | `Payload` has no field for it, which would break programs that construct one | Both show them. Python and the RPC's decoded `payload` still do not |
+| `decode-hides-former-ids` | `tx decode` and `query transaction` did not show what else a cancel removes | `Payload` has no field for it, which would break programs that construct one | Both show them, and so do `query history`, Python (`test_former_ids_are_decoded`) and the RPC |
 | `sign-only-order-removed-by-stored-renaming` | A cancel removed an order that `--sign-only` had signed with an old ID | Such a command stored no change of the earlier renamings | It drops only its own |
 | `resolved-atomic-cancel-gets-no-trailing-cancel` | An order that was signed ahead opened after a successful atomic cancel-all | Only a submission passed its receipt on, and `resolve_transaction` did not | Both do. The missed orders stay for 120 s after the window |
 

@@ -18,6 +18,7 @@ from .results import (
     CancelDeadline,
     Confirmation,
     FeeIncome,
+    FormerId,
     HistoryPage,
     LevelChange,
     Market,
@@ -151,6 +152,8 @@ class Transaction:
     def sponsor(self) -> str | None: ...
     @property
     def memo(self) -> bytes: ...
+    @property
+    def former_ids(self) -> tuple[FormerId, ...]: ...
     def __eq__(self, other: object, /) -> bool: ...
     def __hash__(self) -> int: ...
 

@@ -133,6 +133,16 @@ class TransactionDetails(Confirmation):
 
 
 @dataclass(frozen=True, slots=True)
+class FormerId:
+    """The item at `item_index` also acts on `order_id`, if that was signed before `signed_before_us`."""
+
+    item_index: int
+    market: int
+    order_id: int
+    signed_before_us: int
+
+
+@dataclass(frozen=True, slots=True)
 class SignedOrder:
     """An order that an unconfirmed transaction places, also by a replacement."""
 

@@ -276,3 +276,13 @@ print(payments[1].to_bytes().hex())
     [encoded] = run_script(localnet, script)
     with pytest.raises(jonquil.TransactionExpiredError, match="previous transaction of its session"):
         client.submit_transaction(Transaction.from_bytes(bytes.fromhex(encoded)))
+
+
+def test_former_ids_are_decoded(localnet: Localnet, client: Client) -> None:
+    signer = Signer(localnet.allocate_key(), client.chain_id)
+    renaming = signer.open_session().sign_operation(
+        Replace(market=5, order_id=1, new_order_id=2, price=1, quantity=1)
+    )
+    cancel = signer.sign_operation(Cancel(market=5, order_id=2))
+    assert renaming.former_ids == ()
+    assert cancel.former_ids == (jonquil.FormerId(0, 5, 1, renaming.valid_from_us),)

@@ -1,6 +1,8 @@
 //! The transactions of one account, and their pages.
 
-use jonquil_exchange::{Charges, LinkedReceipt, ListHeads, Payload, Position, Receipt};
+use jonquil_exchange::{
+    Charges, FormerId, LinkedReceipt, ListHeads, Payload, Position, Receipt, decode_payload,
+};
 use jonquil_types::{Address, Height, Timestamp, Transaction};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,9 @@ pub struct TransactionContent {
     pub payer: Address,
     /// `None` for a skip, and if it is malformed, as the receipt then says.
     pub payload: Option<Payload>,
+    /// Those that follow the memo of the payload.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_ids: Vec<FormerId>,
     /// `None` unless the memo is UTF-8.
     pub memo_text: Option<String>,
     /// What the payer, or in a history that account, has paid. `None` before rules version 5.
@@ -75,6 +80,7 @@ impl TransactionContent {
             signer: transaction.get_signer(),
             payer: receipt.get_payer(transaction),
             payload,
+            former_ids: decode_payload(transaction.get_payload()).map(|it| it.former_ids).unwrap_or_default(),
             memo_text,
             charges,
         }

@@ -2,7 +2,7 @@
 
 use jonquil_client::units::Units;
 use jonquil_client::{AccountEntry, AccountOrderEnd, Confirmation};
-use jonquil_exchange::{Charges, Payload, QUOTE_ASSET, Receipt};
+use jonquil_exchange::{Charges, FormerId, Payload, QUOTE_ASSET, Receipt, decode_payload};
 use jonquil_types::{Address, Header, Transaction};
 use serde_json::{Value, json};
 
@@ -80,6 +80,19 @@ pub fn build_transaction_json(
         "memoText": payload.and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt});
     if let (Value::Object(members), Value::Object(charges)) = (&mut value, json!(charges)) {
         members.extend(charges);
+    }
+    add_former_ids(value, transaction)
+}
+
+pub fn list_former_ids(transaction: &Transaction) -> Vec<FormerId> {
+    decode_payload(transaction.get_payload()).map(|payload| payload.former_ids).unwrap_or_default()
+}
+
+/// Adds the former IDs of `transaction`, if it has any, to the `payload` of `value`.
+pub fn add_former_ids(mut value: Value, transaction: &Transaction) -> Value {
+    let former_ids = list_former_ids(transaction);
+    if !former_ids.is_empty() {
+        value["payload"]["formerIds"] = json!(former_ids);
     }
     value
 }

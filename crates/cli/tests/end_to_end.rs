@@ -151,6 +151,7 @@ fn command_cancels_the_new_id_of_an_earlier_command_that_was_refused() {
     let id = workspace.run_json("tx cancel --account 4 --market 0 --order-id 2")["id"].clone();
     let query = format!("query transaction {}", id.as_str().unwrap());
     assert_eq!(workspace.run_json(&query)["payload"]["formerIds"][0]["orderId"], "1");
+    assert!(workspace.run_json("query history 4").to_string().contains("formerIds"));
     assert_eq!(get_balance(workspace, "4")["held"], "0");
 }
 

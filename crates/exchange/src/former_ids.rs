@@ -8,6 +8,8 @@ use std::io;
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
 
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
@@ -21,11 +23,14 @@ pub const FORMER_ID_BYTES: usize = 19;
 /// States that the ID of an item may stand for the order `order_id`, if that has a `valid_from` below `signed_before`.
 /// A cancel or cancel-all removes that order too. A successful place or replacement takes the ID for another order, so it
 /// ends the statement: it raises that `valid_from` to `signed_before`, and at most to its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct FormerId {
     /// 0 outside a batch.
     pub item_index: u8,
     pub market: MarketId,
+    #[serde_as(as = "DisplayFromStr")]
     pub order_id: OrderId,
     pub signed_before: Timestamp,
 }
@@ -34,7 +39,10 @@ pub struct FormerId {
 pub fn append_former_ids(payload: &mut Vec<u8>, former_ids: &[FormerId]) {
     if !former_ids.is_empty() {
         payload.push(former_ids.len() as u8);
-        former_ids.iter().try_for_each(|it| it.serialize(payload)).expect("a vector takes any value");
+        former_ids
+            .iter()
+            .try_for_each(|it| BorshSerialize::serialize(it, payload))
+            .expect("a vector takes any value");
     }
 }
 

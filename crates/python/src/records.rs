@@ -7,8 +7,8 @@ use jonquil_client::{
 };
 use jonquil_exchange::{
     Account, Allowance, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill,
-    LevelChange, Market, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey,
-    TradeKeys,
+    FormerId, LevelChange, Market, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade,
+    TradeKey, TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -316,6 +316,12 @@ convert_records! {
             BookUpdate::Snapshot(_) => None,
             BookUpdate::Changes(changes) => Some(changes.clone()),
         },
+    }
+    FormerId: FormerId { item_index, market, order_id, signed_before } => FormerId {
+        item_index: u16::from(*item_index),
+        market,
+        order_id,
+        signed_before as signed_before_us,
     }
     SignedOrder: SignedOrder { valid_from, market, order_id } => SignedOrder {
         valid_from as valid_from_us,

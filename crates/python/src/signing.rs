@@ -10,7 +10,7 @@ use jonquil_client::changes::{read_json_file, review_and_approve_change};
 use jonquil_client::{
     DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing, reserve_lifetime,
 };
-use jonquil_exchange::{Delegation, Operation, Payload};
+use jonquil_exchange::{Delegation, Operation, Payload, decode_payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Timestamp, ValidityWindow, write_json_file};
@@ -316,6 +316,12 @@ impl Transaction {
     #[getter]
     fn get_memo<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         Bytes(&self.decode_payload()?.memo).to_python(py)
+    }
+
+    /// The old order IDs that its cancels and orders also act on.
+    #[getter]
+    fn get_former_ids<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        decode_payload(self.0.get_payload()).map_err(build_value_error)?.former_ids.to_python(py)
     }
 
     fn __hash__(&self) -> u64 {

@@ -7,12 +7,13 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use jonquil_client::TransactionDetails;
 use jonquil_client::units::Units;
-use jonquil_exchange::{Charges, FormerId, Payload, QUOTE_ASSET, decode_payload};
+use jonquil_exchange::{Charges, FormerId, Payload, QUOTE_ASSET};
 use jonquil_types::{Genesis, Transaction, ValidityWindow, verify_transactions};
 use serde_json::{Value, json};
 
 use super::receipt::format_receipt;
 use crate::account_entries::build_transaction_json;
+use crate::account_entries::{add_former_ids, list_former_ids};
 use crate::files::read_json_file;
 use crate::operation_text::{format_memo, format_operation};
 use crate::output::{build_row, print_output};
@@ -38,20 +39,6 @@ pub fn parse_transaction(text: &str) -> Result<Transaction> {
     let text = if text == "-" { &std::io::read_to_string(std::io::stdin())? } else { text };
     let bytes = BASE64_STANDARD.decode(String::from_iter(text.split_whitespace()));
     Ok(Transaction::from_bytes(&bytes.context("the transaction is not base64")?)?)
-}
-
-fn list_former_ids(transaction: &Transaction) -> Vec<FormerId> {
-    decode_payload(transaction.get_payload()).map(|payload| payload.former_ids).unwrap_or_default()
-}
-
-/// Adds the former IDs of `transaction`, if it has any, to the `payload` of `value`.
-fn add_former_ids(mut value: Value, transaction: &Transaction) -> Value {
-    let convert_id = |FormerId { item_index, market, order_id, signed_before }| json!({"itemIndex": item_index, "market": market, "orderId": order_id.to_string(), "signedBefore": signed_before});
-    let former_ids = Vec::from_iter(list_former_ids(transaction).into_iter().map(convert_id));
-    if !former_ids.is_empty() {
-        value["payload"]["formerIds"] = former_ids.into();
-    }
-    value
 }
 
 /// Returns the name and the text of each field that the signature covers.
@@ -128,7 +115,7 @@ pub fn build_details_json(
 ) -> Value {
     let mut value = build_transaction_json(confirmation, transaction, payload.as_ref(), receipt, *charges);
     (value["payer"], value["validFrom"]) = (json!(payer), json!(transaction.get_window().valid_from));
-    add_former_ids(value, transaction)
+    value
 }
 
 /// Returns whole lines.

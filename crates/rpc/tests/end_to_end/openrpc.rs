@@ -76,6 +76,15 @@ impl Fixture {
         let mut transactions =
             vec![sign_order(&chain, 1, 3, Side::Sell, 100), sign_order(&chain, 1, 6, Side::Sell, 110)];
         transactions.extend(list_operations().into_iter().map(sign));
+        let former = jonquil_exchange::FormerId {
+            item_index: 0,
+            market: 0,
+            order_id: 77,
+            signed_before: Default::default(),
+        };
+        let cancel = Operation::Cancel { market: 0, order_id: 78 };
+        transactions
+            .push(chain.build_signer(0).with_former_ids(vec![former]).sign_operation(cancel, &[]).unwrap());
         let grant = Operation::GrantAllowance { account: get_address(0), limit: 1 };
         transactions.push(chain.build_signer(1).sign_operation(grant, &[]).unwrap());
         transactions.push(
