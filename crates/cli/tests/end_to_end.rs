@@ -156,6 +156,26 @@ fn command_cancels_the_new_id_of_an_earlier_command_that_was_refused() {
 }
 
 #[test]
+fn damaged_state_files_block_no_cancel() {
+    let Cluster { workspace, .. } = &start_cluster();
+    for content in ["", "[[[0, 1"] {
+        workspace.run_json("tx place --account 5 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
+        let mut paths =
+            std::fs::read_dir(workspace.get_path("state")).unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.extension() == Some("orders".as_ref())).unwrap();
+        for extension in ["orders", "renamings"] {
+            std::fs::write(path.with_extension(extension), content).unwrap();
+        }
+        for expected_count in [2, 0] {
+            let output = workspace.run_command("tx cancel-all --account 5");
+            assert!(output.status.success());
+            assert_eq!(String::from_utf8_lossy(&output.stderr).matches("is damaged").count(), expected_count);
+        }
+        assert_eq!(get_balance(workspace, "5")["held"], "0");
+    }
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let Cluster { workspace, localnet } = &start_cluster();
     let transfer = "tx transfer --account 500 --to 501 --amount 7";

@@ -29,17 +29,27 @@ fn update_state<T: Clone + Default + PartialEq + Serialize + DeserializeOwned, R
     let path =
         session.get_state_path(&format!("{}.{}.{extension}", signer.get_address(), signer.get_account()));
     let update_file = || -> Result<R> {
-        let stored: T = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => T::default(),
-            result => serde_json::from_slice(&result?)?,
+        let stored: Option<T> = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Some(T::default()),
+            // The content is lost either way, and an error would block each cancel.
+            result => serde_json::from_slice(&result?)
+                .inspect_err(|error| {
+                    eprintln!(
+                        "warning: state file {} is damaged ({error}), and is reset. A cancel may miss the orders of earlier \
+                         commands that had a new ID or a wrong clock; check: jonquil query orders",
+                        path.display()
+                    )
+                })
+                .ok(),
         };
-        let mut value = stored.clone();
+        let mut value = stored.clone().unwrap_or_default();
         let result = update(&mut value);
-        if value != stored {
+        if Some(&value) != stored.as_ref() {
             let temporary_path = path.with_added_extension("tmp");
             write_json_file(&temporary_path, &value)?;
             File::open(&temporary_path)?.sync_all()?;
             fs::rename(temporary_path, &path)?;
+            File::open(path.parent().expect("a state file is in a directory"))?.sync_all()?;
         }
         Ok(result)
     };
