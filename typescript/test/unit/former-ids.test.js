@@ -146,3 +146,15 @@ test("a renaming reaches a post-dated order that has just become valid", async (
   const { payload } = await client.openSession(key).signOperation(cancel);
   expect(payload.formerIds).toMatchObject([{ orderId: 2n, signedBefore: validFrom + 1 }]);
 });
+
+test("a renaming with the nonce of an unexpired one spares a later order", async () => {
+  for (const [delayMs, expectedCount] of [
+    [0, 1],
+    [1000, 1],
+    [25_000, 2],
+  ]) {
+    vi.setSystemTime(Date.now() + delayMs);
+    await signUnordered(key, client.chainId, buildRenaming(2n, 1n), { nonce: 5n });
+    expect(listFormerIds(await client.openSession(key).signOperation(cancel))).toHaveLength(expectedCount);
+  }
+});

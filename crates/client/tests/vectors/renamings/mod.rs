@@ -459,3 +459,16 @@ fn renaming_reaches_a_post_dated_order_that_has_just_opened() {
         require_removal(run, 2);
     }
 }
+
+#[test]
+fn late_resubmission_of_a_renaming_leaves_no_order() {
+    // The refused renaming executes after a later transaction of its signer, and before or after the cancel.
+    for indexes in [[2, 1, 3], [2, 3, 1]] {
+        let run = &mut Run::new(0);
+        rename_order(run, 1, 0);
+        run.sign_operation(Operation::Transfer { to: get_address(0), asset: 0, amount: 1 });
+        run.sign_operation(build_cancel(2));
+        indexes.into_iter().for_each(|index| _ = run.execute_signed(index));
+        assert_eq!(run.list_orders(), BTreeMap::new());
+    }
+}
