@@ -99,7 +99,7 @@ class RenamingIndex {
   }
 
   addRenaming(orderId: bigint, renaming: Renaming): void {
-    this.#sets.set(orderId, (this.#sets.get(orderId) ?? new Set()).add(renaming));
+    if (!this.#sets.get(orderId)?.add(renaming)) this.#sets.set(orderId, new Set([renaming]));
   }
 
   removeRenaming(orderId: bigint, renaming: Renaming): void {
@@ -287,10 +287,13 @@ export class Renamings {
     };
     this.#renamings.add(own);
     this.#oldIds.addRenaming(orderId, own);
-    for (const renaming of [...this.#findRenamings(market, orderId, signing), own]) {
-      renaming.newIds = [...renaming.newIds.filter((id) => id !== newId), newId];
+    // It visits each unconfirmed renaming of the order, so it copies no list.
+    const holders = new Set(this.#newIds.listRenamings(market, newId));
+    for (const renaming of new Set(this.#findRenamings(market, orderId, signing)).add(own)) {
+      if (holders.has(renaming)) this.#removeNewId(renaming, newId);
       this.#newIds.addRenaming(newId, renaming);
-      for (const id of renaming.newIds.slice(0, -MAX_NEW_ID_COUNT)) this.#removeNewId(renaming, id);
+      if (renaming.newIds.push(newId) > MAX_NEW_ID_COUNT)
+        this.#newIds.removeRenaming(renaming.newIds.shift() as bigint, renaming);
     }
   }
 
