@@ -20,3 +20,8 @@ is 120 s. As before, the submission returns when a node has accepted it.
 **Test:** `cancel_behind_many_renamings_reaches_each`, `trailing_cancel_of_a_late_receipt_spares_a_later_order`, the last tests of `former-ids.test.js`, and `checks/reproductions/resolution-cancels-reused-order-id`.
 
 **Cost:** One fee for each further 221 IDs, and one commit more until such an order is removed. The renamings stay until a cancel of the caller has stated them, so a repeated cancel-all pays again.
+
+## Eviction
+
+A model tester also read that 8,192 unconfirmed renamings evicted the oldest, although an order has the old ID of the first one after an outage. The oldest 2,048 now stay beside the newest 4,096
+(`eviction_keeps_the_first_and_the_last_renamings_of_an_outage`). Any bound on the memory loses some, unless signing fails at it, and then for good in a process whose receipts go elsewhere. `eviction_keeps_each_renaming` is the expected failure.

@@ -54,7 +54,7 @@ export interface FormerIds {
   omitted: FormerId[];
 }
 
-/** At twice this count, all but this many with the highest `validFrom` are forgotten. */
+/** At twice this count, all but this many of the newest and half as many of the oldest are forgotten. */
 const MAX_RENAMING_COUNT = 4096;
 /** Beyond it, a renaming loses its oldest new ID. */
 const MAX_NEW_ID_COUNT = 64;
@@ -311,6 +311,7 @@ export class Renamings {
   #evictRenamings(): void {
     if (this.#renamings.size < 2 * MAX_RENAMING_COUNT) return;
     const newestFirst = [...this.#renamings].sort((left, right) => right.validFrom - left.validFrom);
-    for (const renaming of newestFirst.slice(MAX_RENAMING_COUNT)) this.#removeRenaming(renaming);
+    for (const renaming of newestFirst.slice(MAX_RENAMING_COUNT, -MAX_RENAMING_COUNT / 2))
+      this.#removeRenaming(renaming);
   }
 }

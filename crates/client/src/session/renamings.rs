@@ -19,7 +19,7 @@ use super::order_log::{RETENTION, cancels_order};
 use super::{POSITION_STEP, SignedOrder};
 use crate::SigningError;
 
-/// At twice this count, all but this many with the highest `valid_from` are forgotten.
+/// At twice this count, all but this many of the newest and half as many of the oldest are forgotten.
 const MAX_RENAMING_COUNT: usize = 4096;
 /// Beyond it, a renaming loses its oldest new ID.
 const MAX_NEW_ID_COUNT: usize = 64;
@@ -372,6 +372,7 @@ impl Renamings {
         if self.renamings.len() >= 2 * MAX_RENAMING_COUNT {
             let mut keys = Vec::from_iter(self.renamings.keys().copied());
             keys.sort_by_key(|(_, _, valid_from)| std::cmp::Reverse(*valid_from));
+            keys.truncate(keys.len() - MAX_RENAMING_COUNT / 2);
             keys.into_iter().skip(MAX_RENAMING_COUNT).for_each(|key| self.remove_renaming(key));
         }
     }

@@ -472,3 +472,33 @@ fn late_resubmission_of_a_renaming_leaves_no_order() {
         assert_eq!(run.list_orders(), BTreeMap::new());
     }
 }
+
+/// Drops renamings of order 1 and of 8,400 others, of which `earlier_count` times 100 come first, and cancels its new ID.
+fn cancel_after_eviction(earlier_count: u64) {
+    let run = &mut Run::new(0);
+    for index in 0..84 {
+        if index == earlier_count {
+            let order = run.build_order(1, 1, TimeInForce::Gtc);
+            let index = run.sign_operation(order);
+            run.execute_signed(index);
+            let renaming = run.build_replacement(1, 2, 1);
+            run.sign_operation(renaming);
+        }
+        let order_ids = (0..100).map(|offset| 1000 * (index + 1) + 2 * offset);
+        let items = order_ids.map(|order_id| run.build_replacement(order_id, order_id + 1, 1)).collect();
+        run.sign_operation(Operation::Batch { mode: jonquil_exchange::BatchMode::PerItem, items });
+    }
+    require_removal(run, 2);
+}
+
+#[test]
+fn eviction_keeps_the_first_and_the_last_renamings_of_an_outage() {
+    [0, 19, 42, 83].into_iter().for_each(cancel_after_eviction);
+}
+
+/// Known issue: the memory for renamings is bounded.
+#[test]
+#[should_panic(expected = "the old order stays open")]
+fn eviction_keeps_each_renaming() {
+    cancel_after_eviction(30);
+}
