@@ -14,3 +14,16 @@ since the silent one had no later block then. The command line uses the same fun
 **Cost:** 200 ms beside a silent endpoint, and its timeouts in a stall or with a clock that is ahead. If the clock is slow by more than a node's lag, and every current node needs over 200 ms, the page ends at the lagging node's block, as its header shows.
 
 **Tests:** `range_with_a_recent_or_future_end_waits_for_no_silent_node`; the script `frozen-endpoint-slows-bounded-histories`.
+
+## The local clock is no evidence
+
+**Found by:** A model tester of the clients. With a clock that was 60 s slow, a stuck first endpoint and current ones 250 ms away, `query history --csv` exited with 0 and lacked a payment, in 3 of 3 exports. A CSV file has no header that shows its end.
+
+**Fix:** The comparison with the start of the call is deleted. Only a block that completes the range ends the wait early.
+
+**Rejected,** by reasoning: requiring that the node's block advances, or is first older than the local clock. A node whose lag equals the clock's error, or a faulty one that serves old blocks in order, passes both.
+
+**Cost:** Beside a silent endpoint, the first page of a range that ends over 2 s in the future waits for that endpoint's timeout again. A range up to the present still takes 0.2 s.
+
+**Tests:** `range_waits_for_a_distant_node_although_the_local_clock_is_behind_the_first_node`; the script `slow-clock-and-distant-nodes-shorten-csv-export`. The test above is now
+`range_whose_end_commits_during_the_call_waits_for_no_silent_node`, and its height is five blocks ahead instead of a million.

@@ -127,8 +127,7 @@ impl Client {
     }
 
     /// Asks every endpoint at once for its latest block, and returns the newest answer. No later read is below it.
-    /// It waits until `is_sufficient` holds for one, all have answered or failed, or the chain has a block from after
-    /// the start of the call. Returns `None` if all fail.
+    /// It waits until `is_sufficient` holds for one, or all have answered or failed. Returns `None` if all fail.
     pub async fn fetch_newest_header(
         &self,
         is_sufficient: impl Fn(&VerifiedHeader) -> bool,
@@ -154,7 +153,6 @@ impl Client {
         &self,
         is_sufficient: impl Fn(&VerifiedHeader) -> bool,
     ) -> Result<Option<Tip>, ClientError> {
-        let start_time = Timestamp::read_system_clock();
         let (sender, poll) = watch::channel(Ok(None));
         tokio::spawn(self.clone().poll_tips(sender));
         let is_decisive = |tip: &Tip| is_sufficient(&tip.header);
@@ -165,13 +163,13 @@ impl Client {
                 .await;
             poll.borrow().clone()
         };
-        // A silent endpoint had no block at `start_time` above one that was proposed afterwards.
+        // The local clock cannot show that a block is the latest one, so only a sufficient block ends this wait.
         let wait_for_later_block = async {
             loop {
                 sleep(TIP_REFRESH_INTERVAL).await;
                 let Some(Tip { endpoint_index, .. }) = poll.borrow().clone()? else { continue };
                 match self.context.get_endpoint(endpoint_index).fetch_tip(Vec::new()).await {
-                    Ok(header) if is_sufficient(&header) || header.header.time >= start_time => {
+                    Ok(header) if is_sufficient(&header) => {
                         return Ok(Some(Tip { endpoint_index, header }));
                     }
                     Err(error) if error.is_fork() => return Err(error),

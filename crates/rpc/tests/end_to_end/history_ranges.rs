@@ -220,8 +220,28 @@ async fn range_is_complete_although_the_first_node_is_slightly_behind_its_end() 
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn range_waits_for_a_distant_node_although_the_local_clock_is_behind_the_first_node() {
+    let (chain, time) = (Chain::new(4), Timestamp::read_system_clock() + Duration::from_secs(60));
+    chain.set_block_time(Some(time));
+    chain.commit_block(Vec::new());
+    let (lagging_node, node) = (chain.start_node().await, chain.start_node().await);
+    lagging_node.backend.behavior.lock().is_partitioned = true;
+    chain.set_block_time(Some(time + Duration::from_secs(8)));
+    let height = chain.commit_block(Vec::new());
+    let delay_result =
+        |_: &mut _| tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(400)));
+    let endpoints =
+        [lagging_node.get_endpoint(), start_proxy(node.get_endpoint(), |_| {}, delay_result).await];
+    let timeout = Duration::from_secs(60);
+    let config = ClientConfig { connect_timeout: timeout, request_timeout: timeout, ..Default::default() };
+    let client = Client::new(&chain.genesis, &endpoints, config).unwrap();
+    let header = client.fetch_newest_header(|header| header.get_height() >= height).await.unwrap();
+    assert_eq!(header.unwrap().get_height(), height);
+}
+
 #[tokio::test]
-async fn range_with_a_recent_or_future_end_waits_for_no_silent_node() {
+async fn range_whose_end_commits_during_the_call_waits_for_no_silent_node() {
     let chain = Chain::new(4);
     chain.commit_block(Vec::new());
     let node = chain.start_node().await;
@@ -231,10 +251,10 @@ async fn range_with_a_recent_or_future_end_waits_for_no_silent_node() {
     let endpoints = [node.get_endpoint(), silent.local_addr().unwrap().to_string()];
     let client = Client::new(&chain.genesis, &endpoints, config).unwrap();
     for is_by_time in [false, true] {
-        let time = Timestamp::read_system_clock();
+        let (height, time) = (chain.commit_block(Vec::new()), Timestamp::read_system_clock());
         let range = match is_by_time {
             true => HistoryRange { to_time: Some(time), ..Default::default() },
-            false => HistoryRange { to_height: Some(Height(1_000_000)), ..Default::default() },
+            false => HistoryRange { to_height: Some(height + 5), ..Default::default() },
         };
         let commit_blocks = async {
             for _ in 0..200 {
