@@ -162,7 +162,10 @@ class PageEndpointSelector {
     this.#waitMs += waitMs;
     const isSlow = this.#waitMs > this.reader.settings.requestTimeoutMs;
     if (isSlow) {
-      const fullPageMs = this.#waitMs * Math.max(1, this.pageSize / this.#entryCount);
+      // One short page is a poor measurement, so the extrapolation ends at the timeout of a page.
+      const maxPageMs = BULK_TIMEOUT_FACTOR * this.reader.settings.requestTimeoutMs;
+      const extrapolatedMs = Math.min(maxPageMs, (this.#waitMs * this.pageSize) / this.#entryCount);
+      const fullPageMs = Math.max(this.#waitMs, extrapolatedMs);
       this.#retryTimes.set(first, performance.now() + RETRY_DELAY_FACTOR * fullPageMs);
     }
     this.endpoint = isSlow ? this.#selectEndpoint() : source;

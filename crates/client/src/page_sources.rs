@@ -12,6 +12,8 @@ use crate::routing::EndpointIndex;
 
 /// The retry time of a slow endpoint is this multiple of its duration for `limit` entries away.
 const RETRY_DELAY_FACTOR: f64 = 8.0;
+/// That duration is extrapolated to at most this many request timeouts, because one short page is a poor measurement.
+const MAX_EXTRAPOLATED_TIMEOUT_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct PageSources(Mutex<PageRecord>);
@@ -26,9 +28,11 @@ struct PageRecord {
 }
 
 impl PageRecord {
-    fn add_slow_endpoint(&mut self, source: EndpointIndex, limit: usize, now: Instant) {
+    fn add_slow_endpoint(&mut self, source: EndpointIndex, limit: usize, timeout: Duration, now: Instant) {
         let page_count = (limit as f64 / self.entry_count.max(1) as f64).max(1.0);
-        self.slow_endpoints.insert(source, now + self.duration.mul_f64(page_count * RETRY_DELAY_FACTOR));
+        let max_duration = timeout.saturating_mul(MAX_EXTRAPOLATED_TIMEOUT_COUNT).max(self.duration);
+        let duration = self.duration.mul_f64(page_count).min(max_duration);
+        self.slow_endpoints.insert(source, now + duration.mul_f64(RETRY_DELAY_FACTOR));
     }
 
     fn select_slow_endpoint(&self) -> Option<EndpointIndex> {
@@ -60,9 +64,10 @@ impl Client {
         let mut record = self.route.page_sources.0.lock();
         record.entry_count += entry_count;
         record.duration += duration;
-        let is_slow = record.duration > self.context.config.request_timeout;
+        let timeout = self.context.config.request_timeout;
+        let is_slow = record.duration > timeout;
         if is_slow {
-            record.add_slow_endpoint(source, limit, Instant::now());
+            record.add_slow_endpoint(source, limit, timeout, Instant::now());
         } else if record.entry_count >= limit {
             record.slow_endpoints.remove(&source);
         }
@@ -76,6 +81,8 @@ impl Client {
 mod tests {
     use super::*;
 
+    const TIMEOUT: Duration = Duration::from_millis(1500);
+
     #[test]
     fn much_slower_endpoint_gets_few_pages_when_all_are_slow() {
         // The second endpoint causes a timeout, or serves 2 of 100 entries.
@@ -86,10 +93,23 @@ mod tests {
                 let source = if index < 2 { index } else { record.select_slow_endpoint().unwrap() };
                 (record.duration, record.entry_count) = pages[source];
                 now += record.duration;
-                record.add_slow_endpoint(source, 100, now);
+                record.add_slow_endpoint(source, 100, TIMEOUT, now);
                 page_counts[source] += 1;
             }
             assert_eq!(page_counts, [49, 1]);
+        }
+    }
+
+    #[test]
+    fn one_short_and_late_page_excludes_no_endpoint_for_long_beside_a_slow_one() {
+        // The second endpoint serves one of 1,000 entries per second, and has also served the page of the first.
+        for first_duration in [Duration::from_millis(2300), Duration::from_secs(13)] {
+            let (mut record, started_at) = (PageRecord::default(), Instant::now());
+            (record.duration, record.entry_count) = (first_duration, 1);
+            record.add_slow_endpoint(0, 1000, TIMEOUT, started_at);
+            (record.duration, record.entry_count) = (Duration::from_secs(2), 2);
+            record.add_slow_endpoint(1, 1000, TIMEOUT, started_at + Duration::from_secs(10));
+            assert_eq!(record.select_slow_endpoint(), Some(0), "{first_duration:?}");
         }
     }
 }

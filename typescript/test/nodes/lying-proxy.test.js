@@ -149,3 +149,36 @@ test("a history stays at the faster of two slow nodes", async () => {
   proxy.off("connection", delayPages);
   expect(pageCounts[1]).toBe(1);
 });
+
+test("a history returns to a node whose one late page was short, beside a slow node", async () => {
+  falsifiedMember = undefined;
+  const direct = localnet.createClient();
+  const session = direct.openSession(other);
+  for (let index = 0; index < 8; index++)
+    await settleTransaction(direct, await session.signOperation(buildTransfer(other)));
+  const advanceMonotonicClock = mockMonotonicClock(true);
+  const pageCounts = [];
+  // Both nodes serve one entry per page. The second page of the first takes 300 s, and each of the second 100 s.
+  const shortenPages = (socket) => {
+    const [index, [relayRequest]] = [pageCounts.push(0) - 1, socket.listeners("message")];
+    socket.off("message", relayRequest).on("message", (text) => {
+      const request = JSON.parse(text);
+      if (request.method === "getAccountHistory") {
+        request.params.limit = 1;
+        pageCounts[index]++;
+        advanceMonotonicClock(index === 1 ? 100_000 : pageCounts[0] === 2 ? 300_000 : 0);
+      }
+      relayRequest(JSON.stringify(request));
+    });
+  };
+  proxy.on("connection", shortenPages);
+  const endpoint = `127.0.0.1:${proxy.address().port}`;
+  const options = {
+    endpoints: [endpoint, `${endpoint}/second`],
+    requestTimeoutMs: 60_000,
+    maxBlockAgeMs: 1e6,
+  };
+  await collectItems(localnet.createClient(options).getAccountHistory(other.address, { pageSize: 1000 }));
+  proxy.off("connection", shortenPages);
+  expect(pageCounts[1]).toBe(1);
+});
