@@ -13,3 +13,16 @@
 **Cost:** A read of a future height makes a second call per endpoint and round. With a clock that is ahead by 1 s, it suspends healthy endpoints, as it did before the earlier fix.
 
 **Tests:** "a read by height" in `typescript/test/unit/unproven-claims.test.js`; the scripts `stuck-endpoint-slows-typescript-block-reads` and `stuck-backend-fails-typescript-block-reads`.
+
+## Both rules suspended healthy nodes
+
+**Found by:** A model tester of the clients.
+
+| Rule | Effect | Now |
+|---|---|---|
+| Another endpoint proves the height | The block had committed between the two calls. 85% of the later reads went to an endpoint 250 ms away | The node is asked again in the background, and suspended only if it still lacks a verified block |
+| The latest block is older than 1 s | With a clock 2 s ahead, one read of a future height suspended all healthy endpoints, and a frozen one got the next calls | Below `maxBlockAgeMs`, it is suspended only if the node also gets no next block within its wait of 500 ms |
+
+**Cost:** A stuck node gets the reads of another 500 ms: the 40 blocks take 1.2 s. Behind a load balancer, reads by height fail until a backend's block is outdated if that backend advances with a lag, or if the block interval exceeds 250 ms.
+
+**Tests:** The two "keeps an endpoint" tests of `unproven-claims.test.js`, whose test of a stuck node now waits for the second call; the scripts `next-block-read-suspends-current-typescript-endpoint` and `fast-clock-suspends-current-typescript-endpoints`.

@@ -1,7 +1,7 @@
 /** Verified reads with failover, on which the client, its streams and its submissions are built. */
 
 import { base64 } from "@scure/base";
-import { assertVerified, isFatalError, NoResponseError } from "./errors.js";
+import { assertVerified, isFatalError, NoResponseError, RpcError } from "./errors.js";
 import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
 import type { Settings } from "./options.js";
@@ -20,6 +20,10 @@ const FINALITY_POLL_INTERVAL_MS = 100;
 const MAX_FINALITY_WAIT_MS = 16_000;
 /** The share of `requestTimeoutMs` for which a lookup waits for an endpoint whose last one has timed out. */
 const SILENT_WAIT_FACTOR = 0.25;
+/** A node that lacks a height may be stuck if its latest block is older than this plus the block interval. */
+const MAX_TIP_AGE_MS = 1000;
+/** A node waits this long for `minHeight` before it answers `NodeBehind`. */
+const NODE_HEIGHT_WAIT_MS = 500;
 
 export interface StateResult extends CertifiedAnswer {
   proof: string;
@@ -50,7 +54,8 @@ export class Reader {
     this.chainId = computeChainId(genesis);
     this.pool = new EndpointPool(
       settings,
-      async (endpoint, maxAgeMs) => !this.isOutdated(await this.#fetchTip(endpoint), maxAgeMs),
+      async (endpoint) => !this.isOutdated(await this.#fetchTip(endpoint)),
+      (endpoint) => this.#isStuck(endpoint),
       () => this.verifier.highestHeight,
     );
     const trusted = checkpoint
@@ -106,6 +111,20 @@ export class Reader {
       endpoint,
       minHeight,
     );
+  }
+
+  /** The local clock may be ahead by `maxBlockAgeMs`, so a younger block counts only if no further one follows. */
+  async #isStuck(endpoint: Endpoint): Promise<boolean> {
+    const tip = await this.#fetchTip(endpoint);
+    if (this.isOutdated(tip)) return true;
+    if (!this.isOutdated(tip, MAX_TIP_AGE_MS) || 2 * this.blockIntervalMs > NODE_HEIGHT_WAIT_MS) return false;
+    try {
+      await this.#fetchTip(endpoint, tip.height + 1);
+      return false;
+    } catch (error) {
+      if (error instanceof RpcError && error.kind === "NodeBehind") return true;
+      throw error;
+    }
   }
 
   async getLatestHeader(firstEndpoint?: Endpoint): Promise<BlockHeader> {

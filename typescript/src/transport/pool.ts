@@ -9,25 +9,26 @@ import { Endpoint } from "./endpoint.js";
 export const RETRY_DELAY_MS = 200;
 export const MAX_RETRY_DELAY_MS = 1000;
 const MAX_ROUND_COUNT = 3;
-/** A node that lacks a height is behind if its latest block is older than this plus the block interval. */
-const MAX_TIP_AGE_MS = 1000;
 
-/** Whether the latest block of `endpoint` is at most `maxAgeMs` old, which defaults to `maxBlockAgeMs`. */
-type RecencyCheck = (endpoint: Endpoint, maxAgeMs?: number) => Promise<boolean>;
+/** Tests the latest block of `endpoint`. Throws `NodeBehind` if the node lacks the highest verified block. */
+type RecencyCheck = (endpoint: Endpoint) => Promise<boolean>;
 
 export class EndpointPool {
   readonly endpoints: Endpoint[];
   readonly #probing = new Set<Endpoint>();
   readonly #isCurrent: RecencyCheck;
+  readonly #isStuck: RecencyCheck;
 
-  /** `isCurrent` probes a suspended endpoint. */
+  /** `isCurrent` probes a suspended endpoint, and `isStuck` one that lacks a requested height. */
   constructor(
     readonly settings: Settings,
     isCurrent: RecencyCheck,
+    isStuck: RecencyCheck,
     getVerifiedHeight: () => number,
   ) {
     this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings, getVerifiedHeight));
     this.#isCurrent = isCurrent;
+    this.#isStuck = isStuck;
   }
 
   /** Returns the best endpoint outside `tried`, and adds it there. A full `tried` is cleared first. */
@@ -51,23 +52,23 @@ export class EndpointPool {
   async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>, first?: Endpoint): Promise<T> {
     for (let round = 1; ; round++) {
       const errors: JonquilError[] = [];
-      const futureHeightErrors = new Map<Endpoint, JonquilError>();
+      const endpointsWithoutHeight: Endpoint[] = [];
       for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
         const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
         tried.add(endpoint);
         try {
           const result = await request(endpoint);
-          // `result` may have proven the heights of these errors.
-          for (const [source, error] of futureHeightErrors) source.reportError(error);
+          // The block may have committed after their refusals, so each is asked again in the background.
+          for (const source of endpointsWithoutHeight) this.#suspendIfBehind(source).catch(() => {});
           return result;
         } catch (cause) {
           if (isFatalError(cause)) throw cause;
           const error = endpoint.reportError(cause);
           errors.push(error);
-          if (endpoint.lacksFutureHeight(error)) futureHeightErrors.set(endpoint, error);
+          if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
         }
       }
-      await Promise.all([...futureHeightErrors.keys()].map((endpoint) => this.#suspendIfBehind(endpoint)));
+      await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
       const delayMs = Math.min(...errors.map(getRetryDelay));
       if (round === MAX_ROUND_COUNT || delayMs === Infinity) {
         throw errors.find((error) => !(error instanceof UnreachableError)) ?? errors[0];
@@ -91,7 +92,7 @@ export class EndpointPool {
   /** Behind a load balancer, no other endpoint need prove a height that the present backend lacks. */
   async #suspendIfBehind(endpoint: Endpoint): Promise<void> {
     try {
-      if (!(await this.#isCurrent(endpoint, MAX_TIP_AGE_MS))) endpoint.beginSuspension();
+      if (await this.#isStuck(endpoint)) endpoint.beginSuspension();
     } catch (error) {
       if (isFatalError(error)) throw error;
       endpoint.reportError(error);

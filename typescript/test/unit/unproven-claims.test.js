@@ -1,6 +1,6 @@
 /** No proof covers an absence or a future height, so one node's word about them must decide nothing. */
 
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, describe, expect, test, vi } from "vitest";
 import { SigningKey } from "../../dist/index.js";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { buildTransfer, collectItems } from "../support/helpers.js";
@@ -103,8 +103,48 @@ describe("a read by height", () => {
     mockMonotonicClock(true);
     const stuck = await startNode(chain.createFork());
     const client = createClient([stuck, await startNode(chain)]);
+    await client.getTransactionIds(chain.commitBlock().height);
+    await vi.waitFor(() => expect(stuck.countCalls("getBlock")).toBe(2), 30_000);
+    // The answer to this call follows that to the probe.
+    await client.getTransactionIds(1);
+    const callCount = stuck.countCalls("getBlock");
     for (let index = 0; index < 5; index++) await client.getTransactionIds(chain.commitBlock().height);
-    expect(stuck.countCalls("getBlock")).toBe(1);
+    expect(stuck.countCalls("getBlock")).toBe(callCount);
+  });
+
+  test("keeps an endpoint whose refusal has preceded the commit of the block", async () => {
+    mockMonotonicClock(true);
+    const height = chain.tip.height + 1;
+    const preferred = await startNode(chain, {
+      getBlock(params) {
+        if (chain.tip.height >= height) return this.getBlock(params);
+        chain.commitBlock();
+        throw buildRpcError("NodeBehind");
+      },
+    });
+    const second = await startNode(chain);
+    const client = createClient([preferred, second]);
+    for (let index = 0; index < 5; index++) await client.getTransactionIds(height);
+    expect(second.countCalls("getBlock")).toBe(1);
+  });
+
+  test("keeps an endpoint that advances, although the local clock is 2 s ahead", async () => {
+    mockMonotonicClock(true);
+    const getBlock = function (params) {
+      if (params.minHeight === chain.tip.height + 1) {
+        advanceClock(-2000);
+        chain.commitBlock();
+        advanceClock(2000);
+      }
+      return this.getBlock(params);
+    };
+    const preferred = await startNode(chain, { getBlock });
+    const second = await startNode(chain, { getBlock: () => Promise.reject(buildRpcError("RateLimited")) });
+    const client = createClient([preferred, second]);
+    advanceClock(2000);
+    await expect(client.getTransactionIds(1000)).rejects.toThrow("NodeBehind");
+    await client.getBalances(key.address);
+    expect([preferred, second].map((node) => node.countCalls("getAccount"))).toEqual([1, 0]);
   });
 
   test.each([
