@@ -15,5 +15,17 @@ A node that is still sending keeps its connection, and only a lookup is repeated
 
 **Tests:** `read_leaves_a_backend_that_freezes`, `read_leaves_a_backend_whose_answer_is_false` and `a_slow_receipt_is_looked_up_although_another_node_lacks_its_block`.
 
-**Remains:** An outdated backend that claims a false height wins each comparison of a search: `read_leaves_a_backend_that_claims_a_false_height`. Comparing verified latest blocks would not end that,
-because the backend could serve a current block and refuse the state. Moving after every failure would replace connections throughout a stall or an overload. Neither was built.
+## A backend that claims a false height
+
+**Symptom:** An outdated backend that claimed a high height won each comparison of a search, so reads stayed outdated.
+
+**Fix:** A search compares the verified latest blocks. It asks the candidate first, so one honest process never seems ahead of itself, and a copied `startedAt` no longer hides a better backend.
+A candidate whose block cannot be verified counts with its claim, because the client may lack a change proof. The present backend then counts with height 0, if it is another process.
+
+**Rejected:** Moving after every failure would replace connections throughout a stall or an overload.
+
+**Cost:** Two more calls and one more round trip per trial.
+
+**Limit:** A backend that proves the current block and withholds other answers, or that refuses `getStatus`, keeps its connection. The balancer is then a faulty endpoint: its answers fail or are marked as outdated, and the client needs a second one.
+
+**Test:** `read_leaves_a_backend_that_claims_a_false_height`.

@@ -1,17 +1,17 @@
 //! Replaces the connections of an endpoint whose node is stalled or behind, because the endpoint may be a load
 //! balancer with a better backend.
 //!
-//! A *search* opens trial connections, and keeps one only if it reaches another process whose status is better. In a
-//! stall of the whole chain no connection is therefore replaced, and the searches back off. A status is a claim, but it
-//! only selects a connection, whose answers are verified like any others.
+//! A *search* opens trial connections, and keeps one only if it reaches a backend that proves a later block, or another
+//! process whose phase is better. In a stall of the whole chain no connection is therefore replaced, and the searches
+//! back off. A phase is a claim, but it only selects a connection, whose answers are verified like any others.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use jonquil_api::{ErrorKind, NodeStatus, RpcError, methods};
-use jonquil_types::{Backoff, NodePhase, Timestamp, Transaction};
+use jonquil_api::{BlockDetail, ErrorKind, GetBlockParameters, NodeStatus, RpcError, methods};
+use jonquil_types::{Backoff, Height, NodePhase, Timestamp, Transaction};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -68,17 +68,25 @@ pub(crate) fn is_unhealthy_answer(error: &RpcError) -> bool {
     matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind)
 }
 
-/// `started_at` tells two processes apart.
-fn is_better(candidate: &NodeStatus, current: &NodeStatus, block_interval: Duration) -> bool {
-    let max_lag = MAX_LAG.div_duration_f64(block_interval).ceil() as u64;
-    let is_ahead = candidate.engine.height.0.saturating_sub(current.engine.height.0) > max_lag;
-    let is_only_active =
-        candidate.engine.phase == NodePhase::Active && current.engine.phase != NodePhase::Active;
-    candidate.started_at != current.started_at && (is_ahead || is_only_active)
+struct BackendStatus {
+    claims: NodeStatus,
+    /// The height of its latest block. It is `None` if the backend refuses that block, or if it fails verification.
+    verified_height: Option<Height>,
 }
 
-async fn fetch_status(connection: &Connection) -> Result<NodeStatus, ClientError> {
-    connection.call_method(methods::GET_STATUS, [(); 0]).await
+/// `current` is the later answer, so one honest process is never ahead of its verified height. Otherwise `started_at`
+/// tells two processes apart. A candidate may be in an epoch whose change proof the client lacks, so its claim can count.
+fn is_better(candidate: &BackendStatus, current: &BackendStatus, block_interval: Duration) -> bool {
+    let max_lag = MAX_LAG.div_duration_f64(block_interval).ceil() as u64;
+    let height = candidate.verified_height.unwrap_or(candidate.claims.engine.height);
+    let is_ahead = height.0.saturating_sub(current.verified_height.unwrap_or_default().0) > max_lag;
+    let is_only_active = candidate.claims.engine.phase == NodePhase::Active
+        && current.claims.engine.phase != NodePhase::Active;
+    if candidate.claims.started_at == current.claims.started_at {
+        is_ahead && current.verified_height.is_some()
+    } else {
+        is_ahead || is_only_active
+    }
 }
 
 impl Endpoint {
@@ -164,6 +172,20 @@ impl Endpoint {
         .boxed()
     }
 
+    /// Fetches no change proof, because that call could wait for the end of this search.
+    async fn fetch_backend_status(&self, connection: &Connection) -> Result<BackendStatus, ClientError> {
+        let (min_height, detail) = (Height(0), BlockDetail::Header);
+        let parameters = GetBlockParameters { height: None, detail, min_height, known_heights: Vec::new() };
+        let (claims, block) = tokio::join!(
+            connection.call_method(methods::GET_STATUS, [(); 0]),
+            connection.call_method(methods::GET_BLOCK, parameters)
+        );
+        let verify_block =
+            |block| self.context.chain.verifier.verify_block(None, min_height, detail, block).ok();
+        let verified_height = block.ok().and_then(verify_block).map(|block| block.header.get_height());
+        Ok(BackendStatus { claims: claims?, verified_height })
+    }
+
     async fn replace_connection(&self, purpose: Purpose) -> Result<SearchResult, ClientError> {
         let connector = &self.get_state().connector;
         let Some(current) = connector.get_open_connection(purpose) else { return Ok(SearchResult::Failed) };
@@ -171,14 +193,14 @@ impl Endpoint {
         let (mut rejected_trials, mut is_active) = (Vec::new(), false);
         for _ in 0..if self.can_fail_over() { 1 } else { MAX_TRIAL_COUNT } {
             let (candidate, confirmations) = connector.open_connection(purpose, self).await?;
-            let (candidate_status, current_status) =
-                tokio::try_join!(fetch_status(&candidate), fetch_status(&current))?;
+            let candidate_status = self.fetch_backend_status(&candidate).await?;
+            let current_status = self.fetch_backend_status(&current).await?;
             if is_better(&candidate_status, &current_status, self.context.get_block_interval()) {
                 tracing::info!(endpoint = self.get_name(), "changing to a better backend");
                 self.swap_connection(&current, candidate, confirmations);
                 return Ok(SearchResult::Replaced);
             }
-            is_active = current_status.engine.phase == NodePhase::Active;
+            is_active = current_status.claims.engine.phase == NodePhase::Active;
             rejected_trials.push((candidate, confirmations));
         }
         Ok(if is_active { SearchResult::Recovered } else { SearchResult::Failed })

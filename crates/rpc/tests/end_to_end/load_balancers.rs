@@ -368,21 +368,26 @@ async fn read_leaves_a_backend_whose_answer_is_false() {
     client.get_account(get_address(1)).await.unwrap();
 }
 
-/// Known issue: a search compares the claims of the backends.
 #[tokio::test]
-#[should_panic(expected = "the read has stayed with the outdated backend")]
 async fn read_leaves_a_backend_that_claims_a_false_height() {
-    let Deployment { chain, nodes: [outdated, current], .. } = start_deployment().await;
-    isolate_node(&outdated, NodePhase::Active);
-    let height = (0..200).map(|_| chain.commit_block(Vec::new())).max().unwrap();
-    let falsify_status = |result: &mut serde_json::Value| {
-        if result.get("startedAt").is_some() {
-            result["height"] = 1000.into();
-        }
-    };
-    let faulty = start_proxy(outdated.get_endpoint(), |_| {}, falsify_status).await;
-    let balancer = start_balancer(vec![faulty, current.get_endpoint()]).await;
-    let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
-    let account = client.get_account(get_address(1)).await.unwrap();
-    assert!(account.get_height() >= height, "the read has stayed with the outdated backend");
+    for copies_start_time in [false, true] {
+        let Deployment { chain, nodes: [outdated, current], .. } = start_deployment().await;
+        isolate_node(&outdated, NodePhase::Active);
+        let height = (0..200).map(|_| chain.commit_block(Vec::new())).max().unwrap();
+        let started_at = chain.build_client(&[current.get_endpoint()]).get_status().await.unwrap().started_at;
+        let falsify_status = move |result: &mut serde_json::Value| {
+            if result.get("startedAt").is_some() {
+                result["height"] = 1000.into();
+                if copies_start_time {
+                    result["startedAt"] = json!(started_at);
+                }
+            }
+        };
+        let faulty = start_proxy(outdated.get_endpoint(), |_| {}, falsify_status).await;
+        // The first trial reaches the faulty backend again.
+        let balancer = start_balancer(vec![faulty.clone(), faulty, current.get_endpoint()]).await;
+        let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
+        let account = client.get_account(get_address(1)).await.unwrap();
+        assert!(account.get_height() >= height, "the read has stayed with the outdated backend");
+    }
 }
