@@ -22,8 +22,9 @@ pub struct PossibleResend {
     pub is_indexed: bool,
 }
 
-/// The refusals for the lack of another transaction of the session, which a node that lags gives to a committed one too.
-const SESSION_REFUSALS: [Refusal; 2] = [
+/// The refusals that depend on the other pending transactions of the session, which a node that lags gives to a committed one too.
+const SESSION_REFUSALS: [Refusal; 3] = [
+    Refusal::Refused(AdmissionError::NonceConflict),
     Refusal::Refused(AdmissionError::PredecessorMissing),
     Refusal::Refused(AdmissionError::SkipWithoutSuccessor),
 ];
@@ -91,12 +92,10 @@ impl Submissions {
                 ErrorKind::PredecessorMissing => AdmissionError::PredecessorMissing.into(),
                 _ => SESSION_REFUSALS.into_iter().find(|refusal| refusal.to_error() == *error)?,
             };
-            Some(PossibleResend {
-                index,
-                transaction: decode_transaction(item).ok()?,
-                refusal,
-                is_indexed: false,
-            })
+            let transaction = decode_transaction(item).ok()?;
+            // Any other transaction has passed a read barrier for its conflict.
+            (transaction.is_skip() || refusal != AdmissionError::NonceConflict.into())
+                .then_some(PossibleResend { index, transaction, refusal, is_indexed: false })
         };
         let resends = Vec::from_iter(encoded.iter().enumerate().filter_map(build_resend));
         if resends.is_empty() {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use jonquil_types::{NodePhase, Timestamp, Transaction};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{NodePhase, SessionPosition, Timestamp, Transaction};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
@@ -166,18 +167,36 @@ async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_i
 
 #[tokio::test]
 async fn a_lagging_node_denies_no_predecessor_of_a_committed_transaction() {
-    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::PredecessorMissing).await;
+    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::PredecessorMissing, sign_payment).await;
 }
 
 #[tokio::test]
 async fn a_lagging_node_does_not_refuse_a_committed_skip() {
-    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::SkipWithoutSuccessor).await;
+    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::SkipWithoutSuccessor, sign_payment).await;
 }
 
-async fn check_resend_to_lagging_node(error: jonquil_mempool::AdmissionError) {
+#[tokio::test]
+async fn a_lagging_node_with_another_skip_of_that_position_does_not_refuse_a_committed_one() {
+    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::NonceConflict, sign_skip).await;
+}
+
+fn sign_payment(chain: &Chain) -> Transaction {
+    chain.sign_transfer(1)
+}
+
+fn sign_skip(chain: &Chain) -> Transaction {
+    let (key, position) = (derive_account_key(0, 0), SessionPosition { session_id: 1, after: None });
+    let window = chain.sign_transfer(1).get_window();
+    Transaction::sign_in_session(&key, chain.genesis.compute_chain_id(), position, window, &[]).unwrap()
+}
+
+async fn check_resend_to_lagging_node(
+    error: jonquil_mempool::AdmissionError,
+    sign_transaction: fn(&Chain) -> Transaction,
+) {
     let chain = Chain::new(1);
     chain.commit_block(Vec::new());
-    let (node, transfer) = (chain.start_node().await, chain.sign_transfer(1));
+    let (node, transfer) = (chain.start_node().await, sign_transaction(&chain));
     {
         let behavior = &mut *node.backend.behavior.lock();
         behavior.refusal = Some(error.into());
