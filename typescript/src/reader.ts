@@ -54,7 +54,7 @@ export class Reader {
     this.chainId = computeChainId(genesis);
     this.pool = new EndpointPool(
       settings,
-      async (endpoint) => !this.isOutdated(await this.#fetchTip(endpoint)),
+      async (endpoint) => !this.#isBehind(await this.#fetchTip(endpoint)),
       (endpoint) => this.#isStuck(endpoint),
       () => this.verifier.highestHeight,
     );
@@ -72,14 +72,23 @@ export class Reader {
     return Date.now() - header.time / 1000 > maxAgeMs + this.blockIntervalMs;
   }
 
+  /** Whether the node of `tip` must be suspended. That only replaces the connection of a single endpoint, so it needs no proof. */
+  #isBehind(tip: BlockHeader): boolean {
+    if (this.pool.endpoints.length === 1) return this.isOutdated(tip);
+    const ageMs = (this.verifier.estimateChainTime() - tip.time) / 1000;
+    return ageMs > this.settings.maxBlockAgeMs + this.blockIntervalMs;
+  }
+
   /** Runs a read of the latest block or state. It repeats an outdated one if another endpoint proves a later block. */
   async readLatest<T>(
     read: (endpoint: Endpoint, minHeight: number) => Promise<Verified<T>>,
     firstEndpoint?: Endpoint,
   ): Promise<Verified<T>> {
+    let source: Endpoint | undefined;
     const readFromEndpoint = async (endpoint: Endpoint) => {
       const answer = await read(endpoint, this.verifier.highestHeight);
-      if (this.isOutdated(answer.header)) endpoint.beginSuspension();
+      if (this.#isBehind(answer.header)) endpoint.beginSuspension();
+      source = endpoint;
       return answer;
     };
     const answer = await this.pool.tryEndpoints(readFromEndpoint, firstEndpoint);
@@ -87,7 +96,9 @@ export class Reader {
     this.#tipPoll ??= this.#pollTips().finally(() => {
       this.#tipPoll = undefined;
     });
+    const wasBehind = this.#isBehind(answer.header);
     await this.#tipPoll;
+    if (!wasBehind && this.#isBehind(answer.header)) source?.beginSuspension();
     return this.verifier.highestHeight > answer.header.height
       ? this.pool.tryEndpoints(readFromEndpoint)
       : answer;
@@ -116,7 +127,7 @@ export class Reader {
   /** The local clock may be ahead by `maxBlockAgeMs`, so a younger block counts only if no further one follows. */
   async #isStuck(endpoint: Endpoint): Promise<boolean> {
     const tip = await this.#fetchTip(endpoint);
-    if (this.isOutdated(tip)) return true;
+    if (this.#isBehind(tip)) return true;
     if (!this.isOutdated(tip, MAX_TIP_AGE_MS) || 2 * this.blockIntervalMs > NODE_HEIGHT_WAIT_MS) return false;
     try {
       await this.#fetchTip(endpoint, tip.height + 1);

@@ -124,7 +124,7 @@ export class SendQueue {
     this.#checkFees(retained, now);
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
-      if (delivery && index === 0) this.#checkTimeout(delivery, now, time);
+      if (delivery && index === 0) this.#checkTimeout(delivery, now);
       if (!delivery || now < this.#pausedUntil) break;
       const skips = this.order.getSkips(slot, this.scheduleSends);
       if (!skips) break;
@@ -215,11 +215,11 @@ export class SendQueue {
   }
 
   /** No confirmation of an earlier transaction restarts this timeout, because a faulty node could space those out. */
-  #checkTimeout(oldest: Delivery, now: number, time: number): void {
+  #checkTimeout(oldest: Delivery, now: number): void {
     if (!this.#attempt || oldest.attempt !== this.#attempt) return;
     const waitMs = Math.min(
       now - Math.min(oldest.sentAt, this.#attempt.expiredSentAt ?? now),
-      (time - oldest.transaction.validFrom) / 1000,
+      (this.reader.verifier.estimateChainTime() - oldest.transaction.validFrom) / 1000,
     );
     if (waitMs < this.reader.settings.resendTimeoutMs * this.#timeoutFactor + this.reader.blockIntervalMs)
       return;

@@ -24,6 +24,8 @@ export class Endpoint {
   /** When the next probe is due. It is `undefined` unless the endpoint is suspended. */
   suspendedUntil?: number;
   #suspensionMs = MIN_SUSPENSION_MS;
+  /** A suspension after this time starts at the minimum again. */
+  #resetAt = 0;
   #connection?: Connection;
   /** The replaced connections that may still await answers. */
   #draining: Connection[] = [];
@@ -91,7 +93,9 @@ export class Endpoint {
     if (this.#connection && now - this.#connection.createdAt > MIN_CONNECTION_AGE_MS)
       this.#connection.closeWhenIdle();
     if (now < (this.suspendedUntil ?? 0)) return;
+    if (this.suspendedUntil === undefined && now > this.#resetAt) this.#suspensionMs = MIN_SUSPENSION_MS;
     this.suspendedUntil = now + this.#suspensionMs;
+    this.#resetAt = this.suspendedUntil + MAX_SUSPENSION_MS;
     this.#suspensionMs = Math.min(2 * this.#suspensionMs, MAX_SUSPENSION_MS);
   }
 

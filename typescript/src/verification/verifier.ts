@@ -19,7 +19,7 @@ import { type ChangeProof, changeProofCoder } from "../formats/validators.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { EndpointPool } from "../transport/pool.js";
 import { EndpointTurns } from "../transport/turns.js";
-import { listRange, setBounded } from "../utilities.js";
+import { listRange, readClock, setBounded } from "../utilities.js";
 import {
   blockProofCoder,
   computeBlockLeaf,
@@ -49,6 +49,8 @@ export class Verifier {
   highestHeight: number;
   /** The latest verified block time of the current epoch. */
   latestTime = 0;
+  /** The highest difference of a verified block time and the monotonic time of its verification, in microseconds. */
+  #timeOffset?: number;
   committee: Committee;
   /** Up to this height a certificate proves nothing: its keys are retired, or it precedes the checkpoint. */
   #retiredHeight: number;
@@ -173,7 +175,13 @@ export class Verifier {
     }
     this.highestHeight = Math.max(this.highestHeight, height);
     this.latestTime = Math.max(this.latestTime, header.time);
+    this.#timeOffset = Math.max(this.#timeOffset ?? -Infinity, header.time - performance.now() * 1000);
     return header;
+  }
+
+  /** Returns the local time, unless the verified blocks support only an earlier one. A fast clock then blames no node. */
+  estimateChainTime(): number {
+    return Math.min(readClock(), (this.#timeOffset ?? Infinity) + performance.now() * 1000);
   }
 
   async #hasQuorum(header: BlockHeader, { certificate }: CertifiedHeader): Promise<boolean> {

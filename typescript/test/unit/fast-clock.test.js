@@ -1,0 +1,62 @@
+/** A local clock that is ahead makes no healthy endpoint look outdated or silent. */
+
+import { beforeEach, expect, test, vi } from "vitest";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
+import { MockChain } from "../support/mock-chain.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
+import { key, PENDING, transfer } from "../support/sessions.js";
+
+let chain, advanceMonotonicClock;
+beforeEach(() => {
+  freezeClock();
+  advanceMonotonicClock = mockMonotonicClock(true);
+  chain = new MockChain();
+});
+
+test("reads stay at the first endpoint", async () => {
+  const nodes = [await startNode(chain), await startNode(chain)];
+  const client = createClient(nodes);
+  advanceClock(7000);
+  for (let index = 0; index < 3; index++)
+    expect(client.isOutdated((await client.getBalances(key.address)).header)).toBe(true);
+  expect(nodes.map((node) => node.countCalls("getAccount"))).toEqual([3, 0]);
+});
+
+test("the timeout of a send begins when the block time can have reached validFrom", async () => {
+  const [first, second] = [await startNode(chain), await startNode(chain)];
+  first.overrides.sendTransactions = () => [PENDING];
+  const client = createClient([first, second], { resendTimeoutMs: 1000 });
+  await client.getBlock();
+  advanceClock(8000);
+  const outcome = client.openSession(key).submitOperation(transfer);
+  await vi.waitFor(() => expect(first.countCalls("sendTransactions")).toBe(1), 30_000);
+  // The poll of the block time follows the check of the timeout.
+  const countPolls = () => first.countCalls("getBlock") + second.countCalls("getBlock");
+  const pollCount = countPolls();
+  advanceMonotonicClock(2000);
+  await vi.waitFor(() => expect(countPolls()).toBeGreaterThan(pollCount + 1), 30_000);
+  await client.getBlock();
+  expect(second.countCalls("sendTransactions")).toBe(0);
+  advanceMonotonicClock(2500);
+  expect((await outcome).status).toBe("confirmed");
+});
+
+test("a suspension is short again after a long time without one", async () => {
+  let isFailing;
+  const first = await startNode(chain, {
+    getAccount: () => (isFailing ? Promise.reject(buildRpcError("InternalError")) : chain.proveState()),
+  });
+  const client = createClient([first, await startNode(chain)], { maxBlockAgeMs: 1e7 });
+  for (let index = 0; index < 3; index++) {
+    isFailing = true;
+    await client.getBalances(key.address);
+    isFailing = false;
+    advanceMonotonicClock(1000);
+    const callCount = first.countCalls("getAccount");
+    await vi.waitFor(async () => {
+      await client.getBalances(key.address);
+      expect(first.countCalls("getAccount")).toBeGreaterThan(callCount);
+    }, 4000);
+    advanceMonotonicClock(100_000);
+  }
+});
