@@ -159,10 +159,49 @@ fn refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload() {
     }
 }
 
+fn assert_no_refused_fair_cancel(prediction: &Prediction) {
+    let latencies = prediction.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
+    assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");
+}
+
 #[test]
 fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
-    let latencies = FIVEFOLD_OVERLOADS[0].report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
-    assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");
+    FIVEFOLD_OVERLOADS.iter().for_each(assert_no_refused_fair_cancel);
+}
+
+/// Known issue: a validator that lacks the CPU time to read the flood answers the cancels behind it late.
+#[test]
+#[should_panic(expected = "a cancel within the fair share was refused")]
+fn fivefold_overload_of_slow_validators_refuses_no_cancel_within_the_fair_share() {
+    assert_no_refused_fair_cancel(&predict_surge(&format!("{FIVEFOLD_SURGE} --slow 2 --slow-speed 0.3")));
+}
+
+/// The engine thread limits the chain to about 6,000 tx/s, which the time of block execution does not show.
+fn assert_no_expiry_in_overestimated_chain(options: &str) {
+    let load = "--threads 1 --accounts 10000 --cores 16 --duration 20s --drain-timeout 20s";
+    let prediction = run_prediction(&format!("{load} {options}")).unwrap();
+    let total = &prediction.report.total;
+    assert_eq!(
+        (total.counts.expired, total.unresolved),
+        (0, 0),
+        "accepted transactions expired: {prediction}"
+    );
+}
+
+#[test]
+fn chain_that_commits_less_than_estimated_refuses_what_would_expire() {
+    assert_no_expiry_in_overestimated_chain(
+        "--rate 10000 --cost pool_insert=100 --validity-window 20s --seed 1",
+    );
+}
+
+/// Known issue: the validators accept seconds of load before a commit shows them the backlog.
+#[test]
+#[should_panic(expected = "accepted transactions expired")]
+fn chain_that_commits_less_than_estimated_expires_no_window_of_10_s() {
+    assert_no_expiry_in_overestimated_chain(
+        "--validators 4 --rate 8000 --cost pool_insert=150 --validity-window 10s",
+    );
 }
 
 #[test]

@@ -452,3 +452,47 @@ fn post_dated_flood_that_pays_no_fee_leaves_credit_to_a_payment() {
     }
     assert_eq!(fixture.answers[&token], [Ok(Inserted::New)], "a flood that pays no fee has taken the credit");
 }
+
+/// Accepts 2,000 transactions, and one more after `age`. A block then commits only that one. Returns the 2,000.
+fn leave_transactions_pending(fixture: &mut Fixture, age: Duration) -> Vec<Transaction> {
+    fixture.conditions.backlog_window = 0.0;
+    let (old, new) = (sign_payloads(1, 0..2000, b""), sign_payloads(2, 0..1, b""));
+    fixture.submit_transactions(&old);
+    fixture.advance_time(age);
+    fixture.submit_transactions(&new);
+    fixture.commit_block(&new);
+    assert_eq!(fixture.list_pending(&old).len(), old.len());
+    old
+}
+
+/// Submits 2,000 transactions of `account`, commits the accepted ones, and returns their number.
+fn count_accepted_burst(fixture: &mut Fixture, account: u64) -> usize {
+    let transactions = sign_payloads(account, 0..2000, b"");
+    fixture.submit_transactions(&transactions);
+    fixture.advance_time(Duration::from_millis(700));
+    let accepted = fixture.list_pending(&transactions);
+    fixture.commit_block(&accepted);
+    accepted.len()
+}
+
+#[test]
+fn overdue_transactions_limit_the_window_to_what_the_chain_commits() {
+    for (age_ms, expected_count) in [(500, 2000), (1100, 0)] {
+        let mut fixture = Fixture::new(100_000);
+        leave_transactions_pending(&mut fixture, Duration::from_millis(age_ms));
+        assert_eq!(count_accepted_burst(&mut fixture, 3), expected_count, "age {age_ms} ms");
+    }
+}
+
+#[test]
+fn backlog_outlasts_a_stall_and_ends_after_its_commit() {
+    let mut fixture = Fixture::new(100_000);
+    let old = leave_transactions_pending(&mut fixture, Duration::from_millis(1100));
+    fixture.advance_time(Duration::from_secs(8));
+    fixture.commit_block(&[]);
+    assert_eq!(count_accepted_burst(&mut fixture, 3), 0);
+    fixture.commit_block(&old);
+    fixture.advance_time(Duration::from_secs(6));
+    fixture.commit_block(&[]);
+    assert_eq!(count_accepted_burst(&mut fixture, 4), 2000);
+}
