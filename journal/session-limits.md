@@ -13,12 +13,18 @@ An abandoned order can still execute, its cancel cannot pay until it has, and a 
 | **The library skips the run** | A proposer can put the order before that skip, so it stays open although its cancel was submitted |
 
 No skip can depend on the order's absence: the rule `after <= floor < valid_from` holds whether the order or its own skip has raised the floor. A cancel after the order's receipt would be a [reissue](bug-reissued-cancels.md).
-So no fix exists under this rule of validity. A skip that is valid only at `floor == after` would be one. It changes block validity, the pool and the transaction format, and was not tried.
+So no fix exists under this rule of validity. A skip that is valid only at `floor == after` would be one. It changes block validity, the pool and the transaction format, and was not tried. The library would also have to take back the `Refused` of each cancel if the order came first.
+
+**Tried:** the second choice, as one condition in `pass_blocking_removals`: no cancel is passed behind an abandoned order that a node may have. It removes the bug, and the other 102 tests of the router pass.
+On four validators with development builds, a maker then sent a bid that held its whole balance, 20 pairs of a bid and its cancel, and the cancel of a resting order. That cancel expired after 25.3 s in 3 of 3 runs. Without the change it
+was confirmed, after 2.5 to 6.0 s. So the change leaves an order open in plain use, to protect one that needs funds and a late proposer. It was reverted.
 
 ## One of two endpoints is down
 
 The only node that answers calls a cancel blocking. The client gets the same messages if that node is honest, and if it lies while the honest one is slow. In the second case a skip would let one node suppress a valid
 cancel or revocation, which [was a bug](bug-reissued-cancels.md). So no rule on verdicts serves both, and the successor waits for the end of the cancel's window. It takes a run of over 16 unpaid cancels, or a node of an earlier release.
+
+**Tried:** to count only the endpoints that are not suspended. The expected failure then passes, as do the other 102 tests of the router. But its messages are exactly those of the second case, so one lost reply of the honest node would let the other suppress a revocation. It was reverted.
 
 Not tried: proofs of the balances and of the absent order could replace the verdicts. The client would have to repeat the node's trial of a removal, with sponsors, aliases and former IDs, in both languages.
 
