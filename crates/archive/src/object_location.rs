@@ -19,13 +19,13 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::Location;
 use crate::bucket::{Bucket, open_bucket};
 use crate::bundle::MANIFEST_EXTENSION;
 use crate::deadline::Deadline;
 use crate::directory::ArchiveDirectory;
 use crate::location::{build_damage_error, build_unreachable_error};
 use crate::secrets::{Secrets, may_contain_secret};
+use crate::{Location, is_unreachable};
 
 /// Above the largest block with its receipts.
 const MAX_OBJECT_BYTES: u64 = 600 << 20;
@@ -36,7 +36,8 @@ const FILE_CHUNK_BYTES: u64 = 64 << 10;
 /// A third of a client's default timeout.
 const SHORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// After a read has timed out, further ones fail at once for this long, so that they occupy no thread.
+/// For this long after a read has timed out, one read at a time gets `SHORT_READ_TIMEOUT`. The others fail at once, so
+/// that they occupy no thread.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The threads that perform the requests of a location. A hung file system keeps one for each request, so locations must
@@ -55,6 +56,8 @@ pub struct ObjectLocation {
     secrets: Secrets,
     runtime: Arc<LocationRuntime>,
     last_read_failure: Mutex<Option<(Instant, String)>>,
+    /// Held by the read that tests whether the outage of `last_read_failure` has ended.
+    probe_lock: Mutex<()>,
 }
 
 /// Where the objects of the chain are in the store.
@@ -157,7 +160,15 @@ impl ObjectLocation {
                 Secrets::default(),
             )
         };
-        Ok(Self { name, store, root, secrets, runtime, last_read_failure: Mutex::default() })
+        Ok(Self {
+            name,
+            store,
+            root,
+            secrets,
+            runtime,
+            last_read_failure: Mutex::default(),
+            probe_lock: Mutex::default(),
+        })
     }
 
     async fn resolve_path(&self, path: &str) -> io::Result<ObjectPath> {
@@ -205,11 +216,18 @@ impl ObjectLocation {
     }
 
     fn read_until(&self, path: &str, range: Option<Range<u64>>, deadline: &Deadline) -> io::Result<Bytes> {
-        if let Some((failed_at, message)) = &*self.last_read_failure.lock()
-            && failed_at.elapsed() < READ_RETRY_DELAY
-        {
-            return Err(io::Error::new(io::ErrorKind::NotConnected, message.clone()));
+        let recent_failure =
+            self.last_read_failure.lock().clone().filter(|it| it.0.elapsed() < READ_RETRY_DELAY);
+        let Some((_, message)) = recent_failure else { return self.fetch_object(path, range, deadline) };
+        let _guard = self.probe_lock.try_lock().ok_or_else(|| build_unreachable_error(message))?;
+        let result = self.fetch_object(path, range, &Deadline::new(SHORT_READ_TIMEOUT));
+        if !result.as_ref().is_err_and(is_unreachable) {
+            *self.last_read_failure.lock() = None;
         }
+        result
+    }
+
+    fn fetch_object(&self, path: &str, range: Option<Range<u64>>, deadline: &Deadline) -> io::Result<Bytes> {
         let result = self.run_request(path, deadline, async |path| {
             let end_offset = range.as_ref().map_or(0, |range| range.end);
             match self.store.get_opts(path, GetOptions::new().with_range(range)).await {

@@ -1,9 +1,12 @@
 //! `ObjectLocation` on directories, and on servers on loopback.
 
+use std::cell::RefCell;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use jonquil_archive::*;
@@ -143,4 +146,23 @@ fn read_reports_progress_for_each_chunk() {
     set_progress_handler(move || _ = sender.send(()));
     location.read_object("object", None).unwrap();
     assert_eq!(reports.try_iter().count(), 16);
+}
+
+#[test]
+fn first_read_after_an_outage_succeeds() {
+    let is_paused = Arc::new(AtomicBool::new(true));
+    let location = start_server({
+        let (is_paused, open_streams) = (is_paused.clone(), RefCell::new(Vec::new()));
+        move |_, stream| match is_paused.load(SeqCst) {
+            true => open_streams.borrow_mut().push(stream.get_ref().try_clone().unwrap()),
+            false => write_head(stream, 200, 0),
+        }
+    });
+    let read_manifest = || location.read_object("object.manifest", None);
+    for expected_timeout in ["5s", "500ms"] {
+        let message = read_manifest().unwrap_err().to_string();
+        assert!(message.ends_with(&format!("no progress within {expected_timeout}")), "{message}");
+    }
+    is_paused.store(false, SeqCst);
+    read_manifest().unwrap();
 }
