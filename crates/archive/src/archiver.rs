@@ -16,7 +16,7 @@ use crate::bundle::{
     DATA_EXTENSION, FULL_OBJECT_BYTES, MANIFEST_EXTENSION, Manifest, ManifestEntry, list_bundles,
 };
 use crate::damage::Damage;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, list_bundle_ids};
 use crate::links::verify_links;
 use crate::location::{build_damage_error, is_refused, is_unreadable};
 use crate::verification::{read_listed_manifest, verify_data_objects};
@@ -39,6 +39,8 @@ pub struct Archiver {
     /// The next audit is of the highest archived height up to this one.
     audit_height: Height,
     audit_count: u64,
+    /// What remains of [`Self::list_absent_bundles`], or `None` if a listing is due. The next one is last.
+    absent_bundles: Option<Vec<BundleId>>,
 }
 
 fn iter_heights(heights: Range<Height>) -> impl Iterator<Item = Height> {
@@ -57,6 +59,7 @@ impl Archiver {
             import_queue: Vec::new(),
             audit_height,
             audit_count: 0,
+            absent_bundles: None,
         }
     }
 
@@ -260,8 +263,21 @@ impl Archiver {
         Ok(())
     }
 
-    /// Checks that every location still has the next bundle, and repairs it otherwise.
-    pub fn audit_next_bundle(&mut self) -> io::Result<()> {
+    /// Checks that every location still has the next bundle, and repairs it otherwise. The bundles that a listing lacks
+    /// go first, and the result tells whether one of them is left.
+    pub fn audit_next_bundle(&mut self) -> io::Result<bool> {
+        match self.absent_bundles.as_mut().and_then(Vec::pop) {
+            Some(id) if self.is_listed_everywhere(id).unwrap_or(false) => {}
+            Some(id) => self.repair_bundle(id).inspect_err(|error| {
+                self.absent_bundles.take_if(|_| is_unreachable(error));
+            })?,
+            None => self.advance_sweep()?,
+        }
+        Ok(self.absent_bundles.as_ref().is_some_and(|ids| !ids.is_empty()))
+    }
+
+    /// Lists the locations only after a success, so that an unreachable one costs no further timeout.
+    fn advance_sweep(&mut self) -> io::Result<()> {
         let find_height =
             |limit| Some(self.archive.catalog.find_included_height(limit)).filter(|it| *it > Height(0));
         let Some(height) = find_height(self.audit_height).or_else(|| find_height(Height(u64::MAX))) else {
@@ -269,12 +285,29 @@ impl Archiver {
         };
         let id = BundleId::for_height(height);
         (self.audit_height, self.audit_count) = (id.get_heights().start - 1, self.audit_count + 1);
-        if self.audit_count.is_multiple_of(FULL_AUDIT_INTERVAL)
-            || !self.is_listed_everywhere(id).unwrap_or(false)
-        {
+        let is_listed = self.is_listed_everywhere(id).unwrap_or(false);
+        if !is_listed || self.audit_count.is_multiple_of(FULL_AUDIT_INTERVAL) {
             self.repair_bundle(id)?;
         }
+        if !is_listed || self.absent_bundles.is_none() {
+            self.absent_bundles =
+                Some(self.list_absent_bundles()?.into_iter().filter(|it| *it != id).collect());
+        }
         Ok(())
+    }
+
+    /// Returns the archived bundles whose directory a location lacks, in ascending order. The bundle above each is
+    /// included, because a stop may have interrupted its repair.
+    fn list_absent_bundles(&self) -> io::Result<Vec<BundleId>> {
+        let (heights, mut absent_heights) = (self.archive.catalog.get_heights(), RangeSet::new());
+        let archived_ids = list_bundle_ids(&heights);
+        for location in &self.archive.locations {
+            let listed_ids = list_bundles(&**location, &heights)?;
+            for id in archived_ids.iter().filter(|id| listed_ids.binary_search(id).is_err()) {
+                absent_heights.insert(id.get_heights().start..BundleId(id.0 + 1).get_heights().end);
+            }
+        }
+        Ok(list_bundle_ids(&(&absent_heights & &heights)))
     }
 
     fn is_listed_everywhere(&self, id: BundleId) -> io::Result<bool> {

@@ -155,7 +155,7 @@ fn select_sample(ids: &[BundleId]) -> Vec<BundleId> {
     sample
 }
 
-fn list_bundle_ids(heights: &RangeSet<Height>) -> Vec<BundleId> {
+pub(crate) fn list_bundle_ids(heights: &RangeSet<Height>) -> Vec<BundleId> {
     let ranges =
         heights.iter().map(|it| BundleId::for_height(it.start).0..=BundleId::for_height(it.end - 1).0);
     let mut ids = Vec::from_iter(ranges.flatten().map(BundleId));

@@ -350,12 +350,34 @@ fn deletion_and_audit_replace_lost_copies() {
     node.delete_segments().unwrap();
     assert_eq!(node.count_lost_copies(), 2);
     locations[0].take_bundles();
-    (0..2).for_each(|_| node.archiver.audit_next_bundle().unwrap());
+    (0..2).for_each(|_| _ = node.archiver.audit_next_bundle().unwrap());
     assert_eq!(node.count_lost_copies(), 6);
     assert_eq!(
         locations.map(|location| chain.verify_location(&location)),
         [(ARCHIVED_HEIGHT, vec![]), (ARCHIVED_HEIGHT, vec![])]
     );
+}
+
+/// The audit starts at the last bundle. A kill has interrupted the repair of the fourth.
+#[test]
+fn audit_fills_an_incomplete_archive_without_waiting_for_its_sweep() {
+    let last_height = 8 * BUNDLE_BLOCK_COUNT;
+    let chain = Chain::with_length(1, last_height, |_| BlockMetadata::default());
+    let (disk, locations) = (chain.build_disk(1), create_locations());
+    chain.start_node(&disk, &locations).upload_bundles().unwrap();
+    let (data_paths, manifest_paths) =
+        (locations[1].list_paths(".data"), locations[1].list_paths(".manifest"));
+    let absent_paths = [&data_paths[..4], &manifest_paths[..3]].concat();
+    locations[1].objects.lock().retain(|path, _| !absent_paths.contains(path));
+    let mut node = chain.start_node(&disk, &locations);
+    while node.archiver.audit_next_bundle().unwrap() {}
+    assert_eq!(chain.verify_location(&locations[1]), (last_height, vec![]));
+
+    // A loss during the run is listed once the sweep reaches a part of it.
+    locations[0].take_bundles();
+    while node.archiver.audit_next_bundle().unwrap() {}
+    assert_eq!(chain.verify_location(&locations[0]), (last_height, vec![]));
+    assert!(!node.archiver.audit_next_bundle().unwrap());
 }
 
 #[test]

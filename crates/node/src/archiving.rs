@@ -154,7 +154,7 @@ fn run_archiver(
             Ok(select_delay(has_more_work, POLL_INTERVAL))
         }),
         ("repair the archive", &|it| Ok(select_delay(it.repair_next_damage()?, POLL_INTERVAL))),
-        ("audit the archive", &|it| it.audit_next_bundle().map(|()| AUDIT_INTERVAL)),
+        ("audit the archive", &|it| Ok(select_delay(it.audit_next_bundle()?, AUDIT_INTERVAL))),
     ];
     let mut due_times = tasks.map(|_| started_at);
     loop {
