@@ -22,3 +22,11 @@ confirmation rose from 37 ms to between 116 and 175 ms.
 **Fix.** Each pushed body keeps the source at its arrival. **Test:** `forged_bodies_of_a_replaced_source_are_no_debt_of_the_next`.
 
 **Not changed.** An honest follower relays the forged bodies that it executes, so its downstream can rank it last. Those bodies do waste the downstream's time, and the debt ends with them.
+
+## Queued bodies went to the next source too
+
+**Found by** a model tester's reading of the second fix, and reproduced in the simulation of a follower.
+
+**Cause.** A body got the source of the time at which the follower took it from its queue. The bodies that a replaced source had left there were charged to its successor, which was replaced at height 6.
+
+**Fix.** The event names the sender. Both the debt and the miss score count only an upstream's own bodies. **Test:** `queued_bodies_of_a_replaced_source_are_no_debt_of_the_next` fails without the fix.

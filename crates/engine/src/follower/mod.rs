@@ -36,8 +36,8 @@ const MAX_SPECULATIONS_PER_HEIGHT: usize = 2;
 pub enum FollowerEvent {
     /// An upstream's newest commit arrives as `Message::Certificate`.
     Engine(Event),
-    /// An unverified body from the body source.
-    Body(Arc<Block>),
+    /// An unverified body from an upstream that was the body source when it arrived.
+    Body(ValidatorIndex, Arc<Block>),
     /// The phase that an upstream claims.
     Heartbeat(ValidatorIndex, NodePhase),
     /// What an upstream claims that slow disks of the validators add to the stall timeout.
@@ -54,10 +54,10 @@ pub struct Follower {
     sync: Sync,
     upstreams: Upstreams,
     phase: PhaseTracker,
-    /// The pushed bodies in the pipeline, in order of arrival, each with the source at that time.
-    pushed_keys: VecDeque<(BlockKey, Option<ValidatorIndex>)>,
+    /// The pushed bodies in the pipeline, in order of arrival, each with its sender.
+    pushed_keys: VecDeque<(BlockKey, ValidatorIndex)>,
     /// The children of the tip that were executed without a certificate.
-    speculated_keys: Vec<(BlockKey, Option<ValidatorIndex>)>,
+    speculated_keys: Vec<(BlockKey, ValidatorIndex)>,
     pushed_block_count: u64,
     cost_function: fn(&[u8]) -> u32,
     faulty_upstreams: Vec<ValidatorIndex>,
@@ -145,7 +145,7 @@ impl Follower {
         }
         match event {
             FollowerEvent::Engine(event) => self.route_event(event),
-            FollowerEvent::Body(block) => self.insert_body(block),
+            FollowerEvent::Body(sender, block) => self.insert_body(sender, block),
             FollowerEvent::Heartbeat(upstream, phase) => self.upstreams.set_phase(upstream, phase),
             FollowerEvent::DiskDelay(upstream, delay) => self.upstreams.set_disk_delay(upstream, delay),
         }
@@ -222,7 +222,7 @@ impl Follower {
         }
     }
 
-    fn insert_body(&mut self, block: Arc<Block>) {
+    fn insert_body(&mut self, sender: ValidatorIndex, block: Arc<Block>) {
         let costs =
             block.get_transactions().iter().map(|it| u64::from((self.cost_function)(it.get_payload())));
         if !self.accepts_push(block.get_height()) || costs.sum::<u64>() > MAX_BLOCK_COST.into() {
@@ -232,7 +232,7 @@ impl Follower {
             self.pushed_keys.pop_front();
             self.discard_unneeded_blocks();
         }
-        self.pushed_keys.push_back((BlockKey::from_block(&block), self.upstreams.get_body_source()));
+        self.pushed_keys.push_back((BlockKey::from_block(&block), sender));
         self.pipeline.insert_unvalidated_block(block, &mut self.context);
     }
 
@@ -287,8 +287,10 @@ impl Follower {
         let is_pushed = self.pushed_keys.iter().any(|it| it.0 == key);
         self.pushed_block_count += u64::from(is_pushed);
         self.speculated_keys.retain(|it| it.0 != key);
-        self.upstreams.record_commit(key.height, is_pushed && self.speculated_keys.is_empty(), &self.context);
-        for sender in self.speculated_keys.iter().filter_map(|it| it.1) {
+        let is_wasteful =
+            self.speculated_keys.iter().any(|it| Some(it.1) == self.upstreams.get_body_source());
+        self.upstreams.record_commit(key.height, is_pushed && !is_wasteful, &self.context);
+        for &(_, sender) in &self.speculated_keys {
             self.upstreams.record_discarded_body(sender, &self.context);
         }
         self.append_block(certified, output);

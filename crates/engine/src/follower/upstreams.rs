@@ -94,7 +94,7 @@ impl Upstreams {
         self.body_source
     }
 
-    /// `is_hit` says that the body of `height` was pushed in time, and that no other was executed.
+    /// `is_hit` says that the body of `height` was pushed in time, and that no other of the source was executed.
     pub(super) fn record_commit(&mut self, height: Height, is_hit: bool, context: &Context) {
         self.miss_score = if is_hit || is_outdated(height - 1, context) || height <= self.handover_height {
             self.miss_score.saturating_sub(1)

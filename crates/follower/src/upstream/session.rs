@@ -200,7 +200,7 @@ impl Upstreams {
                     (state.height, state.epoch, idle_push_count) = (height, epoch, 0);
                 }
                 Push::Body(block) if state.lock().pushes_bodies => {
-                    _ = self.events.try_send(FollowerEvent::Body(block))
+                    _ = self.events.try_send(FollowerEvent::Body(ValidatorIndex(index as u16), block))
                 }
                 _ => {}
             }

@@ -364,6 +364,24 @@ fn forged_bodies_of_a_replaced_source_are_no_debt_of_the_next() {
     assert_eq!(sources, [1, 0].map(|index| Some(ValidatorIndex(index))));
 }
 
+/// The bodies were in the follower's queue when it replaced their sender.
+#[test]
+fn queued_bodies_of_a_replaced_source_are_no_debt_of_the_next() {
+    let chain = Chain::new(12, 100);
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[Honest; 2], 1000));
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    let body_source = simulation.follower.get_body_source().unwrap();
+    for (height, payload) in (1..=8).flat_map(|height| [(height, [0]), (height, [1])]) {
+        simulation.queue_body(ValidatorIndex(1 - body_source.0), chain.build_block(height, &payload));
+    }
+    simulation.run_for(&mut source, Duration::from_millis(100));
+    for height in 1..=12 {
+        simulation.follow_source(&mut source, height);
+        assert_eq!(simulation.follower.get_body_source(), Some(body_source), "height {height}");
+    }
+}
+
 #[test]
 fn source_that_forges_bodies_at_few_heights_is_replaced() {
     let chain = Chain::new(60, 100);

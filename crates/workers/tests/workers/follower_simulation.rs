@@ -157,6 +157,10 @@ impl<'a> Simulation<'a> {
         self.queue_event(Queue::Upstream(from), event);
     }
 
+    pub fn queue_body(&mut self, from: ValidatorIndex, body: Arc<Block>) {
+        self.queue_event(Queue::Upstream(from), FollowerEvent::Body(from, body));
+    }
+
     /// Lets `source` commit one block per interval up to `last_height`.
     pub fn follow_source(&mut self, source: &mut Node, last_height: u64) {
         for height in source.get_checked_height() + 1..=last_height {
@@ -166,7 +170,7 @@ impl<'a> Simulation<'a> {
             for (upstream, behavior) in self.list_connected() {
                 if self.follower.get_body_source() == Some(upstream) {
                     for body in self.list_pushed_bodies(behavior, &block) {
-                        self.queue_event(Queue::Upstream(upstream), FollowerEvent::Body(body));
+                        self.queue_body(upstream, body);
                     }
                 }
                 self.queue_message(upstream, Message::Certificate(certificate.clone()));
