@@ -12,5 +12,14 @@
 
 **Cost:** None.
 
-**Still open on a follower.** It has no quorum of clocks, and its only upstream may be faulty. A healthy chain with a clock that is 3 s ahead, and a chain that has stalled for 3 s behind an upstream that claims to be active,
-give it the same inputs. It refuses submissions in both, for at most one block interval in the first.
+## On a follower
+
+It has no quorum of clocks. A healthy chain with a clock that is 3 s ahead, and a chain that has stalled for 3 s behind an upstream that falsely claims to be active, give it the same inputs. This was first taken as a proof that no fix exists.
+But such an upstream can already hide a stall from a running follower for longer, by delaying its blocks by 8 s or by claiming slow disks. An honest upstream reports the stall itself.
+
+**Fix:** While the tip is from the disk or a snapshot, and no upstream reports a stall, the stall timeout runs from the load of that tip. The limit of 8 s more by the local clock remains.
+
+**Test:** `restarted_follower_with_a_fast_clock_reports_no_stall_of_a_healthy_chain` was an expected failure. `started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block` expected the opposite for the same inputs.
+It now expects a stall if one of two upstreams reports it, if the tip is 10 s old, and after the timeout.
+
+**Cost:** If every connected upstream lies, a follower that starts in the first 8 s of a stall accepts submissions for one stall timeout.

@@ -44,8 +44,11 @@ impl PhaseTracker {
         let disk_delay = upstreams.get_disk_delay();
         let stall_timeout = compute_stall_timeout(context.block_interval) + disk_delay;
         let synchronized_count = upstreams.count_synchronized(context);
+        // The age of a loaded tip includes the error of the local clock, so the upstreams decide unless one reports a stall.
+        let loaded_at = pipeline.get_tip_load_time().filter(|_| !upstreams.has_stalled_upstream());
+        let commit_gap = loaded_at.map(|time| now.monotonic - time).or(pipeline.get_commit_gap(context));
         // The time of a block precedes its own writes, so its age includes `disk_delay` twice.
-        let is_fresh = pipeline.get_commit_gap(context).is_some_and(|gap| gap < stall_timeout)
+        let is_fresh = commit_gap.is_some_and(|gap| gap < stall_timeout)
             && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + disk_delay + CLOCK_TOLERANCE;
         // An upstream that lags can confirm a tip from the disk, although another has shown later blocks.
         let has_heard_enough = is_fresh && !pipeline.is_tip_loaded()

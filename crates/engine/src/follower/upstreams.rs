@@ -60,7 +60,7 @@ impl Upstreams {
     /// Returns what slow disks of the validators add to the stall timeout. The claims are unverified, so one upstream
     /// that reports a stall overrides them all.
     pub(super) fn get_disk_delay(&self) -> Duration {
-        if self.phases.contains(&NodePhase::Stalled) {
+        if self.has_stalled_upstream() {
             return Duration::ZERO;
         }
         let claims = self.phases.iter().zip(&self.disk_delays);
@@ -88,6 +88,10 @@ impl Upstreams {
     /// Whether an upstream claims to accept submissions. A stalled one may still receive every block.
     pub(super) fn has_active_upstream(&self) -> bool {
         self.phases.contains(&NodePhase::Active)
+    }
+
+    pub(super) fn has_stalled_upstream(&self) -> bool {
+        self.phases.contains(&NodePhase::Stalled)
     }
 
     pub(super) fn get_body_source(&self) -> Option<ValidatorIndex> {

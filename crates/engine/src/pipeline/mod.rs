@@ -172,6 +172,10 @@ impl BlockPipeline {
         self.tip_loaded_at.is_some()
     }
 
+    pub(crate) fn get_tip_load_time(&self) -> Option<MonotonicTime> {
+        self.tip_loaded_at.map(|now| now.monotonic)
+    }
+
     /// Returns the time since the commit of the tip, which is an estimate if `is_tip_loaded`, and `None` at height 0.
     pub(crate) fn get_commit_gap(&self, context: &Context) -> Option<Duration> {
         let now = context.now.monotonic;

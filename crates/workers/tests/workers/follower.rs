@@ -113,11 +113,20 @@ fn started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block()
     chain.config.checkpoint_interval = NonZeroU64::new(40);
     let (mut source, tip) = (chain.boot_node(&chain.build_disk(40)), chain.get_block(40));
     for stored_height in [40, 0] {
-        for (age_seconds, expected_phase) in [(0, NodePhase::Active), (3, NodePhase::Stalled)] {
+        // The first upstream always claims to be active.
+        for (age_seconds, second_phase, expected_phase) in [
+            (0, NodePhase::Stalled, NodePhase::Active),
+            (3, NodePhase::Stalled, NodePhase::Stalled),
+            (3, NodePhase::Active, NodePhase::Active),
+            (10, NodePhase::Active, NodePhase::Stalled),
+        ] {
             let start_time = tip.block.get_header().time + Duration::from_secs(age_seconds);
-            let options = Options { start_time, ..build_options(&[Honest], 20) };
+            let options = Options { start_time, ..build_options(&[Honest; 2], 20) };
             let mut simulation = Simulation::new(&chain, &chain.build_disk(stored_height), options);
-            simulation.queue_message(ValidatorIndex(0), Message::Certificate(tip.certificate.clone()));
+            simulation.queue_heartbeat(ValidatorIndex(1), second_phase);
+            for upstream in [0, 1].map(ValidatorIndex) {
+                simulation.queue_message(upstream, Message::Certificate(tip.certificate.clone()));
+            }
             simulation.run_for(&mut source, Duration::from_millis(1500));
             let EngineStatus { phase, counters, .. } = simulation.follower.get_status();
             assert_eq!(counters["restored_snapshots"], u64::from(stored_height == 0));
@@ -128,9 +137,7 @@ fn started_follower_counts_the_stall_timeout_from_the_time_of_its_newest_block()
     }
 }
 
-/// Known issue: these are the inputs of a stalled chain and a correct clock, except for an upstream's unverifiable phase.
 #[test]
-#[should_panic(expected = "the follower reports a stall")]
 fn restarted_follower_with_a_fast_clock_reports_no_stall_of_a_healthy_chain() {
     let chain = Chain::new(40, 100);
     let (mut source, tip) = (chain.boot_node(&chain.build_disk(40)), chain.get_block(40));
