@@ -1,7 +1,7 @@
 # Retired keys misled a node that had the change proofs
 
 **Found by:** A model's reading of the code. The tests below reproduce it. **The [block accumulator](block-accumulator.md) removes the limits below from rules version 5 on,** and the ignored tests named here now pass.
-For earlier blocks, `forged_decision_from_before_the_accumulator_is_rejected` and `ancestors_from_before_the_accumulator_are_unproven_too` still show them.
+For earlier blocks, [a restore is fixed](bug-restore-takes-unconfirmed-result.md), and `ancestors_from_before_the_accumulator_are_unproven_too` still shows the limit of the backfill.
 
 **Symptom:** With the keys of a quorum of an ended epoch, one peer could make a node store false receipts for a true block, restore a false state, store a planted
 block below a gap, or exit with a result mismatch. A node that had learned the proof while running also executed forged blocks. A trusted checkpoint accepted a proof with

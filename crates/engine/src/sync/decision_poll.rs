@@ -86,11 +86,15 @@ impl DecisionPoll {
         self.answers.iter().filter(|(_, answer)| **answer == Some(true)).map(|(peer, _)| *peer).collect()
     }
 
+    pub(super) fn has_honest_supporter(&self, context: &Context) -> bool {
+        context.has_honest_member(self.list_supporters())
+    }
+
     /// Sends the due requests, and returns whether the decision is accepted once that is known. Without an honest supporter,
     /// it is accepted unless a peer or a chain of headers contradicts it, because a single peer may have the only copy.
     pub(super) fn advance_poll(&mut self, extra_delay: Duration, context: &mut Context) -> Option<bool> {
         let (now, supporters) = (context.now.monotonic, self.list_supporters());
-        if context.has_honest_member(supporters.iter().copied()) {
+        if self.has_honest_supporter(context) {
             return Some(true);
         }
         let mut awaited_peers = context.peers.list_all_connected();

@@ -441,7 +441,8 @@ impl SnapshotSync {
             let subject = UnprovenDecision { height, decision, is_block_proven: true, anchor: None };
             let poll =
                 restore.result_poll.get_or_insert_with(|| DecisionPoll::new(subject, context.now.monotonic));
-            poll.advance_poll(extra_delay, context)
+            // Unlike a receipt, a state has no last copy that only this source could supply.
+            poll.advance_poll(extra_delay, context).map(|_| poll.has_honest_supporter(context))
         });
         match verdict {
             Some(false) => self.reject_manifest(context),

@@ -278,9 +278,7 @@ fn forged_decision_that_no_other_peer_can_contradict_is_rejected() {
     assert_eq!(restore_uncontradicted_forgery(1), 0);
 }
 
-/// Known issue: before the accumulator, a decision that no peer contradicts rests on its certificate.
 #[test]
-#[should_panic(expected = "the forged result is restored")]
 fn forged_decision_from_before_the_accumulator_is_rejected() {
     assert_eq!(restore_uncontradicted_forgery(NO_UPGRADE), 0, "the forged result is restored");
 }
