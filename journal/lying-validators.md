@@ -67,7 +67,7 @@ threads. The first three have a test that failed before the fix; the fourth has 
 - Signatures on the bulk channel (sync responses, proposals on fragments) have no CPU quota.
 - A relay can still charge a false origin with up to 2 MiB/s plus ten times the median relay's volume.
 - More than a third of one group can raise the minimum age at that group's proposers, by at most 100 ms.
-- After four collections without `f + 1` equal manifests, the largest group wins, and may be the liars'.
+- After four collections without `f + 1` equal manifests, the largest group wins, and may be the liars', [until `f + 1` peers agree](bug-minority-manifest-prolongs-restore.md).
 
 ## Relays and origins that alter batches
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jonquil_state::BlockProof;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex, hash_value};
+use jonquil_types::{Hash, HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex, hash_value};
 
 use super::ancestors::TrustedAncestors;
 use super::blocks::get_lag;
@@ -33,6 +33,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Collections in a row without `f + 1` equal manifests, after which a smaller group is accepted: the few
 /// honest peers that have a checkpoint may be needed for a quorum.
 const MAX_INCONCLUSIVE_COLLECTIONS: u32 = 4;
+/// A validator that restores the offer of such a group repeats its request for manifests at this interval.
+const RECOLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Chunks that are requested or being verified at once.
 const CHUNK_WINDOW: usize = 64;
 /// A follower whose restore lasts this long compares its sources with the other upstreams.
@@ -61,6 +63,9 @@ struct RestoreAttempts {
     has_every_offer_failed: bool,
     /// The longest response time of a chunk. One that arrives after the abort of its restore counts.
     max_response_time: Duration,
+    /// The equal offers of `f + 1` peers that have ended a restore. The next choice takes them, so that Byzantine peers
+    /// cannot end each restore and then withdraw theirs.
+    superseding_manifests: Option<BTreeMap<ValidatorIndex, Arc<SnapshotManifest>>>,
 }
 
 #[derive(Default)]
@@ -76,6 +81,8 @@ enum Stage {
 struct Restore {
     manifest: Arc<SnapshotManifest>,
     sources: Vec<ValidatorIndex>,
+    /// When a validator next asks for manifests, while at most `f` peers offer this one.
+    recollect_at: Option<MonotonicTime>,
     /// The chunks in the window, each with its sender while it is being verified.
     open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
     next_chunk_index: u32,
@@ -97,6 +104,13 @@ struct Restore {
 
 fn has_padded_history(manifest: &SnapshotManifest) -> bool {
     manifest.checkpoint.header.time - manifest.history_header.time > 2 * MAX_VALIDITY_WINDOW
+}
+
+/// The manifests of one offer differ only in their certificates.
+fn get_offer(manifest: &SnapshotManifest) -> ((Height, Height), u32, Hash) {
+    let subject = (&manifest.checkpoint.header, manifest.checkpoint.result, &manifest.history_header);
+    let heights = (manifest.checkpoint.header.height, manifest.history_header.height);
+    (heights, manifest.chunk_count, hash_value("offer", &subject))
 }
 
 impl Restore {
@@ -142,6 +156,7 @@ impl SnapshotSync {
     ) {
         self.distrusted_peers = self.distrusted_peers.iter().copied().filter_map(&convert_index).collect();
         self.manifests.clear();
+        self.attempts.superseding_manifests = None;
         if let Stage::Restoring(restore) = &mut self.stage {
             restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
             for sender in restore.open_chunks.values_mut().flatten() {
@@ -154,6 +169,7 @@ impl SnapshotSync {
 
     pub(super) fn discard_above(&mut self, last_height: Height, context: &mut Context) {
         self.manifests.retain(|_, manifest| manifest.checkpoint.header.height <= last_height);
+        self.attempts.superseding_manifests = None;
         if matches!(&self.stage, Stage::Restoring(restore) if restore.get_height() > last_height) {
             self.abort_restore(context);
         }
@@ -220,6 +236,7 @@ impl SnapshotSync {
             Stage::Restoring(_) if context.role == Role::Follower => {
                 self.leave_slow_sources(downloader, context)
             }
+            Stage::Restoring(_) => self.leave_inconclusive_offer(pipeline, context),
             _ => {}
         }
     }
@@ -257,6 +274,33 @@ impl SnapshotSync {
         if let Some(peer) = self.estimates.select_alternative(&sources, &alternatives, remaining, total) {
             self.distrusted_peers.remove(&peer);
             self.abort_restore(context);
+        }
+    }
+
+    /// At most `f` sources can be alone with a checkpoint, and send it slowly. An offer of `f + 1` has an honest source.
+    fn leave_inconclusive_offer(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        let (Stage::Restoring(restore), now) = (&mut self.stage, context.now.monotonic) else { return };
+        if restore.recollect_at.is_none_or(|time| now < time) {
+            return;
+        }
+        let mut offers: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for (peer, manifest) in &self.manifests {
+            if !self.distrusted_peers.contains(peer)
+                && manifest.checkpoint.header.height >= pipeline.get_next_height()
+            {
+                offers.entry(get_offer(manifest)).or_default().insert(*peer, manifest.clone());
+            }
+        }
+        offers.retain(|_, manifests| manifests.len() > context.get_fault_tolerance());
+        if offers.contains_key(&get_offer(&restore.manifest)) {
+            restore.recollect_at = None;
+        } else if let Some((_, manifests)) = offers.pop_last() {
+            self.attempts.superseding_manifests = Some(manifests);
+            self.abort_restore(context);
+        } else {
+            restore.recollect_at = Some(now + RECOLLECTION_INTERVAL);
+            let peers = context.peers.select_peers(usize::MAX, |_| true);
+            context.send_message(peers, Message::SyncRequest(SyncRequest::Manifest));
         }
     }
 
@@ -324,17 +368,13 @@ impl SnapshotSync {
     /// chunk count, pad the history, or name a checkpoint that no honest peer has. A follower can count on
     /// no majority, so it tries the offers in turn, the newest first.
     fn choose_manifest(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
-        let mut manifests = std::mem::take(&mut self.manifests);
+        let collected = std::mem::take(&mut self.manifests);
+        let mut manifests = self.attempts.superseding_manifests.take().unwrap_or(collected);
         manifests.retain(|_, manifest| manifest.checkpoint.header.height >= pipeline.get_next_height());
         if manifests.keys().all(|peer| self.distrusted_peers.contains(peer)) {
             self.attempts.has_every_offer_failed |= !self.distrusted_peers.is_empty();
             self.distrusted_peers.clear();
         }
-        let get_offer = |manifest: &SnapshotManifest| {
-            let subject = (&manifest.checkpoint.header, manifest.checkpoint.result, &manifest.history_header);
-            let heights = (manifest.checkpoint.header.height, manifest.history_header.height);
-            (heights, manifest.chunk_count, hash_value("offer", &subject))
-        };
         let mut offers: BTreeMap<_, Vec<ValidatorIndex>> = BTreeMap::new();
         for (peer, manifest) in manifests.iter().filter(|(peer, _)| !self.distrusted_peers.contains(peer)) {
             offers.entry(get_offer(manifest)).or_default().push(*peer);
@@ -351,10 +391,8 @@ impl SnapshotSync {
         };
         let manifest = manifests[&sources[0]].clone();
         let offer_count = manifests.values().filter(|other| get_offer(other) == get_offer(&manifest)).count();
-        if is_validator
-            && offer_count <= context.get_fault_tolerance()
-            && self.inconclusive_count < MAX_INCONCLUSIVE_COLLECTIONS
-        {
+        let is_inconclusive = is_validator && offer_count <= context.get_fault_tolerance();
+        if is_inconclusive && self.inconclusive_count < MAX_INCONCLUSIVE_COLLECTIONS {
             self.inconclusive_count += 1;
             return self.request_manifests(context);
         }
@@ -370,6 +408,7 @@ impl SnapshotSync {
             result_poll: None,
             manifest,
             sources,
+            recollect_at: is_inconclusive.then(|| context.now.monotonic + RECOLLECTION_INTERVAL),
             open_chunks: BTreeMap::new(),
             next_chunk_index: 0,
             chunk_senders: BTreeSet::new(),

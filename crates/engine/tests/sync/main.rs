@@ -313,3 +313,25 @@ fn padded_history_of_f_peers_ranks_behind_a_single_offer() {
     }
     assert_eq!(network.manifests[0].history_header.height, Height(400 - HISTORY_BLOCK_COUNT));
 }
+
+/// Peers 1 and 2 are alone with a checkpoint at first, and send one of its 1,000 chunks in 4 s.
+#[test]
+fn restore_from_f_peers_yields_to_a_checkpoint_of_more() {
+    let chain = Chain::new(7, 400, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    for step in 0..150 {
+        network.run_interval(chain.get_block(400), |peer, request| match (peer, request) {
+            (1 | 2, SyncRequest::Chunk { height: Height(399), index }) if index > step / 20 => None,
+            (1 | 2, _) if !is_block_request(request, |height| height < 200) => {
+                Some(chain.answer_request(request, 399, 1000))
+            }
+            (_, SyncRequest::Chunk { height: Height(399), .. }) => Some(deny_request(request, 200)),
+            _ if step < 50 || is_block_request(request, |height| height < 200) => {
+                Some(deny_request(request, 200))
+            }
+            _ => Some(chain.answer_request(request, 400, 4)),
+        });
+    }
+    let heights = Vec::from_iter(network.manifests.iter().map(|it| it.checkpoint.header.height.0));
+    assert_eq!((heights, network.count_restores()), (vec![399, 400], 1));
+}
