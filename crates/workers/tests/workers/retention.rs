@@ -145,6 +145,24 @@ fn peer_that_reads_each_new_checkpoint_closes_none_of_another() {
     assert!(!has_chunk(&mut node, 2, 5), "the lease has not expired");
 }
 
+/// Known issue: a node keeps three deleted checkpoints, and cannot tell their readers from slow honest ones.
+#[test]
+#[should_panic(expected = "the checkpoint of the fourth peer is closed")]
+fn peers_that_hold_every_lease_close_no_checkpoint_of_another() {
+    let chain = Chain::with_spacing(60, 3, Duration::from_secs(1));
+    let mut node = chain.boot_node(&chain.build_disk(5));
+    for height in (5..=60).step_by(5) {
+        node.advance_to(height).unwrap();
+        for peer_id in (1..=4).filter(|peer_id| 5 * peer_id <= height) {
+            let request = SyncRequest::Chunk { height: Height(5 * peer_id), index: 0 };
+            let response = node.workers.serving.handle_peer_request(peer_id, request);
+            let is_open = matches!(response, SyncResponse::Chunk { bytes: Some(_), .. });
+            assert!(is_open || peer_id == 4, "peer {peer_id} at height {height}");
+            assert!(is_open, "the checkpoint of the fourth peer is closed");
+        }
+    }
+}
+
 #[test]
 fn headers_of_an_abandoned_branch_are_replaced() {
     let [abandoned_chain, chain] = [19, 20].map(|seconds| {
