@@ -18,6 +18,8 @@ struct Harness {
     engine: Engine,
     verifier: Verifier,
     events: Vec<Event>,
+    /// What each of `MEMBERS` reports in its heartbeats.
+    member_epochs: [Epoch; 4],
     now: Now,
     /// The messages that the engine has sent to `REMOVED`.
     removed_inbox: Vec<Message>,
@@ -82,6 +84,7 @@ impl Harness {
             engine: Engine::new(config, &genesis, key, boot, 0, Now::default()),
             verifier: Verifier::from_history(history),
             events: MEMBERS.map(Event::PeerConnected).into(),
+            member_epochs: [Epoch(2); 4],
             now: Now::default(),
             removed_inbox: Vec::new(),
             run_job: report_missing_height,
@@ -122,6 +125,12 @@ impl Harness {
         for _ in 0..seconds * 20 {
             self.now.monotonic = self.now.monotonic + Duration::from_millis(50);
             self.events.push(Event::Timeout);
+            for (member, epoch) in MEMBERS.into_iter().zip(self.member_epochs) {
+                self.queue_message(
+                    member,
+                    Message::Status(Progress { epoch, height: Height(15), ..Progress::default() }),
+                );
+            }
             for event in std::mem::take(&mut self.events) {
                 self.engine.handle_event(event, self.now);
             }
@@ -210,4 +219,20 @@ fn removed_validator_gets_the_proof_of_a_later_addition() {
     harness.run_for(1);
     let is_proof = |message: &Message| matches!(message, Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) if proofs.len() == 1);
     assert!(harness.removed_inbox.iter().any(is_proof), "{:?}", harness.removed_inbox);
+}
+
+/// With a disk from the time of its removal, a member ignores the later heights of its archive.
+#[test]
+fn denial_of_a_member_counts_only_once_it_knows_the_epoch() {
+    for run_job in [report_missing_height, report_missing_tile] {
+        let mut harness = Harness { run_job, ..Harness::new([get_removed_key()].into()) };
+        harness.member_epochs[3] = Epoch(1);
+        for _ in 0..10 {
+            harness.run_for(1);
+            assert_eq!(harness.get_progress(), (true, false));
+        }
+        harness.member_epochs[3] = Epoch(2);
+        harness.run_for(5);
+        assert_eq!(harness.get_progress(), (false, false));
+    }
 }

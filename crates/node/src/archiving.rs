@@ -70,7 +70,7 @@ impl ArchiveService {
         &self,
         threads: &mut ThreadSet,
         workers: &Workers<Exchange>,
-        is_nonmember: impl Fn() -> bool + Send + 'static,
+        is_nonmember: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<()> {
         let blocks = workers.block_reader.clone();
         // A node without a block has yet to restore.
@@ -83,16 +83,10 @@ impl ArchiveService {
         let archive = self.archive.clone();
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         import_progress.set_catalog_unconfirmed(true);
+        import_progress.attach_removal_check(is_former_validator);
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(
-                archiver,
-                &archive,
-                &import_progress,
-                &is_former_validator,
-                &deletion_height,
-                &stop_signal,
-            );
+            run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);
             Ok(())
         })
     }
@@ -109,7 +103,6 @@ fn run_archiver(
     mut archiver: Archiver,
     archive: &Archive,
     import_progress: &ImportProgress,
-    is_former_validator: &dyn Fn() -> bool,
     deletion_height: &Mutex<Height>,
     stop_signal: &Receiver<()>,
 ) {
@@ -118,7 +111,6 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
-    let has_finished_search = Cell::new(false);
     let tasks: [(&str, Task); 8] = [
         // First, because the inventory probes every bundle of an archive that has no marker yet.
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
@@ -148,7 +140,6 @@ fn run_archiver(
                 is_import_idle.set(true);
                 if let Some(number) = search_number.take() {
                     import_progress.finish_search(number);
-                    has_finished_search.set(true);
                 }
             }
             Ok(select_delay(has_more_work, POLL_INTERVAL))
@@ -168,7 +159,6 @@ fn run_archiver(
             tracing::warn!("cannot {description}: {error}");
         });
         import_progress.set_catalog_unconfirmed(!archiver.is_catalog_confirmed());
-        import_progress.set_former_validator(has_finished_search.get() && is_former_validator());
         *due_at = Instant::now() + result.unwrap_or(ERROR_RETRY_INTERVAL);
     }
 }

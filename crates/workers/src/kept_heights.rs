@@ -25,8 +25,9 @@ pub struct ImportProgress {
     is_archive_behind: AtomicBool,
     /// Whether the archives may lack heights that count as archived.
     is_catalog_unconfirmed: AtomicBool,
-    /// Whether the node has left the validator set, and has finished a search since its start.
-    is_former_validator: AtomicBool,
+    has_finished_search: AtomicBool,
+    /// Returns whether the node has left the validator set.
+    removal_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl ImportProgress {
@@ -37,6 +38,7 @@ impl ImportProgress {
 
     pub fn finish_search(&self, search_number: u64) {
         self.finished_search.store(search_number, SeqCst);
+        self.has_finished_search.store(true, SeqCst);
     }
 
     pub fn record_later_bundle(&self, has_later_bundle: bool) {
@@ -45,13 +47,18 @@ impl ImportProgress {
 
     /// Whether the archive may have heights above the last block, which the node imports once it has caught up.
     pub(crate) fn may_have_later_bundle(&self) -> bool {
-        !self.is_archive_behind.load(SeqCst) && !self.is_former_validator.load(SeqCst)
+        !self.is_archive_behind.load(SeqCst) && !self.is_former_validator()
     }
 
-    /// A former validator never catches up, so it gets no further block or tile that would let it import more. Set it only
-    /// after the first `finish_search`.
-    pub fn set_former_validator(&self, is_former_validator: bool) {
-        self.is_former_validator.store(is_former_validator, SeqCst);
+    /// `is_removed` runs for each denial, because the node may have been added again. Only the first call counts.
+    pub fn attach_removal_check(&self, is_removed: impl Fn() -> bool + Send + Sync + 'static) {
+        self.removal_check.get_or_init(|| Box::new(is_removed));
+    }
+
+    /// A former validator never catches up, so it gets no further block or tile that would let it import more.
+    fn is_former_validator(&self) -> bool {
+        self.has_finished_search.load(SeqCst)
+            && self.removal_check.get().is_some_and(|is_removed| is_removed())
     }
 
     /// The backfill is pending while it is set. Clear it after the lost heights have left the catalog.
@@ -70,7 +77,7 @@ impl ImportProgress {
 
     /// Whether the archive may have heights that the node has yet to record.
     pub(crate) fn may_import(&self) -> bool {
-        let awaits_tiles = !self.can_verify_bundles.load(SeqCst) && !self.is_former_validator.load(SeqCst);
+        let awaits_tiles = !self.can_verify_bundles.load(SeqCst) && !self.is_former_validator();
         awaits_tiles || !self.is_finished()
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use jonquil_types::ValidatorIndex;
+use jonquil_types::{Height, ValidatorIndex};
 
 use super::{Backfill, BackfillContext};
 use crate::context::{Context, Role};
@@ -21,8 +21,23 @@ fn is_remote_peer(peer: ValidatorIndex, context: &Context) -> bool {
         && !context.get_topology().get_group(context.get_topology_index()).contains(&peer)
 }
 
+/// Such a member may have a disk from the time of its removal, and then denies the later heights of its archive.
+fn is_outdated_member(peer: ValidatorIndex, context: &Context) -> bool {
+    let (progress, committee) = (&context.peers.get_peer(peer).progress, context.get_committee());
+    // The height is 0 until the peer reports one, and a vote sets no epoch.
+    progress.epoch < committee.epoch && (Height(1)..committee.first_height).contains(&progress.height)
+}
+
 impl Backfill {
     pub(crate) fn push_actions(&mut self, is_caught_up: bool, context: &mut Context) {
+        if context.role == Role::Validator {
+            let members = context.get_committee().validators.iter_indexes();
+            for peer in
+                members.filter(|it| context.peers.is_connected(*it) && is_outdated_member(*it, context))
+            {
+                self.handle_connection(peer, context);
+            }
+        }
         let peers = (0..context.peers.get_all_reachable().len() as u16).map(ValidatorIndex);
         let backfill_context = BackfillContext {
             now: context.now.monotonic,

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use jonquil_engine::{
     BackfillJob, FULL_PAGE_BLOCKS, HaltReason, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict,
@@ -817,13 +818,17 @@ fn former_validator_denies_a_height_without_its_tiles_and_despite_a_later_bundle
             node.workers.serving.handle_request(SyncRequest::Page { height: Height(7), offset: 0 });
         matches!(response, SyncResponse::PageUnavailable { next_height, .. } if next_height < Height(7))
     };
-    progress.set_former_validator(true);
+    let is_removed = Arc::new(AtomicBool::new(true));
+    progress.attach_removal_check({
+        let is_removed = is_removed.clone();
+        move || is_removed.load(SeqCst)
+    });
     assert!(!is_denied(), "no search has followed the scan");
     progress.finish_search(progress.start_search());
     for has_later_bundle in [false, true] {
         progress.record_later_bundle(has_later_bundle);
         for is_former_validator in [true, false] {
-            progress.set_former_validator(is_former_validator);
+            is_removed.store(is_former_validator, SeqCst);
             assert_eq!(is_denied(), is_former_validator);
         }
     }
