@@ -217,7 +217,11 @@ impl Tracker {
         let mut shards = self.lock_shards();
         for (index, id) in ids.iter().enumerate() {
             let Some(tracked) = shards[get_shard_index(id)].pending.get_mut(id) else { continue };
-            for subscriber in tracked.subscribers.iter_mut().filter(|it| it.has_early_receipts) {
+            // A follower executes pushed bodies without validation, so `ids` may repeat one.
+            let subscribers_of_id = tracked.subscribers.iter_mut();
+            for subscriber in
+                subscribers_of_id.filter(|it| it.has_early_receipts && it.execution_number != Some(number))
+            {
                 subscriber.execution_number = Some(number);
                 subscribers.push((index, subscriber.connection.clone()));
             }

@@ -7,7 +7,7 @@ use futures_util::future::join;
 use jonquil_api::Base64;
 use jonquil_client::{Client, ClientConfig};
 use jonquil_rpc::{CommittedBlock, ExecutedBlock};
-use jonquil_types::{CertifiedBlock, Height, Transaction};
+use jonquil_types::{Block, CertifiedBlock, Height, Transaction};
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
@@ -68,6 +68,21 @@ async fn receipt_of_a_losing_block_confirms_nothing() {
 
     chain.commit_block(vec![transaction]);
     assert_eq!(expect_confirmed(outcome.await).get_height(), Height(2));
+}
+
+/// A follower executes a pushed body without validating it.
+#[tokio::test]
+async fn body_that_repeats_a_transaction_yields_one_early_receipt() {
+    let (chain, forged_chain) = (Chain::new(4), Chain::new(4));
+    let (node, transaction) = (chain.start_node().await, chain.sign_transfer(1));
+    let mut connection = subscribe_confirmations(&node, "earlyReceipts=true").await;
+    send_transaction(&mut connection, &transaction).await;
+    let CommittedBlock { block, output, receipt_tree, .. } =
+        forged_chain.get_block(forged_chain.commit_block((0..3).map(|_| chain.sign_transfer(2)).collect()));
+    let block =
+        Block::new(block.get_header().get_position(), Default::default(), vec![transaction; 3]).into();
+    node.server.get_feed().publish_execution(ExecutedBlock { block, output, receipt_tree });
+    assert_eq!(receive_batch(&mut connection).await["transactions"].as_array().unwrap().len(), 1);
 }
 
 #[tokio::test]
