@@ -14,4 +14,4 @@ That search verifies each manifest against the tiles on the disk, and does not n
 
 **Tests:** `former_validator_denies_a_height_without_its_tiles_and_despite_a_later_bundle` covers the rule. Only the scripts cover the node's detection of its removal.
 
-**Cost:** A former validator denies the later heights of a shared archive, which the nodes that uploaded them serve.
+**Cost:** A former validator denied the later heights of its archive, which [lost history](bug-old-disk-denies-listed-heights.md).

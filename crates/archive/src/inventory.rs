@@ -61,14 +61,19 @@ impl Archiver {
         Ok(!self.inventory.unchecked_bundles.is_empty())
     }
 
-    /// Returns whether a reachable location lists a bundle above the last block, as after a start from an old disk.
-    pub fn has_later_bundle(&self) -> io::Result<bool> {
-        let heights = RangeSet::from_iter([self.blocks.get_synced_height() + 1..Height(u64::MAX)]);
-        let results = self.archive.locations.iter().map(|it| Ok(!list_bundles(&**it, &heights)?.is_empty()));
-        let merge_results = |left: io::Result<bool>, right: io::Result<bool>| {
-            if matches!(left, Ok(true)) || right.is_err() { left } else { right }
+    /// Returns the heights without a local copy whose bundle a reachable location lists, although the catalog has never
+    /// had it, as after a start from an old disk. Fails if no location is reachable.
+    pub fn list_unrecorded_heights(&self) -> io::Result<RangeSet<Height>> {
+        let held_heights = &self.blocks.get_available_heights() | &self.archive.catalog.get_heights();
+        let heights = RangeSet::from_iter(held_heights.gaps(&(Height(1)..Height(u64::MAX))));
+        let merge_results = |left: io::Result<Vec<_>>, right: io::Result<Vec<_>>| match (left, right) {
+            (Ok(left), Ok(right)) => Ok([left, right].concat()),
+            (left, right) => left.or(right),
         };
-        results.reduce(merge_results).unwrap_or(Ok(false))
+        let results = self.archive.locations.iter().map(|location| list_bundles(&**location, &heights));
+        let mut ids = results.reduce(merge_results).transpose()?.unwrap_or_default();
+        ids.retain(|id| !matches!(self.archive.catalog.read_digest(id.0), Ok(Some(_))));
+        Ok(&heights & &ids.into_iter().map(BundleId::get_heights).collect())
     }
 
     fn check_next_bundles(&mut self) -> io::Result<()> {

@@ -530,10 +530,18 @@ fn only_an_old_disk_finds_a_later_bundle() {
     let (chain, locations) = (Chain::new(1), create_locations());
     let node = chain.start_node(&chain.build_disk(1), &locations[1..]);
     node.upload_bundles().unwrap();
-    assert!(!node.archiver.has_later_bundle().unwrap());
+    assert!(node.archiver.list_unrecorded_heights().unwrap().is_empty());
     let mut old_chain = Chain::clone(&chain);
     old_chain.commits.truncate(ARCHIVED_HEIGHT as usize - 1);
-    assert!(chain.start_node(&old_chain.build_disk(1), &locations).archiver.has_later_bundle().unwrap());
+    let list_heights = |disk| {
+        Vec::from_iter(chain.start_node(&disk, &locations).archiver.list_unrecorded_heights().unwrap())
+    };
+    assert_eq!(list_heights(old_chain.build_disk(1)), [Height(ARCHIVED_HEIGHT)..Height(ARCHIVED_HEIGHT + 1)]);
+    // The history of a restore hides no bundle below it.
+    assert_eq!(
+        list_heights(chain.build_disk(LAST_HEIGHT as usize)),
+        [Height(1)..Height(ARCHIVED_HEIGHT + 1)]
+    );
 }
 
 #[test]

@@ -128,7 +128,9 @@ fn run_archiver(
             if is_import_idle.replace(false) {
                 let number = import_progress.start_search();
                 // The audit reports an archive that fails here.
-                _ = it.has_later_bundle().map(|has_bundle| import_progress.record_later_bundle(has_bundle));
+                _ = it
+                    .list_unrecorded_heights()
+                    .map(|heights| import_progress.set_unrecorded_heights(heights));
                 it.start_import()?;
                 search_number.set(Some(number));
             }

@@ -104,8 +104,8 @@ impl ArchivedPageServer {
         self.archive.get_or_init(|| Box::new(archive));
     }
 
-    pub(crate) fn may_have_later_bundle(&self) -> bool {
-        self.import_progress.get().is_some_and(|progress| progress.may_have_later_bundle())
+    pub(crate) fn find_unverifiable_height(&self, height: Height) -> Height {
+        self.import_progress.get().map_or(Height(0), |progress| progress.find_unverifiable_height(height))
     }
 
     pub(crate) fn may_import(&self) -> bool {

@@ -206,7 +206,7 @@ impl BackfillWorker {
     }
 
     pub fn handle_job(&mut self, job: BackfillJob) -> Result<BackfillReport, WorkerError> {
-        let (mut verdict, mut stored_link) = (None, None);
+        let (mut verdict, mut stored_link, is_scan) = (None, None, matches!(job, BackfillJob::Scan));
         self.retired_height =
             self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
         (self.leaves, self.kept_heights) = (self.accumulator.create_reader(), self.policy.compute_heights());
@@ -265,6 +265,12 @@ impl BackfillWorker {
         self.policy.is_fetching_tiles &= !self.tile_scan.is_finished();
         let can_verify = !self.policy.is_fetching_tiles && self.get_last_height() > Height(0);
         self.policy.import_progress.set_can_verify_bundles(can_verify);
+        if is_scan {
+            // A restore stores its history before its state has the leaves.
+            let accumulator = self.leaves.get_accumulator();
+            let end_height = accumulator.first_height + accumulator.get_leaf_count();
+            self.policy.import_progress.set_scanned_height(end_height.min(self.get_last_height()));
+        }
         Ok(BackfillReport {
             target_height,
             missing_height,

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use jonquil_storage::{BlockReader, CheckpointStore};
 use jonquil_types::Height;
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 /// The fetch of the archive's gaps pauses at this many unarchived or fetched blocks below the retention, or at
@@ -21,8 +22,10 @@ pub struct ImportProgress {
     finished_search: AtomicU64,
     /// Whether the node has a block and has fetched the tiles, without which a search verifies no bundle.
     can_verify_bundles: AtomicBool,
-    /// Whether the last listing has found no bundle above the last block.
-    is_archive_behind: AtomicBool,
+    /// The heights of the bundles that the archives list and the catalog has never had. `None` before the first listing.
+    unrecorded_heights: Mutex<Option<RangeSet<Height>>>,
+    /// The searches since the last scan can verify every bundle up to this height. A restore does not raise it.
+    scanned_height: AtomicU64,
     /// Whether the archives may lack heights that count as archived.
     is_catalog_unconfirmed: AtomicBool,
     has_finished_search: AtomicBool,
@@ -41,13 +44,26 @@ impl ImportProgress {
         self.has_finished_search.store(true, SeqCst);
     }
 
-    pub fn record_later_bundle(&self, has_later_bundle: bool) {
-        self.is_archive_behind.store(!has_later_bundle, SeqCst);
+    pub fn set_unrecorded_heights(&self, heights: RangeSet<Height>) {
+        *self.unrecorded_heights.lock() = Some(heights);
     }
 
-    /// Whether the archive may have heights above the last block, which the node imports once it has caught up.
-    pub(crate) fn may_have_later_bundle(&self) -> bool {
-        !self.is_archive_behind.load(SeqCst) && !self.is_former_validator()
+    /// Returns the highest height up to `height` that an archive may have in a bundle that no search can verify yet, or
+    /// 0. A former validator may lack the tiles of any height.
+    pub(crate) fn find_unverifiable_height(&self, height: Height) -> Height {
+        let scanned_height =
+            Height(if self.is_former_validator() { 0 } else { self.scanned_height.load(SeqCst) });
+        let Some(heights) = &*self.unrecorded_heights.lock() else { return height };
+        let highest_range = heights.iter().rfind(|range| range.start <= height);
+        highest_range
+            .map(|range| height.min(range.end - 1))
+            .filter(|it| *it > scanned_height)
+            .unwrap_or_default()
+    }
+
+    /// Call it after `set_can_verify_bundles` of the same job.
+    pub(crate) fn set_scanned_height(&self, height: Height) {
+        self.scanned_height.store(height.0, SeqCst);
     }
 
     /// `is_removed` runs for each denial, because the node may have been added again. Only the first call counts.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::headers::HeaderReader;
 use crate::open_checkpoints::{OpenCheckpointRegistry, OpenCheckpoints};
-use crate::page::{PageKind, PageServer};
+use crate::page::{PageKind, PageServer, build_failure_response};
 use crate::retention::NeededHeight;
 use crate::{ArchivedPageServer, BlockProver};
 
@@ -161,21 +161,27 @@ impl ServingWorker {
         }
     }
 
-    /// A denial also offers the next archived height. It denies no height that an import may still supply.
+    /// A denial also offers the next archived height. It denies no height that an import may still supply, or that
+    /// the archive lists although this node cannot import it.
     fn serve_local_page(&mut self, kind: PageKind, height: Height, offset: u32) -> SyncResponse {
         let mut response = self.pages.serve_part(kind, height, offset);
         if let SyncResponse::PageUnavailable { next_height, .. } = &mut response {
             // In this order, because an import records before it ends.
-            let has_later_bundle = self.archived_pages.may_have_later_bundle();
+            let unverifiable_height = self.archived_pages.find_unverifiable_height(height);
             let may_import = self.archived_pages.may_import();
             *next_height = self.archived_pages.find_archived_height(height).max(*next_height);
             // An import covers no height above the last one, but a node without a block has yet to restore.
-            if has_later_bundle
-                || may_import
-                    && self.blocks.get_last_height().is_none_or(|last_height| *next_height < last_height)
+            if may_import
+                && self.blocks.get_last_height().is_none_or(|last_height| *next_height < last_height)
             {
                 *next_height = height;
+            } else if unverifiable_height == height {
+                return build_failure_response(
+                    height,
+                    format_args!("the archive may have height {height}, which this node has not imported"),
+                );
             }
+            *next_height = unverifiable_height.max(*next_height);
         }
         response
     }

@@ -724,7 +724,7 @@ fn archived_height_is_served_and_never_denied() {
             .get_archived_pages()
             .attach_archive(TestArchive { heights: 1..=20, blocks }, progress.clone());
         fetch_tiles(&mut peer, &mut source);
-        progress.record_later_bundle(false);
+        progress.set_unrecorded_heights(RangeSet::new());
         progress.finish_search(progress.start_search());
         for (height, offset) in [(Height(20), 0), (Height(7), 0), (Height(7), 100)] {
             for request in [SyncRequest::Page { height, offset }, SyncRequest::BlockPage { height, offset }] {
@@ -790,7 +790,7 @@ fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
         let (archive, progress) =
             (TestArchive { heights: 0..=0, blocks: None }, node.workers.backfill.get_import_progress());
         node.workers.serving.get_archived_pages().attach_archive(archive, progress.clone());
-        progress.record_later_bundle(false);
+        progress.set_unrecorded_heights(RangeSet::new());
         assert!(!is_denied(&mut node, 7));
         node.workers.backfill.handle_job(BackfillJob::Scan).unwrap();
         progress.finish_search(progress.start_search());
@@ -799,7 +799,7 @@ fn node_with_an_archive_denies_no_height_until_its_import_has_ended() {
         assert!(!is_denied(&mut node, 7), "no search has followed the tiles");
         progress.finish_search(progress.start_search());
         assert_eq!([7, LAST_HEIGHT + 100].map(|height| is_denied(&mut node, height)), [is_restored; 2]);
-        progress.record_later_bundle(true);
+        progress.set_unrecorded_heights(build_heights(&[(LAST_HEIGHT + 1, LAST_HEIGHT + 100)]));
         assert!(!is_denied(&mut node, LAST_HEIGHT + 100), "the archive has a later bundle");
     }
 }
@@ -825,12 +825,41 @@ fn former_validator_denies_a_height_without_its_tiles_and_despite_a_later_bundle
     });
     assert!(!is_denied(), "no search has followed the scan");
     progress.finish_search(progress.start_search());
-    for has_later_bundle in [false, true] {
-        progress.record_later_bundle(has_later_bundle);
+    for (first_listed_height, is_listed) in [(LAST_HEIGHT + 1, false), (1, true)] {
+        progress.set_unrecorded_heights(build_heights(&[(first_listed_height, LAST_HEIGHT + 100)]));
         for is_former_validator in [true, false] {
             is_removed.store(is_former_validator, SeqCst);
-            assert_eq!(is_denied(), is_former_validator);
+            assert_eq!(is_denied(), is_former_validator && !is_listed, "{first_listed_height}");
         }
+    }
+}
+
+/// The node starts from a backup of height 5, and its archive lists the heights 11 to 20.
+#[test]
+fn old_disk_denies_no_listed_height_as_a_former_validator_or_during_a_restore() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    for is_removed in [true, false] {
+        let mut node = chain.boot_node(&chain.build_disk(5));
+        let progress = node.workers.backfill.get_import_progress();
+        let archive = TestArchive { heights: 0..=0, blocks: None };
+        node.workers.serving.get_archived_pages().attach_archive(archive, progress.clone());
+        progress.attach_removal_check(move || is_removed);
+        assert!(!node.workers.backfill.handle_job(BackfillJob::Scan).unwrap().is_in_tile_pass);
+        if !is_removed {
+            node.write_record(BlockRecord::Commit { certified: chain.get_block(LAST_HEIGHT), output: None })
+                .unwrap();
+        }
+        progress.set_unrecorded_heights(build_heights(&[(11, 20)]));
+        progress.finish_search(progress.start_search());
+        let find_offer = |height| match node
+            .workers
+            .serving
+            .handle_request(SyncRequest::Page { height: Height(height), offset: 0 })
+        {
+            SyncResponse::PageUnavailable { next_height, .. } => next_height.0,
+            response => panic!("{response:?}"),
+        };
+        assert_eq!([25, 20, 11, 10].map(find_offer), [20, 20, 11, 5], "is_removed {is_removed}");
     }
 }
 
