@@ -39,6 +39,8 @@ const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// For this long after a read has timed out, one read at a time gets `SHORT_READ_TIMEOUT`. The others fail at once, so
 /// that they occupy no thread.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The same for the requests with `OBJECT_TIMEOUT`, which would hold up the archiver's work on the other locations.
+const OBJECT_RETRY_DELAY: Duration = Duration::from_secs(120);
 
 /// The threads that perform the requests of a location. A hung file system keeps one for each request, so locations must
 /// not share them.
@@ -215,14 +217,26 @@ impl ObjectLocation {
         self.wait_for_request(deadline, request)
     }
 
-    fn read_until(&self, path: &str, range: Option<Range<u64>>, deadline: &Deadline) -> io::Result<Bytes> {
-        let recent_failure =
-            self.last_read_failure.lock().clone().filter(|it| it.0.elapsed() < READ_RETRY_DELAY);
-        let Some((_, message)) = recent_failure else { return self.fetch_object(path, range, deadline) };
-        let _guard = self.probe_lock.try_lock().ok_or_else(|| build_unreachable_error(message))?;
-        let result = self.fetch_object(path, range, &Deadline::new(SHORT_READ_TIMEOUT));
-        if !result.as_ref().is_err_and(is_unreachable) {
-            *self.last_read_failure.lock() = None;
+    /// Runs a read or a listing with `timeout`, or as a probe if one has timed out within `retry_delay`.
+    fn run_query<T>(
+        &self,
+        timeout: Duration,
+        retry_delay: Duration,
+        query: impl FnOnce(&Deadline) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let recent_failure = self.last_read_failure.lock().clone().filter(|it| it.0.elapsed() < retry_delay);
+        let lock_probe =
+            |(_, message)| self.probe_lock.try_lock().ok_or_else(|| build_unreachable_error(message));
+        let probe_guard = recent_failure.map(lock_probe).transpose()?;
+        let deadline = Deadline::new(if probe_guard.is_some() { SHORT_READ_TIMEOUT } else { timeout });
+        let result = query(&deadline);
+        match &result {
+            Err(error) if is_unreachable(error) => {
+                if deadline.has_expired() && deadline.timeout > SHORT_READ_TIMEOUT {
+                    *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
+                }
+            }
+            _ => *self.last_read_failure.lock() = None,
         }
         result
     }
@@ -293,24 +307,27 @@ impl Location for ObjectLocation {
 
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         let is_for_client = range.is_some() || path.ends_with(MANIFEST_EXTENSION);
-        let deadline = Deadline::new(if is_for_client { CLIENT_READ_TIMEOUT } else { OBJECT_TIMEOUT });
-        self.read_until(path, range, &deadline).inspect_err(|error| {
-            if deadline.has_expired() {
-                *self.last_read_failure.lock() = Some((Instant::now(), error.to_string()));
-            }
-        })
+        let (timeout, retry_delay) = match is_for_client {
+            true => (CLIENT_READ_TIMEOUT, READ_RETRY_DELAY),
+            false => (OBJECT_TIMEOUT, OBJECT_RETRY_DELAY),
+        };
+        self.run_query(timeout, retry_delay, |deadline| self.fetch_object(path, range, deadline))
     }
 
     fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        self.read_until(path, range, &Deadline::new(SHORT_READ_TIMEOUT))
+        self.run_query(SHORT_READ_TIMEOUT, READ_RETRY_DELAY, |deadline| {
+            self.fetch_object(path, range, deadline)
+        })
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
-        let listing = self
-            .run_request(directory, &Deadline::new(OBJECT_TIMEOUT), async |path| {
+        let list_directory = |deadline: &Deadline| {
+            self.run_request(directory, deadline, async |path| {
                 self.store.list_with_delimiter(Some(path)).await
             })
-            .map_err(mark_unreachable)?;
+        };
+        let listing =
+            self.run_query(OBJECT_TIMEOUT, OBJECT_RETRY_DELAY, list_directory).map_err(mark_unreachable)?;
         let paths =
             listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())

@@ -163,6 +163,12 @@ fn first_read_after_an_outage_succeeds() {
         let message = read_manifest().unwrap_err().to_string();
         assert!(message.ends_with(&format!("no progress within {expected_timeout}")), "{message}");
     }
+    // The archiver has other locations to serve.
+    for error in
+        [location.list_names("blocks").unwrap_err(), location.read_object("object", None).unwrap_err()]
+    {
+        assert!(error.to_string().ends_with("no progress within 500ms"), "{error}");
+    }
     is_paused.store(false, SeqCst);
     read_manifest().unwrap();
 }
