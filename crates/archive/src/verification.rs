@@ -9,7 +9,7 @@ use jonquil_types::{Block, BlockId, CertifiedBlock, Genesis, Hash, Height, Valid
 use rangemap::RangeSet;
 
 use crate::bundle::{DATA_EXTENSION, MANIFEST_EXTENSION, Manifest, list_bundles};
-use crate::location::build_damage_error;
+use crate::location::{build_damage_error, is_refused};
 use crate::{BundleId, Location, is_unreachable};
 
 #[derive(Debug, Default)]
@@ -95,6 +95,8 @@ struct Verifier<'a> {
     verified_heights: RangeSet<Height>,
     /// Their objects are intact, but an unverified height below may have changed the signers.
     unverifiable_heights: RangeSet<Height>,
+    /// Those of the bundles with a read that has failed without showing damage.
+    refused_heights: RangeSet<Height>,
     faults: Vec<String>,
 }
 
@@ -140,8 +142,11 @@ impl Verifier<'_> {
 
     fn verify_bundle(&mut self, id: BundleId) -> io::Result<()> {
         let (mut manifests, mut verified_layouts, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut incomplete_manifests = Vec::new();
         for digest in id.list_manifests(self.location)? {
+            let mut heights = RangeSet::new();
             let verify_objects = |manifest: Manifest| {
+                heights = manifest.get_heights();
                 // The manifests of several nodes differ only in their certificates.
                 let entries = manifest
                     .entries
@@ -165,7 +170,13 @@ impl Verifier<'_> {
                 Ok(manifest)
             };
             let result = read_listed_manifest(self.location, id, digest).and_then(verify_objects);
-            manifests.extend(self.record_fault(result)?);
+            self.refused_heights.extend(result.as_ref().is_err_and(is_refused).then(|| id.get_heights()));
+            match result {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && !heights.is_empty() => {
+                    incomplete_manifests.push((heights, error))
+                }
+                result => manifests.extend(self.record_fault(result)?),
+            }
         }
         // A partial manifest may follow a change that only another one has.
         let (mut last_block, mut previous_count) = (self.parent, usize::MAX);
@@ -180,6 +191,9 @@ impl Verifier<'_> {
                 }
             }
         }
+        // No node deletes a manifest that a repair has superseded.
+        incomplete_manifests.retain(|(heights, _)| heights & &self.verified_heights != *heights);
+        self.faults.extend(incomplete_manifests.iter().map(|(_, error)| error.to_string()));
         self.parent = last_block;
         self.unverifiable_heights.extend(manifests.iter().flat_map(Manifest::get_heights));
         Ok(())
@@ -200,13 +214,14 @@ pub fn verify_location(
         parent: (Height(0), genesis.compute_chain_id().to_genesis_block_id()),
         verified_heights: RangeSet::new(),
         unverifiable_heights: RangeSet::new(),
+        refused_heights: RangeSet::new(),
         faults: Vec::new(),
     };
     for (index, &id) in ids.iter().enumerate() {
         report_progress(index, ids.len());
         verifier.verify_bundle(id)?;
     }
-    let Verifier { verified_heights, unverifiable_heights, mut faults, .. } = verifier;
+    let Verifier { verified_heights, unverifiable_heights, refused_heights, mut faults, .. } = verifier;
     faults.dedup();
     let present_heights = &verified_heights | &unverifiable_heights;
     // A running node may be writing the last bundle.
@@ -215,7 +230,14 @@ pub fn verify_location(
     let describe_heights = |heights: Range<Height>, state| {
         format!("the heights {} to {} {state}", heights.start, heights.end - 1)
     };
-    faults.extend(present_heights.gaps(&all_heights).map(|gap| describe_heights(gap, "are missing")));
+    let (gaps, reason) =
+        (Vec::from_iter(present_heights.gaps(&all_heights)), "could not be read, and may be intact");
+    faults.extend(
+        gaps.iter().flat_map(|gap| refused_heights.gaps(gap)).map(|it| describe_heights(it, "are missing")),
+    );
+    faults.extend(
+        (&refused_heights & &gaps.into_iter().collect()).into_iter().map(|it| describe_heights(it, reason)),
+    );
     let reason =
         "cannot be verified, because a missing height below them may change the validators or the parameters";
     faults.extend(unverifiable_heights.into_iter().map(|heights| describe_heights(heights, reason)));
