@@ -12,8 +12,8 @@ use rangemap::RangeSet;
 
 use crate::bundle::list_bundles;
 use crate::location::is_unreadable;
-use crate::verification::probe_bundle;
-use crate::{Archiver, BundleId};
+use crate::verification::{probe_bundle, read_listed_manifest, verify_data_objects};
+use crate::{Archive, Archiver, BundleId};
 
 /// A sample has up to this many evenly spaced bundles, and the lowest and the highest one.
 const SAMPLE_BUNDLE_COUNT: usize = 32;
@@ -148,6 +148,45 @@ impl Archiver {
         ids.retain(|id| sample.binary_search(id).is_err());
         ids.extend(self.probe_bundles(&sample));
         Ok(ids)
+    }
+}
+
+impl Archive {
+    /// Returns those of the archived `heights` whose bundle is lost or unreadable in every location. A bundle that overlaps
+    /// `source_heights` is read completely, and any other is probed. Fails if a location leaves that open.
+    pub fn find_lost_heights(
+        &self,
+        heights: &RangeSet<Height>,
+        source_heights: &RangeSet<Height>,
+    ) -> io::Result<RangeSet<Height>> {
+        let is_lost = |id: BundleId| {
+            let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)? else {
+                return Ok(true);
+            };
+            let mut result = Ok(true);
+            for location in self.locations.iter().map(|location| &**location) {
+                let read_bundle = || match source_heights.overlaps(&id.get_heights()) {
+                    true => verify_data_objects(
+                        location,
+                        id,
+                        &read_listed_manifest(location, id, digest)?,
+                        |_| Ok(()),
+                    ),
+                    false => probe_bundle(location, id, digest),
+                };
+                match self.check_copy(location, &id.format_directory(), || read_bundle().map(Some)) {
+                    Ok(Some(())) => return Ok(false),
+                    Err(error) if !is_unreadable(&error) => result = Err(error),
+                    _ => {}
+                }
+            }
+            result
+        };
+        let mut lost_heights = RangeSet::new();
+        for id in list_bundle_ids(heights) {
+            lost_heights.extend(is_lost(id)?.then(|| id.get_heights()));
+        }
+        Ok(&lost_heights & heights)
     }
 }
 

@@ -14,6 +14,7 @@ use jonquil_types::testing::{
 };
 use jonquil_types::*;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 const LAST_HEIGHT: u64 = 2 * BUNDLE_BLOCK_COUNT + 60;
 const ARCHIVED_HEIGHT: u64 = 2 * BUNDLE_BLOCK_COUNT;
@@ -1115,4 +1116,54 @@ fn descending_commits_keep_their_limits_and_are_verified() {
             "height {height}"
         );
     }
+}
+
+#[test]
+fn verification_calls_no_refused_height_missing() {
+    let (chain, [location, _]) = (Chain::new(1), create_locations());
+    chain.start_node(&chain.build_disk(1), std::slice::from_ref(&location)).upload_bundles().unwrap();
+    location.refused_paths.lock().insert(location.list_paths(".data").remove(0));
+    assert_eq!(
+        chain.verify_location(&location).1[1..],
+        ["the heights 1 to 256 could not be read, and may be intact"]
+    );
+}
+
+/// Only the second bundle is available elsewhere, so only it is read completely.
+#[test]
+fn search_for_lost_heights_reads_the_archive_and_fails_without_an_answer() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let (disk, heights) =
+        (chain.build_disk(1), RangeSet::from_iter([Height(1)..Height(ARCHIVED_HEIGHT + 1)]));
+    let node = chain.start_node(&disk, &locations);
+    node.upload_bundles().unwrap();
+    let find_lost_heights = |node: &Node| {
+        let source_heights = RangeSet::from_iter([BundleId(1).get_heights()]);
+        node.history.archive.as_ref().unwrap().find_lost_heights(&heights, &source_heights)
+    };
+    let data_paths = locations[0].list_paths(".data");
+    locations[0].objects.lock().retain(|path, _| !data_paths.contains(path));
+    assert!(find_lost_heights(&node).unwrap().is_empty());
+    locations[1].damage_object(".data", 1);
+    locations[1].unreadable_paths.lock().insert(data_paths[0].clone());
+    assert_eq!(find_lost_heights(&node).unwrap(), heights);
+
+    locations[1].unreadable_paths.lock().clear();
+    locations[1].refused_paths.lock().insert(data_paths[0].clone());
+    assert!(find_lost_heights(&node).is_err());
+    let mount_points = create_locations();
+    assert!(find_lost_heights(&chain.start_node(&disk, &mount_points)).is_err());
+}
+
+#[test]
+fn superseded_manifest_without_its_data_is_no_fault() {
+    let (chain, [location, other]) = (Chain::new(1), create_locations());
+    let node = chain.start_node(&chain.build_disk(100), std::slice::from_ref(&other));
+    node.upload_bundles().and_then(|()| node.delete_segments()).unwrap();
+    let partial_manifest = other.take_bundles().into_iter().find(|it| it.0.ends_with(".manifest"));
+    location.objects.lock().extend(partial_manifest);
+    assert_eq!(chain.verify_location(&location).1.len(), 1);
+    chain.start_node(&chain.build_disk(1), std::slice::from_ref(&location)).upload_bundles().unwrap();
+    assert_eq!(location.list_paths(".manifest").len(), 3);
+    assert_eq!(chain.verify_location(&location), (ARCHIVED_HEIGHT, vec![]));
 }

@@ -23,6 +23,8 @@ pub enum WorkerError {
     UnsupportedRules { height: Height, version: RulesVersion },
     #[error("the block or the receipts at height {height} of the source do not belong to this node's chain")]
     InvalidImport { height: Height },
+    #[error("the node has no block, below which an import could copy; start it until it has caught up")]
+    NoBlock,
     #[error("snapshot: {0}")]
     Snapshot(#[from] SnapshotError),
     #[error("a snapshot restore was finished without having begun")]

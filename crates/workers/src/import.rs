@@ -8,9 +8,11 @@ use jonquil_storage::{
     HeaderArchive, StorageResult, bind_chain, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::{Genesis, Height};
+use rangemap::RangeSet;
 
 use crate::backfill::read_decision;
 use crate::headers::HeaderReader;
+use crate::kept_heights::subtract_heights;
 use crate::page::{PageKind, PageServer};
 use crate::state_file::load_state;
 use crate::tile_scan::TileScan;
@@ -26,7 +28,8 @@ pub struct ImportReport {
 
 /// Durably copies to `disk` the blocks and receipts that it lacks below its highest block, and that `source` has.
 /// `trusted_height` is that of `BackfillWorker::set_trusted_height`. Without `extends_history`, older blocks are copied
-/// too, but no height below the lowest stored or archived one counts as missing.
+/// too, but no height below the lowest stored or archived one counts as missing. `find_lost_heights` takes the heights
+/// that only the archive has and those of `source`, and returns the ones that the archive cannot supply.
 pub fn import_blocks(
     disk: Arc<dyn Disk>,
     source: Arc<dyn Disk>,
@@ -34,6 +37,7 @@ pub fn import_blocks(
     config: &StorageConfig,
     trusted_height: Height,
     extends_history: bool,
+    find_lost_heights: impl FnOnce(&RangeSet<Height>, &RangeSet<Height>) -> RangeSet<Height>,
 ) -> Result<ImportReport, WorkerError> {
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
@@ -45,6 +49,7 @@ pub fn import_blocks(
     let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
     // After a start at a lower height, the gap that caused it lies above the commit that was written last.
     log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
+    log.get_reader().get_last_height().filter(|height| *height > Height(0)).ok_or(WorkerError::NoBlock)?;
     let (archive, source_tiles) = (HeaderArchive::new(source.clone()), AccumulatorStore::new(source.clone()));
     let source = BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone();
     copy_tiles(&accumulator, &source_tiles, [log.get_reader(), &source])?;
@@ -52,7 +57,10 @@ pub fn import_blocks(
     let mut pages = PageServer::new(source.clone());
     let mut worker = BackfillWorker::new(&log, change_proofs, accumulator, checkpoints, config, 0);
     if let Some(catalog) = catalog {
-        worker.attach_archive(move || catalog.get_heights());
+        let remote_heights =
+            subtract_heights(&catalog.get_heights(), &log.get_reader().get_available_heights());
+        let lost_heights = find_lost_heights(&remote_heights, &source.get_available_heights());
+        worker.attach_archive(move || subtract_heights(&catalog.get_heights(), &lost_heights));
         worker.ignore_upload_backlog();
     }
     worker.set_trusted_height(trusted_height);

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use jonquil_node::{load_keyless_home, load_trusted_checkpoint};
+use anyhow::{Context, Result, ensure};
+use jonquil_node::{ArchiveService, load_keyless_home, load_trusted_checkpoint};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk};
 use jonquil_types::Height;
 use jonquil_workers::{ImportReport, import_blocks};
@@ -29,12 +29,28 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
     };
     let extends_history = home.config.follower.as_ref().is_none_or(|config| config.archive);
     let source = Arc::new(OverlayDisk::open_directory(source)?);
-    let ImportReport { imported_count, missing_count } =
-        import_blocks(disk, source, &home.genesis, &home.config.storage, trusted_height, extends_history)?;
+    let mut archive_result = Ok(());
+    let find_lost_heights = |heights: &_, source_heights: &_| {
+        let search_archive = || {
+            let service = ArchiveService::open_archive(&home, disk.clone())?.context("no archive is set")?;
+            anyhow::Ok(service.archive.find_lost_heights(heights, source_heights)?)
+        };
+        search_archive().map_err(|error| archive_result = Err(error)).unwrap_or_default()
+    };
+    let ImportReport { imported_count, missing_count } = import_blocks(
+        disk.clone(),
+        source,
+        &home.genesis,
+        &home.config.storage,
+        trusted_height,
+        extends_history,
+        find_lost_heights,
+    )?;
     let text = format!(
         "imported {imported_count} heights; {missing_count} still lack their block or their receipts"
     );
     print_output(is_json, &json!({"importedCount": imported_count, "missingCount": missing_count}), text)?;
     ensure!(missing_count == 0, "{missing_count} heights are still missing; import them from another copy");
-    Ok(())
+    archive_result
+        .context("cannot tell whether storage.archives has the archived heights; repair it and repeat")
 }

@@ -392,7 +392,15 @@ fn import_copies_what_another_directory_has_and_rejects_another_branch() {
     let mut peer = chain.boot_node(&full_disk.take_snapshot());
     let disk = build_restored_disk(&chain, &mut peer, 0);
     let import_from = |source: &SimulatedDisk| {
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true)
+        import_blocks(
+            disk.to_shared(),
+            source.to_shared(),
+            &chain.genesis,
+            &chain.config,
+            Height(0),
+            true,
+            |_, _| Default::default(),
+        )
     };
 
     let receiptless_disk = build_restored_disk(&chain, &mut chain.boot_node(&old_disk), 0);
@@ -416,9 +424,16 @@ fn import_rebuilds_a_damaged_index_of_its_source() {
     let source = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()), 0);
     damage_file(&source, &find_segment_file(&source, 10, ".index"));
-    let report =
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true)
-            .unwrap();
+    let report = import_blocks(
+        disk.to_shared(),
+        source.to_shared(),
+        &chain.genesis,
+        &chain.config,
+        Height(0),
+        true,
+        |_, _| Default::default(),
+    )
+    .unwrap();
     assert_eq!(report.missing_count, 0);
 }
 
@@ -432,9 +447,16 @@ fn import_fills_a_gap_above_the_height_of_the_last_start() {
     assert_eq!(node.get_checked_height(), 0);
     node.advance_to(2).unwrap();
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 0);
-    let report =
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true)
-            .unwrap();
+    let report = import_blocks(
+        disk.to_shared(),
+        source.to_shared(),
+        &chain.genesis,
+        &chain.config,
+        Height(0),
+        true,
+        |_, _| Default::default(),
+    )
+    .unwrap();
     assert_eq!(report, ImportReport { imported_count: 1, missing_count: 0 });
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 60);
 }
@@ -631,7 +653,10 @@ fn import_of_a_follower_copies_older_blocks_but_counts_none_as_missing() {
     assert!(deleted_count > 0);
     for (extends_history, missing_count) in [(true, deleted_count), (false, 0)] {
         let (disk, source) = (disk.take_snapshot().to_shared(), source_disk.to_shared());
-        let report = import_blocks(disk, source, &chain.genesis, &chain.config, Height(0), extends_history);
+        let report =
+            import_blocks(disk, source, &chain.genesis, &chain.config, Height(0), extends_history, |_, _| {
+                Default::default()
+            });
         assert_eq!(
             report.unwrap(),
             ImportReport { imported_count: LAST_HEIGHT - deleted_count, missing_count }
@@ -652,8 +677,25 @@ fn import_fills_the_gaps_of_the_archive() {
         &chain.config,
         Height(0),
         true,
+        |_, _| Default::default(),
     );
     assert_eq!(report.unwrap(), ImportReport { imported_count: LAST_HEIGHT - 10, missing_count: 0 });
+}
+
+#[test]
+fn import_copies_the_heights_that_the_archive_has_lost() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let catalog = BundleCatalog::open_catalog(disk.to_shared()).unwrap();
+    catalog.insert_bundle((0, Height(1)..Height(257)), Hash::default(), build_heights(&[(1, 10)])).unwrap();
+    let import_to = |disk: &SimulatedDisk| {
+        let (disk, source) = (disk.to_shared(), peer_disk.to_shared());
+        import_blocks(disk, source, &chain.genesis, &chain.config, Height(0), true, |heights, _| {
+            heights.clone()
+        })
+    };
+    assert_eq!(import_to(&disk).unwrap(), ImportReport { imported_count: LAST_HEIGHT, missing_count: 0 });
+    assert!(matches!(import_to(&SimulatedDisk::new()), Err(WorkerError::NoBlock)));
 }
 
 #[test]

@@ -113,6 +113,7 @@ fn import_verifies_a_retired_epoch_with_the_tiles_of_its_source() {
             &chain.config,
             trusted_height,
             true,
+            |_, _| Default::default(),
         )
     };
     // The leaves of this source span no subtree that the node knows.
@@ -199,6 +200,7 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
             &chain.config,
             Height(0),
             true,
+            |_, _| Default::default(),
         )
         .unwrap();
         assert_eq!(report.imported_count, expected_count);
@@ -212,8 +214,15 @@ fn import_links_the_blocks_below_a_damaged_one_through_its_header() {
     let source = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()));
     damage_file(&source, "blocks/0000000009.log");
-    let report =
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true);
+    let report = import_blocks(
+        disk.to_shared(),
+        source.to_shared(),
+        &chain.genesis,
+        &chain.config,
+        Height(0),
+        true,
+        |_, _| Default::default(),
+    );
     assert_eq!(report.unwrap().missing_count, 1);
     assert!(chain.boot_node(&disk).request_block(10).is_err());
 }
@@ -232,8 +241,16 @@ fn import_skips_a_block_that_the_headers_of_its_source_refute() {
     let certified = chain.certify_block(planted, output.result.compute_hash());
     let mut log = BlockLog::open_log(source.to_shared(), 1).unwrap();
     log.append_record(&BlockRecord::Commit { certified, output: Some(output) }).unwrap();
-    import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0), true)
-        .unwrap();
+    import_blocks(
+        disk.to_shared(),
+        source.to_shared(),
+        &chain.genesis,
+        &chain.config,
+        Height(0),
+        true,
+        |_, _| Default::default(),
+    )
+    .unwrap();
     let mut node = chain.boot_node(&disk);
     assert_eq!([9, 13].map(|height| node.request_block(height).is_ok()), [false, true]);
 }
@@ -330,7 +347,10 @@ fn long_retired_epoch_is_imported_completely() {
     }
     [log, source_log].iter_mut().for_each(|log| log.sync_records().unwrap());
     let report =
-        import_blocks(disk.to_shared(), source.to_shared(), &genesis, &config, Height(0), true).unwrap();
+        import_blocks(disk.to_shared(), source.to_shared(), &genesis, &config, Height(0), true, |_, _| {
+            Default::default()
+        })
+        .unwrap();
     assert_eq!((report.imported_count, report.missing_count), (last_height - 1, 0));
 }
 
