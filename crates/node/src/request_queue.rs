@@ -48,6 +48,15 @@ impl RequestQueue {
         requests.push_back(request);
     }
 
+    /// Drops the copies of `request`, which `peer` has sent while it waited for the response that it now gets.
+    pub(crate) fn remove_request(&mut self, peer: ValidatorIndex, request: SyncRequest) {
+        let Some(queue) = self.peers.get_mut(&peer) else { return };
+        queue.requests.retain(|queued| *queued != request);
+        if queue.requests.is_empty() {
+            self.waiting_peers.retain(|waiting| *waiting != peer);
+        }
+    }
+
     /// Returns the time until `pop_request` yields a request, or `Duration::MAX` if there is none.
     pub(crate) fn get_delay(&self, now: Instant) -> Duration {
         let debts = self.waiting_peers.iter().map(|peer| self.peers[peer].budget.get_debt(now));
@@ -82,6 +91,8 @@ impl RequestQueue {
 
 #[cfg(test)]
 mod tests {
+    use jonquil_types::Height;
+
     use super::*;
 
     const BYTES_PER_SECOND: f64 = 48e6;
@@ -96,6 +107,21 @@ mod tests {
         assert_eq!(peers[..3], [0, 1, 0]);
         assert_eq!(peers.len(), MAX_REQUESTS_PER_PEER + 1);
         assert_eq!(queue.get_delay(now), Duration::MAX);
+    }
+
+    #[test]
+    fn removal_of_repeated_requests_keeps_the_others() {
+        let (now, [first, second]) = (Instant::now(), [0, 1].map(ValidatorIndex));
+        let [old, new] = [2, 1].map(|height| SyncRequest::Page { height: Height(height), offset: 0 });
+        let mut queue = RequestQueue::new(BYTES_PER_SECOND, now);
+        for (peer, request) in [(first, old), (first, old), (second, old), (second, new)] {
+            queue.push_request(peer, request, now);
+        }
+        queue.remove_request(first, old);
+        queue.remove_request(second, new);
+        queue.push_request(first, new, now);
+        let requests = Vec::from_iter(std::iter::from_fn(|| queue.pop_request(now)));
+        assert_eq!(requests, [(second, old), (first, new)]);
     }
 
     #[test]

@@ -429,6 +429,12 @@ fn run_serving(
                 let started_at = Instant::now();
                 let Some((to, request)) = queue.pop_request(started_at) else { continue };
                 let response = response_filter(worker.handle_peer_request(to.0.into(), request));
+                // A read from a slow archive outlasts the peer's timeout. Its repetitions would each take as long.
+                if archive_queue.is_none() {
+                    let new_requests = requests.try_iter().take(requests.len());
+                    new_requests.for_each(|(peer, request)| queue.push_request(peer, request, started_at));
+                    queue.remove_request(to, request);
+                }
                 let sent_bytes = queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(response));
                 queue.charge_bytes(to, worker.take_cost_bytes(sent_bytes), started_at);
                 frame_sender.flush_frames();
