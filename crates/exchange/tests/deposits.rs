@@ -121,3 +121,24 @@ fn rules_version_4_ignore_a_change_with_a_deposit() {
     chain.commit_block(&chain.build_raw_block(Vec::new()));
     assert_eq!(chain.list_entries(), entries);
 }
+
+#[test]
+fn fill_of_a_bid_from_before_the_deposit_needs_none_and_adds_at_most_one_entry() {
+    // Both accounts together own less than one deposit.
+    let mut chain = Chain::new(0, [(0, 0, 0), (1, 0, 10), (2, 0, 1), (2, 1, 10)]);
+    chain.commit_operations([(1, build_order(1, Side::Buy, 1, 10))]);
+    chain.commit_settings(&[Setting::Deposit(DEPOSIT)]);
+    let initial_count = count_state_entries(&chain.state).unwrap();
+    for order_id in 1..=3 {
+        let time_in_force = TimeInForce::Ioc;
+        let sale =
+            Operation::Place { market: 0, order_id, side: Side::Sell, price: 1, quantity: 1, time_in_force };
+        assert_eq!(chain.commit_timed(2, order_id, sale).get_fills().len(), 1);
+        assert_eq!(count_state_entries(&chain.state).unwrap(), initial_count + 1);
+        // The emptied balance stays, so the next fill creates no other one.
+        assert_eq!(chain.commit_timed(1, order_id, build_transfer(2, 1, 1)).get_failure_reason(), None);
+        assert_eq!(count_state_entries(&chain.state).unwrap(), initial_count + 1);
+    }
+    let held_amounts = [1, 2].map(|account| get_quote_balance(&chain, account).held);
+    assert_eq!(held_amounts, [7, 0]);
+}

@@ -67,21 +67,6 @@ fn orders_without_a_deposit_leave_state_entries_to_another_account() {
     assert_ne!(receipt, FailureReason::StateFull.into(), "one account has filled the state");
 }
 
-/// Known issue: a balance counts only the bids that have a deposit, so the others do not prevent its deletion.
-#[test]
-#[should_panic(expected = "the balance has no deposit")]
-fn fill_of_a_bid_from_before_the_deposit_creates_no_balance_without_one() {
-    const DEPOSIT: u64 = 100;
-    let mut chain = Chain::new(0, [(1, 0, 1000), (2, 0, 10_000), (2, 1, 1)]);
-    chain.commit_operations([(1, build_order(1, Side::Buy, 1, 1))]);
-    chain.commit_settings(&[Setting::Deposit(DEPOSIT)]);
-    chain.commit_operations([(2, build_order(1, Side::Sell, 1, 1))]);
-    let accounts = [1, 2].map(|account| chain.run_query(AccountQuery { address: get_address(account) }));
-    assert_eq!(accounts[0].get_balance(1).free, 1);
-    let held_amount: u128 = accounts.iter().map(|account| account.get_balance(QUOTE_ASSET).held).sum();
-    assert_eq!(held_amount, DEPOSIT.into(), "the balance has no deposit");
-}
-
 /// Known issue: an order has aliases for at most `MAX_ORDER_ALIASES` signers, and is cancelled instead of a further one.
 #[test]
 #[should_panic(expected = "the aborted batch has removed order 1")]
