@@ -1,6 +1,6 @@
 /** Verified reads with failover, on which the client, its streams and its submissions are built. */
 
-import { base64 } from "@scure/base";
+import { decodeBase64 } from "#bytes";
 import { assertVerified, isFatalError, NoResponseError, RpcError } from "./errors.js";
 import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
@@ -239,7 +239,7 @@ export class Reader {
     const header = await this.verifier.verifyHeader(result, source, minHeight);
     return {
       header,
-      value: view.decodeRanges(...verifyRanges(header.stateRoot, view.ranges, base64.decode(result.proof))),
+      value: view.decodeRanges(...verifyRanges(header.stateRoot, view.ranges, decodeBase64(result.proof))),
     };
   }
 

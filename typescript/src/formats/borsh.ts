@@ -1,10 +1,11 @@
 /** Borsh types as `micro-packed` coders, which reject out-of-range integers and trailing bytes. */
 
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes } from "@noble/hashes/utils.js";
 import { bech32m, hex } from "@scure/base";
 import * as P from "micro-packed";
+import { hashBytes } from "#bytes";
+
+export { hashBytes };
 
 /** An Ed25519 public key in bech32m, with the prefix `jq`. */
 export type Address = string;
@@ -114,10 +115,6 @@ export function defineUnion<T extends Record<D, string>, D extends string>(
       return { [discriminant]: name, ...coders.get(name)?.decodeStream(reader) } as T;
     },
   });
-}
-
-export function hashBytes(...parts: Uint8Array[]): Uint8Array {
-  return sha256(concatBytes(...parts));
 }
 
 /** Returns `H(domain, value)`, where `parts` are the encoding of the value. */

@@ -1,5 +1,6 @@
 /** The two certified linked lists of an account: its history, and its fills and order ends. */
 
+import { decodeBase64 } from "#bytes";
 import { assertVerified } from "../errors.js";
 import type { Address } from "../formats/borsh.js";
 import type { BlockHeader } from "../formats/consensus.js";
@@ -120,7 +121,7 @@ export const FILLS_LIST: AccountList<EventBatch, OrderUpdate> = {
 
 /** Returns the transaction of `confirmation`, whose ID is the hash of the bytes. */
 function verifyTransaction(confirmation: Confirmation, encoded: string | undefined): Transaction {
-  const transaction = encoded === undefined ? undefined : Transaction.fromBase64(encoded);
+  const transaction = encoded === undefined ? undefined : Transaction.fromBytes(decodeBase64(encoded));
   assertVerified(
     transaction?.id === confirmation.transactionId,
     `the answer lacks the bytes of transaction ${confirmation.transactionId}`,

@@ -1,6 +1,6 @@
 /** Proofs of receipts. */
 
-import { base64 } from "@scure/base";
+import { decodeBase64 } from "#bytes";
 import { assertVerified } from "../errors.js";
 import { type Hash, hashCoder } from "../formats/borsh.js";
 import type { BlockHeader } from "../formats/consensus.js";
@@ -41,13 +41,13 @@ export class Confirmation {
 export function verifyReceipts(header: BlockHeader, batch: ConfirmationBatch): Confirmation[] {
   checkLeafIndexes(header.transactionCount, batch.transactions);
   const confirmations = batch.transactions.map(
-    ({ id, index, receipt }) => new Confirmation(id.toLowerCase(), header, index, base64.decode(receipt)),
+    ({ id, index, receipt }) => new Confirmation(id.toLowerCase(), header, index, decodeBase64(receipt)),
   );
   const leaves = confirmations.map(({ transactionId, index, receiptBytes }) => ({
     index,
     hash: hashLeaf(hashCoder.encode(transactionId), receiptBytes),
   }));
-  const root = computeRoot(header.transactionCount, leaves, hashListCoder.decode(base64.decode(batch.proof)));
+  const root = computeRoot(header.transactionCount, leaves, hashListCoder.decode(decodeBase64(batch.proof)));
   assertVerified(root === header.receiptsRoot, "the receipts do not match the certified receipts root");
   return confirmations;
 }

@@ -1,8 +1,9 @@
 /** The binary Merkle tree of receipts, events and the block accumulator, and the flat one of transaction IDs. */
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { base64, hex } from "@scure/base";
+import { hex } from "@scure/base";
 import * as P from "micro-packed";
+import { decodeBase64 } from "#bytes";
 import { assertVerified } from "../errors.js";
 import { defineList, defineStruct, type Hash, hashBytes, hashValue, safeU64Coder } from "../formats/borsh.js";
 import type { BlockHeader } from "../formats/consensus.js";
@@ -92,8 +93,8 @@ export function computeRoot(leafCount: number, leaves: TreeNode[], siblings: Uin
 /** Returns all events of `topic` in the block of `header`. */
 export function verifyTopic(header: BlockHeader, topic: number, proven: ProvenTopic | undefined): Uint8Array {
   assertVerified(proven, `the answer lacks the events of topic ${topic}`);
-  const events = base64.decode(proven.events);
-  const { range, index, leafCount, siblings } = eventProofCoder.decode(base64.decode(proven.proof));
+  const events = decodeBase64(proven.events);
+  const { range, index, leafCount, siblings } = eventProofCoder.decode(decodeBase64(proven.proof));
   const matchesRange =
     topic === range.firstTopic
       ? equalBytes(hashBytes(events), range.eventsHash)

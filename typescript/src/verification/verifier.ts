@@ -1,7 +1,7 @@
 /** Decides which headers are committed. Every other proof is checked against such a header. */
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { base64 } from "@scure/base";
+import { decodeBase64 } from "#bytes";
 import {
   assertVerified,
   ConflictingCertificatesError,
@@ -83,7 +83,7 @@ export class Verifier {
     const key = `${source.name} ${certifiedHeader}`;
     let verification = this.#verifications.get(key);
     if (!verification) {
-      const certified = certifiedHeaderCoder.decode(base64.decode(certifiedHeader));
+      const certified = certifiedHeaderCoder.decode(decodeBase64(certifiedHeader));
       verification = this.#verifyCertified(certified, source).finally(() => this.#verifications.delete(key));
       this.#verifications.set(key, verification);
     }
@@ -125,7 +125,7 @@ export class Verifier {
       fromEpoch,
     });
     for (const [index, encoded] of page.proofs.entries()) {
-      const proof = changeProofCoder.decode(base64.decode(encoded));
+      const proof = changeProofCoder.decode(decodeBase64(encoded));
       const epoch = fromEpoch + index;
       assertVerified(
         proof.change.epoch === epoch,
@@ -228,7 +228,7 @@ export class Verifier {
   #fetchBlockProof(heights: number[], minHeight: number): Promise<ProvenLeaves> {
     const fetchProof = async (endpoint: Endpoint) => {
       const result = await endpoint.callMethod<{ proof: string }>("getBlockProof", { heights, minHeight });
-      const proof = blockProofCoder.decode(base64.decode(result.proof));
+      const proof = blockProofCoder.decode(decodeBase64(result.proof));
       assertVerified(
         proof.anchor.header.height >= minHeight,
         `the anchor of the block proof is below height ${minHeight}`,

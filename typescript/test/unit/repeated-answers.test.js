@@ -5,6 +5,8 @@
 
 import { readFileSync } from "node:fs";
 import { beforeEach, expect, test } from "vitest";
+import * as browserBytes from "../../dist/formats/browser-bytes.js";
+import * as nodeBytes from "../../dist/formats/node-bytes.js";
 import { signUnordered } from "../../dist/index.js";
 import { freezeClock } from "../support/clock.js";
 import { collectItems } from "../support/helpers.js";
@@ -70,23 +72,55 @@ test("the result of a send has no receipts of other transactions", async () => {
   expect(honest.countCalls("sendTransactions")).toBe(1);
 });
 
-// Known issue: a field is decoded and hashed in one task, whatever its size.
-test.fails("a large false field blocks the event loop little longer than parsing it", async () => {
-  const confirmation = chain.proveTransaction(transactions[0].id);
-  confirmation.transactions[0].receipt = "A".repeat(32 << 20);
-  const text = JSON.stringify(confirmation);
-  // CPU time does not depend on the load of the machine.
+const LARGE_FIELD = "A".repeat(32 << 20);
+
+/** Returns a function for the CPU time since its previous call. That does not depend on the load of the machine. */
+function startCpuTimer() {
   let previousUsage = process.cpuUsage();
-  const takeCpuTime = () => {
+  return () => {
     const { user, system } = process.cpuUsage(previousUsage);
     previousUsage = process.cpuUsage();
     return user + system;
   };
-  const parsingTime = Math.min(...Array.from({ length: 5 }, () => JSON.parse(text) && takeCpuTime()));
+}
+
+/** Returns the longest task of a lookup whose first node adds `members` to its receipt. The node's tasks count too. */
+async function measureLongestTask(members) {
+  const confirmation = chain.proveTransaction(transactions[0].id);
+  Object.assign(confirmation.transactions[0], members);
   const faulty = await startNode(chain, { getTransaction: () => ({ confirmation }) });
   const client = createClient([faulty, await startNode(chain)]);
-  const taskTimes = [];
+  const [taskTimes, takeCpuTime] = [[], startCpuTimer()];
   const timer = setInterval(() => taskTimes.push(takeCpuTime()), 1);
   await client.getConfirmation(transactions[0].id).finally(() => clearInterval(timer));
-  expect(Math.max(...taskTimes, takeCpuTime())).toBeLessThan(5 * parsingTime);
+  return Math.max(...taskTimes, takeCpuTime());
+}
+
+test("a large false receipt blocks little longer than an ignored member", async () => {
+  const [ignoredTimes, falseTimes] = [[], []];
+  for (let index = 0; index < 3; index++) {
+    ignoredTimes.push(await measureLongestTask({ padding: LARGE_FIELD }));
+    falseTimes.push(await measureLongestTask({ receipt: LARGE_FIELD }));
+  }
+  expect(Math.min(...falseTimes)).toBeLessThan(1.5 * Math.min(...ignoredTimes));
+});
+
+// Known issue: a browser has no synchronous native hash, and only recent ones have a native base64 decoder.
+test.fails("a browser decodes and hashes a large field in little more time than it parses it", () => {
+  const [text, takeCpuTime] = [JSON.stringify(LARGE_FIELD), startCpuTimer()];
+  const parsingTime = Math.min(...Array.from({ length: 5 }, () => JSON.parse(text) && takeCpuTime()));
+  browserBytes.hashBytes(browserBytes.decodeBase64(LARGE_FIELD));
+  expect(takeCpuTime()).toBeLessThan(3 * parsingTime);
+});
+
+test.each(["", "AA==", "AAE=", "AAEC", "+/+/"])("Node.js and a browser decode and hash %j alike", (text) => {
+  const [actual, expected] = [nodeBytes, browserBytes].map(({ decodeBase64, hashBytes }) => [
+    decodeBase64(text),
+    hashBytes(Uint8Array.of(1), decodeBase64(text)),
+  ]);
+  expect(actual).toStrictEqual(expected);
+});
+
+test.each(["A", "AA?A", "AA==AAAA", "A A=", 4, null])("Node.js refuses the base64 text %j", (text) => {
+  expect(() => nodeBytes.decodeBase64(text)).toThrow(TypeError);
 });
