@@ -11,6 +11,7 @@ costs suffice for 432 ms; the measured 571 ms remain unexplained.
 
 With the later cost model the script measures 404 ms.
 
-**Test.** `checks/known_issues/commit-gap-at-sweep`.
+**Test.** `checks/known_issues/commit-gap-at-sweep`, which CI no longer runs. It is deterministic, but its 404 ms are so close to the limit that any change of the engine can flip it: seeds 0 to 3 give 404, 486, 656
+and 361 ms. The expected failure `sweep_keeps_the_commit_gap_with_each_seed` has the same load and limit, and fails unless all four seeds pass.
 
 **Cost.** None, since nothing was changed.

@@ -86,6 +86,19 @@ fn reconnected_region_catches_up_without_slowing_the_clients() {
     assert_eq!(prediction.report.total.counts.confirmed, 13_000);
 }
 
+/// Known issue: a validator precommits only after it has executed the sweep.
+#[test]
+#[should_panic(expected = "has a commit gap of")]
+fn sweep_keeps_the_commit_gap_with_each_seed() {
+    let load =
+        "--threads 1 --validators 4 --accounts 100000 --block-interval 170ms --rate 20000 --duration 10s";
+    for seed in 0..4 {
+        let prediction = run_prediction(&format!("{load} --sweep-depth 50000 --seed {seed}")).unwrap();
+        let gap_ms = prediction.report.nodes.commit_gap_ms.max.unwrap();
+        assert!(gap_ms <= 400.0, "seed {seed} has a commit gap of {gap_ms} ms");
+    }
+}
+
 /// Limits the chain to about 10,000 tx/s, so that an overload needs few transactions.
 const SLOW_EXECUTION: &str = "--threads 1 --accounts 10000 --cost executed_transaction=60";
 
