@@ -19,3 +19,7 @@ of its first entry, but no earlier than the block that removed its previous one.
 operations, and a selection no longer scans the entries. Neither was timed.
 
 **Limit.** Accounts with one transaction each are served by `valid_from`. If more matures than the chain commits within its windows, some expires in any order.
+
+**Drained payers.** A model's review asked whether matured transactions whose payers were drained after the last audit can take that half for free. They can, each in one draft of each proposer, until the sweep of the audit evicts it.
+Current transactions keep their half, as beside a backlog that pays: `drained_matured_transactions_leave_half_of_each_draft_and_are_drafted_once`. That is one more [flood that pays no fee](bug-floods-without-a-fix.md), and it needs a funded account for each turn
+ahead of another signer. It was not run on real processes.

@@ -169,6 +169,32 @@ fn post_dated_transactions_reserve_nothing_from_current_ones_and_leave_with_the_
 }
 
 #[test]
+fn drained_matured_transactions_leave_half_of_each_draft_and_are_drafted_once() {
+    let mut fixture = FeeFixture::new(&Vec::from_iter((1..=101).map(|account| (account, 200 * FEE))));
+    let scheduled =
+        Vec::from_iter((1..=100).map(|account| sign_with_window(account, 1000, NORMAL, 10_000..40_000)));
+    assert_eq!(fixture.submit_call(scheduled), [ACCEPTED; 100]);
+    // No audit runs after the accounts are drained.
+    fixture.balances.retain(|address, _| *address == derive_address(101));
+    fixture.pool.time_ms = 10_000;
+    let mut unpaid_counts = Vec::new();
+    for first_nonce in (0..110).step_by(10) {
+        let nonces = Vec::from_iter(first_nonce..first_nonce + 10);
+        let current = nonces.iter().map(|nonce| sign_with_window(101, *nonce, NORMAL, 10_000..40_000));
+        assert_eq!(fixture.submit_call(current.collect()), [ACCEPTED; 10]);
+        let time_ms = fixture.pool.time_ms + 200;
+        let (paid, unpaid): (Vec<_>, Vec<_>) = (fixture.pool.select_at(time_ms, 20).into_iter())
+            .partition(|transaction| fixture.balances.contains_key(&transaction.get_signer()));
+        assert_eq!(get_nonces(&paid), nonces);
+        let unpaid_ids = Vec::from_iter(unpaid.iter().map(|transaction| transaction.get_id()));
+        fixture.pool.mempool.remove_unpaid(&unpaid_ids, build_now(time_ms).monotonic);
+        fixture.pool.mempool.commit_block(&build_block(time_ms, paid));
+        unpaid_counts.push(unpaid.len());
+    }
+    assert_eq!(unpaid_counts, [10, 10, 10, 10, 10, 10, 10, 10, 10, 10, 0]);
+}
+
+#[test]
 fn unpayable_gossip_crowds_out_nothing() {
     let mut fixture = FeeFixture::new(&[(1, 100 * FEE)]);
     (100..700).for_each(|account| fixture.pool.insert_new(&sign_payload(account, account, HIGH)));
