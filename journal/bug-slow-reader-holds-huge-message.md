@@ -13,3 +13,12 @@
 **Cost:** A client that just keeps that rate still holds that room for 60 s. Blocks, history pages and notifications
 [no longer wait for it](bug-slow-readers-block-large-results.md). A higher rate would
 let two slow honest clients close each other for ever.
+
+## Why the wait remains
+
+Let the memory have room for one result, which a reader takes at the minimum rate, and let a second client ask for a result that cannot be encoded again, such as all open orders of one state. Whether the first is honest and on a slow link,
+or faulty, the server sees the same bytes at the same times. It can exceed its memory limit, close the first, or let the second wait. If it closes the first, an honest slow reader never finishes beside a steady demand. So
+`reader_at_the_minimum_rate_blocks_no_other_exempt_value` cannot pass within the limit, short of keeping results on disk, which has a limit of its own.
+
+By reading, two things could be better, and neither was built. One address can hold the exempt buffer and the whole share for further large results. And refused callers form no queue, so that address can take the room again before they retry.
+Blocks, history pages and notifications are not affected, and `getOpenOrders` has pages.

@@ -24,6 +24,12 @@ Python's converter refuses `int` and `float`, and its operations keep plain inte
 The conversion shifts digits in a string and parses the result as a `u64`; there is no arithmetic that could round. A decimal library was not tried: the
 grammar has to be stricter than theirs, and a balance has 128 bits.
 
+### `--asset BTC --amount 5` is no bug
+
+A model's review of this journal listed it as a wrong answer. It breaks no promise: the manual's one rule says that a bare integer is the chain's own, and the released manual has this very command as an example, with its result.
+Refusing it would break each program that follows that manual, and scaling it would multiply their payments by 10^8. The mistake sends less than was meant, never more, and the receipt shows the amount.
+It is among the README's limits, and `python/tests/test_markets.py` asserts that receipt.
+
 ## The price scale
 
 The smallest scale that expresses the tick is 10^3 for BTC at 0.10 USDC. But a finer tick would then change the scale, and with it the meaning of every
