@@ -66,7 +66,7 @@ impl Sample {
 
     /// Returns `members`, which ascend by index, each available no earlier than the transactions that precede it in its
     /// client session and in `block`. Otherwise a withheld predecessor would get the proposers blamed that could not
-    /// include its successors.
+    /// include its successors. A session that only the block time has released is valid from that time.
     pub fn apply_predecessors(
         members: &[&SampledTransaction],
         block: &Block,
@@ -83,8 +83,10 @@ impl Sample {
         let (mut sessions, mut members, mut results) =
             (HashMap::new(), members.iter().peekable(), Vec::new());
         for (index, own) in indexes.into_iter().zip(mempool.list_availabilities(&ids)) {
-            let latest =
-                sessions.entry(transactions[index].get_nonce_key()).or_insert(own.unwrap_or(blocked));
+            let transaction = &transactions[index];
+            let (latest, released_at) = sessions.entry(transaction.get_nonce_key()).or_insert_with(|| {
+                (own.unwrap_or(blocked), Mempool::find_release_time(transaction, block.get_header().time))
+            });
             // Another origin may have withheld the predecessor from some proposers.
             let own = own.filter(|own| own.origin == latest.origin).unwrap_or(blocked);
             latest.arrived_at = latest.arrived_at.max(own.arrived_at);
@@ -92,6 +94,7 @@ impl Sample {
             let member = members.next_if(|member| member.index == index);
             results.extend(member.map(|member| SampledTransaction {
                 availability: Availability { origin: member.availability.origin, ..*latest },
+                valid_from: member.valid_from.max(released_at.unwrap_or_default()),
                 ..**member
             }));
         }

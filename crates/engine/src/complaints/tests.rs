@@ -157,6 +157,38 @@ fn session_counts_as_omitted_only_while_its_predecessors_were_available() {
 }
 
 #[test]
+fn session_that_the_block_time_releases_is_omitted_only_from_that_time() {
+    let lost_at = Timestamp(1);
+    let sign_position = |index: u64| {
+        let valid_from = Timestamp(100_000_000 + index);
+        let after = Some(if index == 0 { lost_at } else { Timestamp(valid_from.0 - 1) });
+        let position = SessionPosition { session_id: 0, after };
+        [0, 1].map(|account| {
+            sign_session_transaction(ChainId::default(), account, position, valid_from, b"cancel")
+        })
+    };
+    let session = Vec::from_iter((0..100).flat_map(sign_position));
+    let released_at = lost_at + jonquil_types::limits::MAX_VALIDITY_WINDOW;
+    for (suspect_time, split_index, expected) in [
+        (released_at - BLOCK_INTERVAL, 0, false),
+        (released_at - BLOCK_INTERVAL, ORIGIN_COUNT, false),
+        (released_at, 0, true),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.advance_time(Duration::from_micros(suspect_time.0) - BLOCK_INTERVAL);
+        fixture.insert_gossip(&session);
+        fixture.commit_block(&[], Duration::ZERO);
+        let blocks = [&session[..split_index], &session[split_index..]];
+        for transactions in blocks.into_iter().filter(|transactions| !transactions.is_empty()) {
+            fixture.advance_time(BLOCK_INTERVAL);
+            fixture.commit_proposal(OTHER_PROPOSER, transactions, Default::default());
+        }
+        let has_complaint = fixture.complaints.has_complaint(SUSPECT, fixture.height);
+        assert_eq!(has_complaint, expected, "at {suspect_time:?}, split at {split_index}");
+    }
+}
+
+#[test]
 fn late_block_that_leaves_only_blocked_transactions_is_not_censoring() {
     for (first_index, expected) in [(0, true), (ORIGIN_COUNT, false)] {
         let mut fixture = Fixture::new();

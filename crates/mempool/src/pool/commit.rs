@@ -124,7 +124,14 @@ impl Mempool {
             for &slot in &slots[range] {
                 let entry = self.take_unindexed_entry(slot);
                 id_sum = id_sum.wrapping_add(block.hash_id(entry.id_head));
-                let own = entry.get_availability();
+                let mut own = entry.get_availability();
+                if next.is_some()
+                    && last.is_none()
+                    && Self::find_release_time(&entry.transaction, self.replay_set.get_committed_time())
+                        .is_some()
+                {
+                    own.blocked_height = own.blocked_height.max(self.committed_height);
+                }
                 last = Some(last.map_or(own, |earlier| self.follow_predecessor(own, Some(earlier))));
             }
             if let Some(slot) = next {

@@ -1,5 +1,6 @@
 //! The client sessions in the pool: what their entries wait for.
 
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId, ValidatorIndex};
 
 use super::containers::Slot;
@@ -50,6 +51,13 @@ impl Mempool {
     pub(super) fn is_released(&self, transaction: &Transaction, time: Timestamp) -> bool {
         let after = transaction.get_after();
         after.is_none() || after <= self.replay_set.get_session_floor(transaction.get_nonce_key(), time)
+    }
+
+    /// Returns the block time from which `transaction` needs no predecessor, if that is after its `valid_from` and
+    /// not after `time`. An earlier block may have been unable to include it.
+    pub fn find_release_time(transaction: &Transaction, time: Timestamp) -> Option<Timestamp> {
+        Some(transaction.get_after()? + MAX_VALIDITY_WINDOW)
+            .filter(|released_at| transaction.get_window().valid_from < *released_at && *released_at <= time)
     }
 
     /// Whether the pending transaction `id` is post-dated, or is the skip of a post-dated one.
