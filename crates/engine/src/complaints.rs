@@ -46,6 +46,8 @@ pub(crate) struct Observation {
     pub(crate) repair_delay: Duration,
     /// By origin, the arrival here of gossip that reached the proposer as it sent the block.
     pub(crate) selection_times: Option<Vec<MonotonicTime>>,
+    /// When the proposer last became reachable. It may lack earlier gossip.
+    pub(crate) reachable_since: MonotonicTime,
     /// The work of the block that this validator would have proposed at most.
     pub(crate) work_limit: u64,
 }
@@ -135,10 +137,12 @@ impl Complaints {
             self.origin_indexes.get(origin).map(|index| *origin = *index).is_some()
         });
         // In an overload, the work limits of equal validators differ by a factor of almost three.
-        if let Some(Observation { selection_times: Some(selection_times), work_limit, .. }) = &observation
+        if let Some(Observation {
+            selection_times: Some(selection_times), reachable_since, work_limit, ..
+        }) = &observation
             && sample.has_room(work_limit / 2)
         {
-            self.omissions.add_partial_block(block, &sample, selection_times);
+            self.omissions.add_partial_block(block, &sample, selection_times, *reachable_since);
         }
         for suspect in self.omissions.reveal_omissions(block, &sample, mempool) {
             if self.omissions.is_excessive(suspect) {

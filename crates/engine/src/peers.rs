@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     /// Set by `Message::Stopping`.
     pub(crate) is_stopping: bool,
     last_heard_at: MonotonicTime,
+    /// When the peer last became reachable, at the earliest the start of the epoch.
+    pub(crate) reachable_since: MonotonicTime,
     /// Since when the peer is known to send the frequent heartbeats of a proposer.
     monitored_since: Option<MonotonicTime>,
     pub(crate) progress: Progress,
@@ -252,6 +254,9 @@ impl Peers {
             self.message_gaps.record_gap(now - since.max(peer.last_heard_at), now);
         }
         peer.last_heard_at = now;
+        if !self.reachable[index.to_usize()] {
+            peer.reachable_since = now;
+        }
         let is_reachable = peer.is_connected && !peer.is_catching_up;
         self.set_reachable(index.to_usize(), is_reachable);
     }

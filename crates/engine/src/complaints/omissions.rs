@@ -11,11 +11,17 @@ use jonquil_mempool::Mempool;
 use jonquil_types::{Block, Height, MonotonicTime, Priority, Timestamp, ValidatorIndex, ValidatorSet};
 
 use super::sample::{Sample, SampledTransaction};
+use crate::ingress::MAX_ORDERED_LEAD;
 
 /// What an honest proposer may need from the arrival of gossip to the sending of a block with it.
 const OVERDUE_AGE: Duration = Duration::from_millis(120);
 /// Gossip arrives here through a relay, and so this much later than a direct copy would.
 const RELAY_DELAY: Duration = Duration::from_millis(10);
+/// A validator that has become reachable here may need this long to reach its relays and to catch up.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(2);
+/// A returning validator pulls the gossip that it has missed, except what is post-dated by more than `MAX_ORDERED_LEAD`.
+/// Younger transactions therefore count, and a censor gains nothing by reconnecting before its turn.
+const MIN_MISSED_AGE: Duration = MAX_ORDERED_LEAD.saturating_sub(Duration::from_secs(1));
 /// A proposer may omit one transaction for this many that it includes.
 const INCLUSION_RATIO: i64 = 8;
 const MIN_OMITTED_COUNT: i64 = 8;
@@ -31,6 +37,8 @@ struct PartialBlock {
     proposer: ValidatorIndex,
     /// By origin: the block should have each transaction that arrived here until then.
     cutoffs: Vec<MonotonicTime>,
+    /// The proposer may never have received a transaction that arrived here before this time.
+    min_arrival_time: MonotonicTime,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,7 +61,8 @@ pub(super) struct Omissions {
 
 impl PartialBlock {
     fn has_omitted(&self, SampledTransaction { valid_from, availability, .. }: &SampledTransaction) -> bool {
-        availability.arrived_at <= self.cutoffs[availability.origin.to_usize()]
+        (self.min_arrival_time..=self.cutoffs[availability.origin.to_usize()])
+            .contains(&availability.arrived_at)
             && *valid_from <= self.time
             && availability.blocked_height < self.height
     }
@@ -118,7 +127,17 @@ impl Omissions {
     }
 
     /// `block` has room. By origin, gossip that arrived here at its `selection_times` reached the proposer as it sent `block`.
-    pub fn add_partial_block(&mut self, block: &Block, sample: &Sample, selection_times: &[MonotonicTime]) {
+    pub fn add_partial_block(
+        &mut self,
+        block: &Block,
+        sample: &Sample,
+        selection_times: &[MonotonicTime],
+        reachable_since: MonotonicTime,
+    ) {
+        let min_arrival_time = selection_times
+            .iter()
+            .map(|time| *time - MIN_MISSED_AGE)
+            .fold(reachable_since + RECONNECTION_DELAY, MonotonicTime::min);
         let mut cutoffs: Vec<_> = selection_times.iter().map(|time| *time - self.overdue_age).collect();
         for SampledTransaction { availability, .. } in &sample.transactions {
             let origin = availability.origin.to_usize();
@@ -130,7 +149,7 @@ impl Omissions {
         let (height, time, proposer) =
             (block.get_height(), block.get_header().time, block.get_header().proposer);
         self.partial_blocks.truncate(PARTIAL_BLOCK_COUNT - 1);
-        self.partial_blocks.push_front(PartialBlock { height, time, proposer, cutoffs });
+        self.partial_blocks.push_front(PartialBlock { height, time, proposer, cutoffs, min_arrival_time });
         let counts = self.get_counts(proposer);
         if counts.iter().map(|[all, _]| all.included + all.omitted).sum::<u32>() > MAX_UNDECAYED_COUNT {
             for counts in counts.as_flattened_mut() {

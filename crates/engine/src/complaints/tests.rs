@@ -27,6 +27,7 @@ struct Fixture {
     /// Those of the next blocks.
     receipts: Receipts,
     work_limit: u64,
+    reachable_since: MonotonicTime,
     height: Height,
     now: Now,
 }
@@ -74,6 +75,7 @@ impl Fixture {
             mempool,
             receipts: Receipts::default(),
             work_limit: u64::MAX,
+            reachable_since: now.monotonic,
             height: Height(0),
             now,
         }
@@ -113,8 +115,13 @@ impl Fixture {
             BlockPosition { height: self.height, proposer, time: self.now.wall, ..Default::default() };
         let block = Block::new(position, Default::default(), transactions.to_vec());
         let selection_times = Some(vec![self.now.monotonic; 4]);
-        let observation =
-            Observation { announcement_delay, repair_delay, selection_times, work_limit: self.work_limit };
+        let observation = Observation {
+            announcement_delay,
+            repair_delay,
+            selection_times,
+            reachable_since: self.reachable_since,
+            work_limit: self.work_limit,
+        };
         let is_censoring =
             self.complaints.record_block(&block, &self.receipts, Some(observation), &self.mempool);
         self.mempool.commit_block(&block);
@@ -251,6 +258,23 @@ fn block_that_omits_cancels_is_blamed_although_it_is_a_third_full() {
     };
     assert!(is_blamed(5));
     assert!(is_blamed(3), "a third of the work limit hides the omissions");
+}
+
+#[test]
+fn proposer_that_has_reconnected_is_excused_only_for_old_gossip() {
+    for (has_reconnected, age_seconds, expected) in [(true, 10, false), (true, 1, true), (false, 10, true)] {
+        let (mut fixture, transactions) = (Fixture::new(), sign_transactions(0..90, b"payment"));
+        fixture.advance_time(Duration::from_secs(5));
+        fixture.insert_from_origins(&transactions, &[0, 2, 3]);
+        fixture.advance_time(Duration::from_secs(age_seconds));
+        if has_reconnected {
+            fixture.reachable_since = fixture.now.monotonic;
+        }
+        fixture.commit_block(&[], Duration::ZERO);
+        fixture.commit_block(&transactions, Duration::ZERO);
+        let has_complaint = fixture.complaints.has_complaint(SUSPECT, fixture.height);
+        assert_eq!(has_complaint, expected, "has_reconnected {has_reconnected}, after {age_seconds} s");
+    }
 }
 
 #[test]

@@ -217,6 +217,7 @@ impl Consensus {
             repair_delay: completed_at.monotonic
                 - (commit.arrived_at.max(self.current.parent_arrived_at) + round_trip),
             selection_times: is_prompt.then(|| selection_times.collect()),
+            reachable_since: context.peers.get_peer(header.proposer).reachable_since,
             work_limit: pipeline.get_budget().get_work_limit(header.round - machine.get_first_round().0),
         })
     }

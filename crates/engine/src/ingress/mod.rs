@@ -44,7 +44,7 @@ const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
 /// differently, and dropping honest gossip would cause repair.
 const ORIGIN_RATE_SLACK: f64 = 4.0;
 /// A transaction that becomes valid later than this holds back no gossip, because it could do so for minutes.
-const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
+pub(crate) const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
 /// The least time from a proposal to its child, besides the delay between their proposers: a fee check and an fsync.
 const MIN_HANDOVER_TIME: Duration = Duration::from_millis(8);
 /// A batch leaves this much earlier than the median delay requires, for jitter and for its encoding and decoding.
