@@ -63,6 +63,7 @@ struct Complaint {
     ends_at: Height,
     doubling_count: u32,
     good_block_count: u32,
+    has_only_omissions: bool,
 }
 
 /// The delays of the newest blocks. They start as zero, so that late blocks at the start do not set the median.
@@ -144,15 +145,28 @@ impl Complaints {
         {
             self.omissions.add_partial_block(block, &sample, selection_times, *reachable_since);
         }
-        for suspect in self.omissions.reveal_omissions(block, &sample, mempool) {
-            if self.omissions.is_excessive(suspect) {
-                self.add_complaint(suspect, height);
-            }
+        let suspects = self.omissions.reveal_omissions(block, &sample, mempool);
+        if !suspects.is_empty() {
+            self.review_omissions(&suspects, height);
         }
         let max_pending_count = MIN_CENSORED_COUNT + CENSORING_RATIO * sample.estimate_count();
         observation
             .is_some_and(|it| self.record_delays(proposer, height, &it) && sample.has_room(it.work_limit))
             && mempool.get_selectable_count() > max_pending_count + mempool.count_blocked()
+    }
+
+    /// The omissions of `suspects` have risen. That can also excuse other proposers, which may have no further turn.
+    fn review_omissions(&mut self, suspects: &BTreeSet<ValidatorIndex>, height: Height) {
+        let excessive = self.omissions.list_excessive();
+        self.complaints.retain(|proposer, complaint| {
+            !complaint.has_only_omissions || complaint.ends_at <= height || excessive.contains(proposer)
+        });
+        for &suspect in suspects.intersection(&excessive) {
+            let has_only_omissions =
+                !self.has_complaint(suspect, height) || self.complaints[&suspect].has_only_omissions;
+            self.add_complaint(suspect, height);
+            self.complaints.entry(suspect).and_modify(|it| it.has_only_omissions = has_only_omissions);
+        }
     }
 
     /// Returns whether the block was late.
@@ -166,7 +180,10 @@ impl Complaints {
         self.late_proposers.extend(is_late.then_some(proposer));
         if is_late && was_late || excesses.iter().any(|(excess, tolerance)| *excess > tolerance.single) {
             self.add_complaint(proposer, height);
-        } else if !is_late && self.has_complaint(proposer, height) && !self.omissions.is_excessive(proposer) {
+        } else if !is_late
+            && self.has_complaint(proposer, height)
+            && !self.omissions.list_excessive().contains(&proposer)
+        {
             self.record_good_block(proposer);
         }
         is_late
@@ -187,7 +204,10 @@ impl Complaints {
         let phase = self.base_duration * u64::from(proposer.0) / self.validator_count as u64;
         let earliest_end = height.0 + (self.base_duration << doubling_count);
         let ends_at = Height((earliest_end - phase).next_multiple_of(self.base_duration) + phase);
-        self.complaints.insert(proposer, Complaint { ends_at, doubling_count, good_block_count: 0 });
+        self.complaints.insert(
+            proposer,
+            Complaint { ends_at, doubling_count, good_block_count: 0, has_only_omissions: false },
+        );
     }
 
     fn record_good_block(&mut self, proposer: ValidatorIndex) {

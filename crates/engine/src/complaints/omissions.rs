@@ -3,6 +3,9 @@
 //! An honest block with room has a prefix of each origin's gossip, and lists priority transactions first. An omission
 //! counts once a later block includes the transaction, which proves that it was includable. An origin can hide its
 //! gossip from a proposer, or pad an accomplice's blocks, so the `f` worst and the `f` best origins are ignored.
+//!
+//! The later block does not prove that the transaction could pay in the earlier one. Such a cause lies in the load and
+//! affects all proposers, so a proposer must also omit several times as much as the median one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,6 +28,8 @@ const MIN_MISSED_AGE: Duration = MAX_ORDERED_LEAD.saturating_sub(Duration::from_
 /// A proposer may omit one transaction for this many that it includes.
 const INCLUSION_RATIO: i64 = 8;
 const MIN_OMITTED_COUNT: i64 = 8;
+/// It may also have this multiple of the median omission ratio.
+const MEDIAN_FACTOR: f64 = 3.0;
 /// Above this many transactions, each block halves the counts of its proposer.
 const MAX_UNDECAYED_COUNT: u32 = 256;
 /// Later blocks reveal the omissions of this many blocks with room.
@@ -57,6 +62,8 @@ pub(super) struct Omissions {
     partial_blocks: VecDeque<PartialBlock>,
     /// The counts by proposer, and then by origin.
     counts: BTreeMap<ValidatorIndex, Vec<OriginCounts>>,
+    /// The results of `compute_ratio`, by the index into `OriginCounts` and then by proposer.
+    ratios: [Vec<f64>; 2],
 }
 
 impl PartialBlock {
@@ -76,6 +83,7 @@ impl Omissions {
             overdue_age: OVERDUE_AGE + min_age,
             partial_blocks: VecDeque::new(),
             counts: BTreeMap::new(),
+            ratios: std::array::from_fn(|_| vec![0.0; validators.get_count()]),
         }
     }
 
@@ -97,6 +105,11 @@ impl Omissions {
                 counts.included = counts.included.saturating_add(added.included);
                 counts.omitted = counts.omitted.saturating_add(added.omitted);
             }
+        }
+        for class in 0..self.ratios.len() {
+            let ratio = self.compute_ratio(&self.counts[&proposer], class);
+            // The proposer of a block from an earlier epoch can be outside the set.
+            self.ratios[class].get_mut(proposer.to_usize()).into_iter().for_each(|it| *it = ratio);
         }
     }
 
@@ -163,16 +176,26 @@ impl Omissions {
         );
     }
 
-    pub fn is_excessive(&self, proposer: ValidatorIndex) -> bool {
-        let Some(counts) = self.counts.get(&proposer) else { return false };
-        (0..2).any(|class| {
-            let compute_excess = |counts: &OriginCounts| {
-                INCLUSION_RATIO * i64::from(counts[class].omitted) - i64::from(counts[class].included)
-            };
-            let mut excesses: Vec<_> = counts.iter().map(compute_excess).collect();
-            excesses.sort_unstable();
-            let middle = &excesses[self.fault_tolerance..self.validator_count - self.fault_tolerance];
-            middle.iter().sum::<i64>() > INCLUSION_RATIO * MIN_OMITTED_COUNT
-        })
+    /// Returns the omitted transactions per included one, without the `f` worst and the `f` best origins. It exceeds
+    /// `1 / INCLUSION_RATIO` only with more than `MIN_OMITTED_COUNT` omissions.
+    fn compute_ratio(&self, counts: &[OriginCounts], class: usize) -> f64 {
+        let mut counts = Vec::from_iter(counts.iter().map(|counts| counts[class]));
+        counts.sort_unstable_by_key(|it| INCLUSION_RATIO * i64::from(it.omitted) - i64::from(it.included));
+        let middle = &counts[self.fault_tolerance..self.validator_count - self.fault_tolerance];
+        let omitted: f64 = middle.iter().map(|it| f64::from(it.omitted)).sum();
+        let included: f64 = middle.iter().map(|it| f64::from(it.included)).sum();
+        omitted / (included + (INCLUSION_RATIO * MIN_OMITTED_COUNT) as f64)
+    }
+
+    /// Returns the proposers whose omissions draw a complaint.
+    pub fn list_excessive(&self) -> BTreeSet<ValidatorIndex> {
+        let mut proposers = BTreeSet::new();
+        for ratios in &self.ratios {
+            let median = *ratios.clone().select_nth_unstable_by(ratios.len() / 2, f64::total_cmp).1;
+            let max_ratio = (MEDIAN_FACTOR * median).max(1.0 / INCLUSION_RATIO as f64);
+            proposers
+                .extend((0..).map(ValidatorIndex).zip(ratios).filter(|it| *it.1 > max_ratio).map(|it| it.0));
+        }
+        proposers
     }
 }

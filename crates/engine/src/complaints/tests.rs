@@ -277,6 +277,36 @@ fn proposer_that_has_reconnected_is_excused_only_for_old_gossip() {
     }
 }
 
+/// In each of `turns`, the block lacks the given number of 120 payments, which the next block includes.
+/// Returns the validators with a complaint. No observer can tell whether those payments could pay their fees.
+fn list_accused(turns: &[(u16, usize)]) -> Vec<u16> {
+    let mut fixture = Fixture::new();
+    for (index, &(proposer, omitted_count)) in (0..).zip(turns) {
+        let payments = sign_transactions(120 * index..120 * (index + 1), b"payment");
+        fixture.advance_time(BLOCK_INTERVAL);
+        fixture.insert_from_origins(&payments, &[0, 1, 2, 3]);
+        fixture.advance_time(BLOCK_INTERVAL);
+        let (omitted, included) = payments.split_at(omitted_count);
+        fixture.commit_proposal(ValidatorIndex(proposer), included, Default::default());
+        fixture.commit_proposal(ValidatorIndex(3), omitted, Default::default());
+    }
+    (0..4).filter(|index| fixture.complaints.has_complaint(ValidatorIndex(*index), fixture.height)).collect()
+}
+
+#[test]
+fn omissions_draw_a_complaint_only_far_above_those_of_the_median_proposer() {
+    assert_eq!(list_accused(&[(0, 60), (1, 0), (2, 0)]), [0]);
+    assert_eq!(list_accused(&[(0, 60), (1, 40), (2, 60)]), [0; 0]);
+    assert_eq!(list_accused(&[(0, 120), (1, 40), (2, 40)]), [0]);
+}
+
+/// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
+#[test]
+#[should_panic(expected = "one proposer is blamed")]
+fn payments_that_are_unpaid_only_in_the_turns_of_one_proposer_draw_no_complaint() {
+    assert!(list_accused(&[(0, 60), (1, 0), (2, 0)]).is_empty(), "one proposer is blamed");
+}
+
 #[test]
 fn omissions_count_only_for_current_origins_after_a_key_rotation() {
     for (origins, expected) in [([4, 5, 6], true), ([0, 1, 2], false)] {

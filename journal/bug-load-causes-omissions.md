@@ -1,0 +1,21 @@
+# Ordinary load made honest proposers look like censors
+
+**Found by:** A model tester, with four accounts that each repeat a bid of the whole balance, ten payments and a cancel.
+
+**Symptom:** The first proposer rightly left out the payments, and the next included them. All validators complained about all, and validator 0 had no turn.
+
+**Cause:** The complaints take a later inclusion for proof that the earlier block could have had the transaction. That is false for a fee, and for a key whose grant is changing. Only the drafting pool knows.
+Skips, [time-released sessions](bug-time-released-session-counts-as-omitted.md) and unpaid removals had each needed an exception of their own.
+
+**Fix:** Such causes lie in the load, and affect all proposers. A proposer therefore draws a complaint only if its omission ratio is also three times that of the median proposer, which `f` validators cannot set.
+The first proposers to meet such a load exceed the median for a moment, so a complaint for omissions alone is withdrawn when the median has followed.
+
+**Rejected:** Excusing a payer that has another transaction in the block would excuse every maker's cancels. A cap per payer is defeated by more accounts. Repeating the proposer's fee check
+needs the state before the block, which is gone when a later block reveals the omission.
+
+**Test:** `omissions_draw_a_complaint_only_far_above_those_of_the_median_proposer` and `checks/reproductions/briefly-unpaid-payments-get-honest-proposer-skipped`.
+
+**Open:** A client that times such payments for one proposer's turns, through more than `f` origins, still gets it skipped. That was not run on real processes.
+`payments_that_are_unpaid_only_in_the_turns_of_one_proposer_draw_no_complaint` is expected to fail.
+
+**Cost:** While most proposers omit more than a twenty-fourth, a censor may omit three times as much.
