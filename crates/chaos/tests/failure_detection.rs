@@ -62,11 +62,20 @@ fn no_submission_is_refused_when_f_validators_fail() {
     );
 }
 
-/// Known issue: a retry proposes the valid block with its original header, so no record shows the failed round.
+/// A retry proposes the valid block with its original header, so no record shows the failed round.
 #[test]
-#[should_panic(expected = "rounds fail after the warm-up")]
 fn proposer_whose_blocks_commit_only_in_a_retry_is_skipped() {
     let options = "--validators 4 --behavior split-proposal --seed 3 --honest-endpoints";
     let report = measure_run(&format!("{options} --seconds 12 --warm-up-seconds 6"));
     assert_eq!(report.byzantine_proposer_count, 0, "its rounds fail after the warm-up: {report:?}");
+}
+
+/// Only one validator sees the second proposal, and only after the commit.
+#[test]
+fn split_proposer_that_fails_no_round_is_skipped() {
+    let options = "--validators 4 --behavior split-proposal --seed 6 --honest-endpoints";
+    assert_eq!(
+        measure_run(&format!("{options} --seconds 12 --warm-up-seconds 6")).byzantine_proposer_count,
+        0
+    );
 }

@@ -73,6 +73,8 @@ pub enum Message {
     Stopping,
     /// Shows that an upcoming proposer is alive. A `Status` could wait for a retransmission, and cause catch-up requests.
     ProposerHeartbeat,
+    /// Two proposals of one signer for the same height, round and parent.
+    ProposalEvidence(Box<[SignedProposal; 2]>),
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates, and reveals a stall.
@@ -252,6 +254,7 @@ impl Message {
                 Some(proof.as_ref()?.anchor.header.height)
             }
             Self::Propagation(message) => Some(message.get_proposal()?.proposal.height),
+            Self::ProposalEvidence(proposals) => proposals.iter().map(|signed| signed.proposal.height).max(),
             _ => self.get_votes().iter().map(|signed| signed.vote.height).max(),
         }
     }

@@ -345,6 +345,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         Message::Propagation(message) => {
             statements.extend(message.get_proposal().copied().map(Signed::Proposal));
         }
+        Message::ProposalEvidence(proposals) => statements.extend(proposals.map(Signed::Proposal)),
         Message::Status(_)
         | Message::CatchUpRequest(_)
         | Message::CatchingUp

@@ -8,8 +8,8 @@ use jonquil_consensus::Step;
 use jonquil_propagation::ESCALATION_DELAY;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, BlockId, Certificate, ChangeProof, Epoch, Evidence, Height, MonotonicTime, Round, SignedVote,
-    ValidatorIndex,
+    Ballot, BlockId, Certificate, ChangeProof, Epoch, Evidence, Height, MonotonicTime, Round, SignedProposal,
+    SignedVote, ValidatorIndex,
 };
 
 use super::{Consensus, Parts};
@@ -48,12 +48,22 @@ impl Suspicions {
     }
 }
 
+fn compute_min_evidence_height(context: &Context) -> Height {
+    let oldest_height = context.get_certified_height() - MAX_EVIDENCE_AGE_WINDOWS * context.height_window;
+    oldest_height.max(context.get_committee().first_height)
+}
+
+/// Whether `first` and `second` differ, and have the same signer, height, round and parent.
+pub(super) fn is_conflicting_pair(first: &SignedProposal, second: &SignedProposal) -> bool {
+    let get_slot = |SignedProposal { signer, proposal, .. }: &SignedProposal| {
+        (*signer, proposal.height, proposal.round, proposal.parent_id)
+    };
+    get_slot(first) == get_slot(second) && first.proposal != second.proposal
+}
+
 /// Evidence travels as two adjacent votes of a batch. Only the validator that found it sends it.
 pub(super) fn check_received_evidence(votes: &[SignedVote], context: &mut Context) {
-    let min_height = context
-        .get_committee()
-        .first_height
-        .max(context.get_certified_height() - MAX_EVIDENCE_AGE_WINDOWS * context.height_window);
+    let min_height = compute_min_evidence_height(context);
     for [first, second] in votes.array_windows() {
         if first.conflicts_with(second) && first.vote.height >= min_height {
             context.quarantine_peer(first.signer, Misbehavior::ConflictingVotes);
@@ -99,6 +109,26 @@ impl Consensus {
         }
         if context.quarantine_peer(evidence.first.signer, Misbehavior::ConflictingVotes) {
             self.suspicions.unsent_evidence.push(evidence);
+        }
+    }
+
+    /// Forwards `proposals` at the start of a quarantine. A signer that only a minority has disconnected would keep
+    /// its turns, and that minority would prevote nil in each of them.
+    pub(crate) fn handle_proposal_evidence(&mut self, proposals: [SignedProposal; 2], context: &mut Context) {
+        let (signer, height) = (proposals[0].signer, proposals[0].proposal.height);
+        // A receiver in a later epoch would take a proposal beyond `AMBIGUOUS_WINDOW_COUNT` for a forgery of this validator.
+        let heights = compute_min_evidence_height(context)..self.current.height + 2 * context.height_window;
+        if !is_conflicting_pair(&proposals[0], &proposals[1])
+            || !context.is_in_epoch(height)
+            || !heights.contains(&height)
+        {
+            return;
+        }
+        self.complaints.add_complaint(signer, self.current.height);
+        if context.quarantine_peer(signer, Misbehavior::ConflictingProposals) {
+            let mut to = context.peers.list_connected();
+            to.retain(|peer| !context.is_quarantined(*peer));
+            context.send_message(to, Message::ProposalEvidence(Box::new(proposals)));
         }
     }
 

@@ -6,9 +6,10 @@ use jonquil_consensus::Input;
 use jonquil_propagation::{BlockKey, PropagationMessage};
 use jonquil_types::{Height, Proposal, Round, SignedProposal, ValidatorIndex};
 
+use super::misbehavior::is_conflicting_pair;
 use super::{Consensus, Parts};
+use crate::Message;
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
-use crate::{Message, Misbehavior};
 
 /// An honest proposer signs at most two for one round; further ones are ignored.
 const MAX_PROPOSALS_PER_ROUND: usize = 3;
@@ -81,7 +82,7 @@ impl Consensus {
         let first_round = if is_early { round } else { self.current.machine.get_first_round() };
         let mut same_height =
             self.proposals.iter().map(|old| &old.proposal).filter(|old| old.height == height);
-        let mut same_round = same_height.clone().filter(|old| old.round == round);
+        let same_round = same_height.clone().filter(|old| old.round == round);
         let is_admissible = self.get_plausible_rounds(height).contains(&round)
             && if is_early {
                 same_height.all(|old| old.round < round + MAX_EARLY_ROUND_COUNT)
@@ -96,9 +97,8 @@ impl Consensus {
         if !is_admissible || parts.pipeline.is_state_stale() {
             return false;
         }
-        if same_round.any(|old| old.parent_id == parent_id) {
-            self.complaints.add_complaint(signed.signer, height);
-            parts.context.quarantine_peer(signed.signer, Misbehavior::ConflictingProposals);
+        if let Some(old) = self.proposals.iter().find(|old| is_conflicting_pair(old, signed)) {
+            self.handle_proposal_evidence([*old, *signed], parts.context);
         }
         self.proposals.push(*signed);
         if is_early {

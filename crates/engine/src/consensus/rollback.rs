@@ -4,6 +4,7 @@
 use jonquil_types::{Hash, SignedProposal, SignedVote, ValidatorIndex};
 
 use super::liveness::CERTIFICATE_LIMIT;
+use super::misbehavior::is_conflicting_pair;
 use super::{Consensus, Parts};
 use crate::context::Context;
 use crate::sync::Mode;
@@ -55,6 +56,10 @@ impl Consensus {
     pub(super) fn record_proposal(&mut self, signed: &SignedProposal, parts: &mut Parts) {
         if !parts.context.is_in_epoch(signed.proposal.height) {
             return;
+        }
+        let earlier = &parts.context.peers.get_peer_mut(signed.signer).newest_proposals;
+        if let Some(old) = earlier.iter().copied().find(|old| is_conflicting_pair(old, signed)) {
+            self.handle_proposal_evidence([old, *signed], parts.context);
         }
         parts.context.peers.record_proposal(signed);
         if self.signer.is_unrecorded_proposal(signed) {

@@ -261,6 +261,7 @@ impl Engine {
             }
             Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
             Message::ProposerHeartbeat => {}
+            Message::ProposalEvidence(proposals) => consensus.handle_proposal_evidence(*proposals, context),
             Message::Stopping => context.peers.get_peer_mut(from).is_stopping = true,
             Message::RelayFailure => consensus.handle_relay_failure(from),
             Message::Status(progress) => {
