@@ -40,7 +40,7 @@ fn get_expected_effect(behavior: Behavior) -> Option<&'static str> {
 fn check_behaviors(validator_count: usize) {
     for &behavior in Behavior::value_variants() {
         // Four validators form four groups of one, so nothing is relayed.
-        if (behavior, validator_count) == (DroppingRelay, 4) {
+        if matches!(behavior, DroppingRelay | IgnoredGroup) && validator_count == 4 {
             continue;
         }
         let runs: Vec<_> =

@@ -209,10 +209,7 @@ fn marginal_proposers_that_fill_a_region_are_skipped() {
     }
 }
 
-/// Known issue: the cause is not traced.
-#[test]
-#[should_panic(expected = "got honest proposers skipped")]
-fn corrupting_relays_get_no_honest_proposer_skipped() {
+fn assert_no_honest_skip_with_quarantines(behavior: Behavior) {
     for seed in 0..4 {
         let arguments = MeasureArguments {
             validators: 16,
@@ -224,9 +221,21 @@ fn corrupting_relays_get_no_honest_proposer_skipped() {
             seed,
             block_interval: Duration::from_millis(40),
             no_quarantine: false,
-            ..build_arguments(Some(Behavior::CorruptingRelay))
+            ..build_arguments(Some(behavior))
         };
         let skipped_count = measure_latency(&arguments).unwrap().skipped_honest_count;
-        assert_eq!(skipped_count, 0, "the relays of seed {seed} got honest proposers skipped");
+        assert_eq!(skipped_count, 0, "{behavior} got honest proposers skipped in seed {seed}");
     }
+}
+
+#[test]
+fn corrupting_relays_get_no_honest_proposer_skipped() {
+    assert_no_honest_skip_with_quarantines(Behavior::CorruptingRelay);
+}
+
+/// Known issue: the next proposer of such a group gets its parent late, which other regions cannot observe.
+#[test]
+#[should_panic(expected = "got honest proposers skipped")]
+fn validators_that_ignore_their_group_get_no_honest_proposer_skipped() {
+    assert_no_honest_skip_with_quarantines(Behavior::IgnoredGroup);
 }

@@ -298,9 +298,17 @@ impl Context {
         old_table
     }
 
+    fn find_misbehavior(&self, peer: ValidatorIndex) -> Option<Misbehavior> {
+        self.quarantine.find_misbehavior(self.peer_table.get_mesh_index(peer)?, self.now.monotonic)
+    }
+
     pub(crate) fn is_quarantined(&self, peer: ValidatorIndex) -> bool {
-        let mesh_index = self.peer_table.get_mesh_index(peer);
-        mesh_index.is_some_and(|index| self.quarantine.contains_peer(index, self.now.monotonic))
+        self.find_misbehavior(peer).is_some()
+    }
+
+    /// Whether the quarantine of `peer` also closes its session.
+    pub(crate) fn is_session_refused(&self, peer: ValidatorIndex) -> bool {
+        self.find_misbehavior(peer).is_some_and(Misbehavior::closes_session)
     }
 
     /// Returns whether a quarantine starts.

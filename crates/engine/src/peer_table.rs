@@ -138,7 +138,7 @@ impl PeerTable {
                 && (*index < self.get_sync_peer_count()
                     || announces_addition
                     || self.awaited_holders.contains(&peer.public_key))
-                && !self.quarantined_peers.contains_key(&peer.mesh_index)
+                && !self.quarantined_peers.get(&peer.mesh_index).is_some_and(|it| it.closes_session())
         };
         self.peers.iter().enumerate().filter(is_allowed).map(|(_, peer)| peer)
     }

@@ -1,4 +1,4 @@
-//! The peers with which this validator refuses any session, because it holds proof that they are faulty.
+//! The peers of which this validator holds proof that they are faulty. With one exception it refuses their sessions.
 //!
 //! To the protocol such a peer is a crashed one, so liveness needs only that no honest peer is among them.
 
@@ -20,10 +20,20 @@ pub enum Misbehavior {
     ForgedMessage,
     #[error("it gossiped a forged transaction or batch")]
     ForgedGossip,
+    #[error("it relayed a forged gossip batch")]
+    ForgedRelay,
     #[error("it prevoted for an invalid block")]
     InvalidBlockVote,
     #[error("it precommitted a result that differs from the certified one")]
     WrongResult,
+}
+
+impl Misbehavior {
+    /// Only the group of a relay sees its forgery, and is too small to get it skipped. Without the session, that group
+    /// would get each of its blocks late, and would be blamed for the next ones.
+    pub fn closes_session(self) -> bool {
+        self != Self::ForgedRelay
+    }
 }
 
 struct Record {
@@ -43,8 +53,8 @@ impl Quarantine {
         Self { base_duration, records: BTreeMap::new() }
     }
 
-    pub(crate) fn contains_peer(&self, peer: ValidatorIndex, now: MonotonicTime) -> bool {
-        self.records.get(&peer).is_some_and(|record| now < record.ends_at)
+    pub(crate) fn find_misbehavior(&self, peer: ValidatorIndex, now: MonotonicTime) -> Option<Misbehavior> {
+        self.records.get(&peer).filter(|record| now < record.ends_at).map(|record| record.misbehavior)
     }
 
     pub(crate) fn list_peers(&self, now: MonotonicTime) -> BTreeMap<ValidatorIndex, Misbehavior> {
@@ -52,14 +62,16 @@ impl Quarantine {
         active.map(|(peer, record)| (*peer, record.misbehavior)).collect()
     }
 
-    /// Returns whether a quarantine starts. Each lasts twice as long as the previous one of `peer`.
+    /// Returns whether a quarantine starts. Each lasts twice as long as the previous one of `peer`, and replaces it
+    /// if only the new one closes the session.
     pub(crate) fn add_peer(
         &mut self,
         peer: ValidatorIndex,
         misbehavior: Misbehavior,
         now: MonotonicTime,
     ) -> bool {
-        if self.base_duration.is_zero() || self.contains_peer(peer, now) {
+        let is_covered = |old: Misbehavior| old.closes_session() || !misbehavior.closes_session();
+        if self.base_duration.is_zero() || self.find_misbehavior(peer, now).is_some_and(is_covered) {
             return false;
         }
         let doubling_count =
@@ -86,9 +98,19 @@ mod tests {
         let mut quarantine = Quarantine::new(Duration::from_secs(10));
         let mut add_peer = |seconds| quarantine.add_peer(PEER, Misbehavior::WrongResult, to_time(seconds));
         assert_eq!([0, 9, 10, 29, 30].map(&mut add_peer), [true, false, true, false, true]);
-        assert!(quarantine.contains_peer(PEER, to_time(69)));
+        assert!(quarantine.find_misbehavior(PEER, to_time(69)).is_some());
         quarantine.release_peers(to_time(40));
         assert!(quarantine.list_peers(to_time(40)).is_empty());
         assert!(!Quarantine::new(Duration::ZERO).add_peer(PEER, Misbehavior::WrongResult, to_time(0)));
+    }
+
+    #[test]
+    fn other_proof_closes_the_session_of_a_quarantined_relay() {
+        use Misbehavior::{ForgedRelay, WrongResult};
+        let (mut quarantine, now) = (Quarantine::new(Duration::from_secs(10)), MonotonicTime(0));
+        let results =
+            [ForgedRelay, ForgedRelay, WrongResult, ForgedRelay].map(|it| quarantine.add_peer(PEER, it, now));
+        assert_eq!(results, [true, false, true, false]);
+        assert_eq!(quarantine.find_misbehavior(PEER, now), Some(WrongResult));
     }
 }

@@ -104,9 +104,9 @@ impl Context<'_> {
         }
     }
 
-    fn report_forgery(&mut self, sender: ValidatorIndex) {
+    fn report_forgery(&mut self, forger: ValidatorIndex, origin: ValidatorIndex) {
         self.statistics.gossip_invalid_batches += 1;
-        self.actions.push(GossipAction::ReportForgery(sender));
+        self.actions.push(GossipAction::ReportForgery { forger, origin });
     }
 
     /// Returns whether `sender` may deliver `batch`: its own, or any other origin's inside the group.
@@ -254,7 +254,7 @@ impl Gossip {
                 && rng.random_range(0..SAMPLING_INTERVAL_BYTES) < batch.get_size()
                 && !batch.build_signature_check(&membership.committee).is_valid()
             {
-                return context.report_forgery(from);
+                return context.report_forgery(from, batch.origin);
             }
             if let GossipMessage::Backup { primary, .. } = message
                 && batch.origin == from

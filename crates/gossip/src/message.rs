@@ -76,8 +76,11 @@ pub enum GossipAction {
         origin: ValidatorIndex,
         digest: Digest,
     },
-    /// The peer sent a batch that its origin did not sign.
-    ReportForgery(ValidatorIndex),
+    /// `forger` sent a batch that `origin` did not sign.
+    ReportForgery {
+        forger: ValidatorIndex,
+        origin: ValidatorIndex,
+    },
 }
 
 /// A new batch. Neither its signature nor those of its transactions need have been verified.

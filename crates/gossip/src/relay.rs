@@ -128,7 +128,7 @@ impl Relay {
                     entry.is_some_and(|(time, _)| context.now - time < self.late_interval),
                 ));
             }
-            if is_valid { batches.push(batch) } else { context.report_forgery(batch.origin) }
+            if is_valid { batches.push(batch) } else { context.report_forgery(batch.origin, batch.origin) }
         }
         let is_recipient = |member: &ValidatorIndex| batches.iter().any(|batch| batch.origin != *member);
         let mut recipients: Vec<_> =

@@ -81,7 +81,7 @@ impl Mesh {
         self.proofs.advance_history(table.get_history());
         self.membership.set_peers(list_peers(&self.section, &table));
         let (old_peers, new_peers) = (self.table.get_quarantined_peers(), table.get_quarantined_peers());
-        for (peer, misbehavior) in new_peers.iter().filter(|(peer, _)| !old_peers.contains_key(peer)) {
+        for (peer, misbehavior) in new_peers.iter().filter(|(peer, new)| old_peers.get(peer) != Some(new)) {
             tracing::warn!(%peer, "the peer is quarantined: {misbehavior}");
         }
         for peer in old_peers.keys().filter(|peer| !new_peers.contains_key(peer)) {

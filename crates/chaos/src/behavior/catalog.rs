@@ -146,6 +146,8 @@ pub enum Behavior {
     EmptyBatchChain,
     /// Forwards old gossip batches of the other origins to its group, and pulls batches that it has.
     ReplayedBatches,
+    /// Sends nothing to the honest validators of its own group.
+    IgnoredGroup,
 }
 
 impl Behavior {

@@ -336,6 +336,10 @@ impl ByzantineEngine {
         self.redirect_prevote(&mut outgoing);
         self.run_behaviors(|byzantine, behavior| match outgoing.message {
             _ if outgoing.to.is_empty() => {}
+            _ if behavior == Behavior::IgnoredGroup => {
+                let group = byzantine.topology.get_group(byzantine.own_index);
+                byzantine.take_recipients(&mut outgoing, |peer| group.contains(&peer));
+            }
             Message::Votes(_) | Message::Propagation(_)
                 if matches!(behavior, Behavior::LargeOrphanProposal | Behavior::PaddedShards) =>
             {

@@ -127,7 +127,7 @@ impl Consensus {
         self.complaints.add_complaint(signer, self.current.height);
         if context.quarantine_peer(signer, Misbehavior::ConflictingProposals) {
             let mut to = context.peers.list_connected();
-            to.retain(|peer| !context.is_quarantined(*peer));
+            to.retain(|peer| !context.is_session_refused(*peer));
             context.send_message(to, Message::ProposalEvidence(Box::new(proposals)));
         }
     }
@@ -266,7 +266,7 @@ impl Consensus {
         if !unsent_evidence.is_empty() {
             let votes = unsent_evidence.drain(..).flat_map(|it| [it.first, it.second]).collect();
             let mut to = context.peers.list_connected();
-            to.retain(|peer| !context.is_quarantined(*peer));
+            to.retain(|peer| !context.is_session_refused(*peer));
             context.send_message(to, Message::Votes(votes));
         }
     }

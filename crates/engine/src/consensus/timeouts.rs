@@ -54,7 +54,8 @@ impl Consensus {
         let mut nil_count = machine.count_ballots(nil);
         if nil_count > 0 {
             let table = context.get_peer_table();
-            let peers = table.get_quarantined_peers().keys().filter_map(|peer| table.find_index(*peer));
+            let refused = table.get_quarantined_peers().iter().filter(|(_, it)| it.closes_session());
+            let peers = refused.filter_map(|(peer, _)| table.find_index(*peer));
             nil_count += peers
                 .filter(|peer| table.is_validator(*peer) && !machine.has_vote(*peer, nil.get_kind()))
                 .count();

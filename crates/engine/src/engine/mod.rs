@@ -167,7 +167,7 @@ impl Engine {
                 self.call_consensus(Consensus::check_round_timeouts);
             }
             // Its session is being closed.
-            Event::Message { from, .. } if context.is_quarantined(from) => {}
+            Event::Message { from, .. } if context.is_session_refused(from) => {}
             Event::Message { from, message } => {
                 context.peers.record_message(from, now.monotonic);
                 if message.is_verified_under(context.get_history())

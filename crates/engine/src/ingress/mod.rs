@@ -129,6 +129,12 @@ fn get_origin(validator: ValidatorIndex, context: &Context) -> ValidatorIndex {
     context.get_peer_table().get_mesh_index(validator).expect("an origin is in the peer table")
 }
 
+/// `forger` has signed or sent a forged batch of `origin`.
+fn quarantine_forger(forger: ValidatorIndex, origin: ValidatorIndex, context: &mut Context) {
+    let misbehavior = if forger == origin { Misbehavior::ForgedGossip } else { Misbehavior::ForgedRelay };
+    context.quarantine_peer(forger, misbehavior);
+}
+
 fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
     let config = context.config.gossip.scale_tick(context.get_topology().get_validator_count());
     mempool.set_local_origin(get_origin(context.get_own_index(), context));
@@ -304,9 +310,7 @@ impl Ingress {
                 GossipAction::Discard { origin, digest } => {
                     self.unverified.discard_batch(get_origin(origin, context), digest, &mut self.mempool)
                 }
-                GossipAction::ReportForgery(peer) => {
-                    _ = context.quarantine_peer(peer, Misbehavior::ForgedGossip)
-                }
+                GossipAction::ReportForgery { forger, origin } => quarantine_forger(forger, origin, context),
             }
         }
     }
@@ -314,7 +318,8 @@ impl Ingress {
     /// A batch that is dropped here counts as lost, so the later ones of its origin do not overtake it.
     fn hold_delivery(&mut self, delivery: Delivery, conditions: &Conditions, context: &mut Context) {
         let (origin, now) = (delivery.batch.origin, context.now.monotonic);
-        if conditions.is_far_behind || context.is_quarantined(origin) {
+        let has_faulty_relay = delivery.sender != origin && context.is_quarantined(delivery.sender);
+        if conditions.is_far_behind || has_faulty_relay || context.is_session_refused(origin) {
             return;
         }
         if !self

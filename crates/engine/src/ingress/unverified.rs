@@ -10,8 +10,9 @@ use jonquil_types::{
     Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
 };
 
+use super::quarantine_forger;
 use crate::context::Context;
-use crate::{Action, Misbehavior, TransactionSource};
+use crate::{Action, TransactionSource};
 
 /// The first job waits this long for the batches that arrive together with its own, except on an upcoming proposer.
 const JOB_DELAY: Duration = Duration::from_millis(1);
@@ -285,7 +286,7 @@ fn insert_batches(
     for (HeldBatch { origin, delivery, received_at, .. }, count) in batches {
         let valid_count = remaining.by_ref().take(count).flatten().count();
         if valid_count < count && delivery.batch.epoch == context.get_committee().epoch {
-            context.quarantine_peer(delivery.find_forger(context.get_committee()), Misbehavior::ForgedGossip);
+            quarantine_forger(delivery.find_forger(context.get_committee()), delivery.batch.origin, context);
         }
         let arrival = (origin, Now { monotonic: received_at, ..context.now });
         arrivals.push(std::iter::repeat_n(arrival, valid_count));

@@ -264,7 +264,7 @@ impl Network {
                 GossipAction::Discard { origin, digest } => {
                     self.held_batches.remove(&(index, origin, digest)).unwrap();
                 }
-                GossipAction::ReportForgery(peer) => _ = self.forgers.insert(peer.to_usize()),
+                GossipAction::ReportForgery { forger, .. } => _ = self.forgers.insert(forger.to_usize()),
             }
         }
         let deadline = self.nodes[index].get_next_deadline();

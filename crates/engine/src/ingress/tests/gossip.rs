@@ -25,6 +25,14 @@ fn forged_transaction_convicts_the_signer_of_its_batch_or_else_the_relay() {
         assert_eq!(list_quarantined(&fixture), [expected_forger]);
         assert_eq!((fixture.list_pending(&content), count_held(&fixture, &content)), (transactions, 0));
         assert_eq!(fixture.ingress.mempool.get_transaction_count(), 2 + 3 + 9);
+        assert_eq!(fixture.context.is_session_refused(ValidatorIndex(expected_forger)), !is_altered);
+        let [own, relayed] = [3, 4].map(|account| sign_payloads(account, 0..1, b""));
+        fixture.deliver_transactions(1, &own);
+        fixture.deliver_batch(1, fixture.sign_batch(7, &relayed));
+        assert_eq!(
+            [count_held(&fixture, &own), count_held(&fixture, &relayed)],
+            [1, usize::from(!is_altered)]
+        );
     }
 }
 

@@ -176,7 +176,8 @@ impl Validator {
         match action {
             Action::Send { to, message } => self.queue_message(&to, message, environment),
             Action::SetPeers(table) => {
-                table.get_quarantined_peers().keys().for_each(|peer| self.close_session(peer.to_usize()))
+                let refused = table.get_quarantined_peers().iter().filter(|(_, it)| it.closes_session());
+                refused.for_each(|(peer, _)| self.close_session(peer.to_usize()))
             }
             Action::VerifyTransactions { source, transactions } => {
                 let queue = match source {
