@@ -27,9 +27,8 @@ the next height: rotations are shuffled. Only that turn's parent could move it i
 
 **Cost:** The gossip is aligned to the earlier proposers until the retry commits. A Byzantine proposer that fails its round displaces another skipped validator for about two windows, and its own suspension doubles each time.
 
-A late censor now spreads its turns over a longer time. With two of seven running `censoring-proposal` at 40 ms, one still proposed between 15 and 40 s in 5 of 12 seeds, against 1 of 12 on the last release, and the
-seeds failed 27 rounds in all, against 21. In those five, none proposed from 40 to 100 s. The p99 of the first 40 s was lower in nine seeds. The probable cause, not traced: a censor that fails a round is suspended before it has
-drawn enough complaints, and draws them when the suspension ends.
+A late censor then spread its turns over a longer time. With two of seven running `censoring-proposal` at 40 ms, one still proposed between 15 and 40 s in 5 of 12 seeds, against 1 of 12 on the last release, and the
+seeds failed 27 rounds in all, against 21. In those five, none proposed from 40 to 100 s. The p99 of the first 40 s was lower in nine seeds. That is [fixed](bug-late-censor-returns.md).
 
 ## A silent region
 

@@ -189,6 +189,13 @@ impl Complaints {
         is_late
     }
 
+    /// Counts a proposal that more than `f` validators rejected as a late block.
+    pub(crate) fn record_rejected_proposal(&mut self, proposer: ValidatorIndex, height: Height) {
+        if !self.late_proposers.insert(proposer) {
+            self.add_complaint(proposer, height);
+        }
+    }
+
     pub(crate) fn add_complaint(&mut self, proposer: ValidatorIndex, height: Height) {
         let doubling_count = match self.complaints.get(&proposer) {
             Some(old) if height < old.ends_at => old.doubling_count,

@@ -192,7 +192,7 @@ impl Consensus {
     }
 
     /// Byzantine voters alone can fail a round after its prevotes, which is not the fault of the proposer.
-    fn is_proposal_rejected(&self, round: Round, context: &Context) -> bool {
+    pub(super) fn is_proposal_rejected(&self, round: Round, context: &Context) -> bool {
         let prevotes = self.current.machine.iter_prevotes(round);
         prevotes.filter(|it| it.vote.ballot == Ballot::Prevote(None)).count()
             > context.get_committee().validators.get_fault_tolerance()

@@ -149,6 +149,8 @@ impl Consensus {
                 .contains(&signed.proposal.round);
             if has_failed && parts.pipeline.get_block(BlockKey::from_proposal(signed)).is_none() {
                 self.complaints.add_complaint(signed.signer, self.current.height);
+            } else if has_failed && self.is_proposal_rejected(signed.proposal.round, parts.context) {
+                self.complaints.record_rejected_proposal(signed.signer, self.current.height);
             }
         }
         self.proposals.retain(|signed| keep_proposal(&signed.proposal));
