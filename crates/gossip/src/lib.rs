@@ -112,9 +112,12 @@ impl Context<'_> {
     /// Returns whether `sender` may deliver `batch`: its own, or any other origin's inside the group.
     fn check_batch(&mut self, sender: ValidatorIndex, batch: &Batch) -> bool {
         let Membership { committee, topology, own_index } = self.membership;
+        // Honest validators enter an epoch at different times, so such a batch is not invalid.
+        if batch.epoch != committee.epoch {
+            return false;
+        }
         let is_member = topology.get_group_index(sender) == topology.get_group_index(*own_index);
-        let is_valid = batch.epoch == committee.epoch
-            && batch.origin.to_usize() < topology.get_validator_count()
+        let is_valid = batch.origin.to_usize() < topology.get_validator_count()
             && (is_member || batch.origin == sender)
             && batch.get_size() <= MAX_BATCH_BYTES;
         self.statistics.gossip_invalid_batches += u64::from(!is_valid);

@@ -465,3 +465,21 @@ fn an_origin_that_names_false_predecessors_causes_a_bounded_number_of_pulls() {
         assert!((25..=50).contains(&pull_count), "{pull_count} pulls per validator");
     }
 }
+
+#[test]
+fn batch_of_another_epoch_is_ignored_and_not_counted_as_invalid() {
+    for (epoch, origin, expected_count) in [(1, 1, 0), (0, u16::MAX, 1)] {
+        let mut network = Network::new(16, 40);
+        let batch = Batch {
+            epoch: Epoch(epoch),
+            origin: ValidatorIndex(origin),
+            previous_digest: None,
+            pending_predecessor_count: 0,
+            transactions: Vec::new(),
+            signature: Signature([0; 64]),
+        };
+        network.send_message(1, 0, GossipMessage::Publish(Arc::new(batch)));
+        network.run_until_idle();
+        assert_eq!(network.sum_counter("gossip_invalid_batches"), expected_count, "epoch {epoch}");
+    }
+}
