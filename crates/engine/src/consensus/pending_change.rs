@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, SignedChange, ValidatorIndex};
+use jonquil_types::{MonotonicTime, PublicKey, SignedChange, ValidatorIndex};
 
 use crate::context::Context;
 
@@ -33,6 +33,13 @@ impl PendingChange {
     /// A repeated or a competing submission does not extend the delay.
     pub(super) fn set_change(&mut self, signed: Arc<SignedChange>, now: MonotonicTime) {
         self.0 = Some((signed, self.0.as_ref().map_or(now + MAX_CHANGE_DELAY, |(_, due_at)| *due_at)));
+    }
+
+    pub(super) fn removes_key(&self, key: &PublicKey) -> bool {
+        self.0.as_ref().is_some_and(|(signed, _)| {
+            signed.change.removed.contains(key)
+                && signed.change.added.iter().all(|added| added.public_key != *key)
+        })
     }
 
     /// Returns the change unless it is delayed, because it may stall the chain.

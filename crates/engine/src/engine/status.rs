@@ -95,7 +95,8 @@ impl Engine {
             count_window_blocks(context) + (overdue_time / 2).div_duration_f64(context.block_interval);
         Conditions {
             height: pipeline.get_executed_height(),
-            refusal: Refusal::from_phase(self.get_phase()),
+            refusal: Refusal::from_phase(self.get_phase())
+                .or(self.consensus.is_removal_pending(context).then_some(Refusal::NodeBehind)),
             total_window,
             saturated_window: total_window * SATURATED_WINDOW_FRACTION,
             backlog_window: budget.get_executed_rate(now)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jonquil_engine::{
     Action, BootState, ChallengeAnswer, Engine, EngineConfig, Event, ExecutionJob, Message, Progress,
-    ReadClaim, ReadQuorum, SyncResponse, Verifier,
+    ReadClaim, ReadQuorum, Refusal, SyncResponse, Verifier,
 };
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_types::ValidatorHistory;
@@ -45,6 +45,7 @@ pub struct Node {
     pub sent_delay_probes: Vec<(ValidatorIndex, MonotonicTime)>,
     pub last_sent_progress: Progress,
     pub read_quorums: Vec<Arc<ReadQuorum>>,
+    pub refusals: Vec<Refusal>,
     unsynced_writes: Vec<Action>,
     pub genesis: Genesis,
     pub now: Now,
@@ -89,6 +90,7 @@ impl Node {
             sent_delay_probes: Vec::new(),
             last_sent_progress: Progress::default(),
             read_quorums: Vec::new(),
+            refusals: Vec::new(),
             unsynced_writes: Vec::new(),
             genesis,
             now: Now::default(),
@@ -130,6 +132,9 @@ impl Node {
                 return Some(Event::CertificateVerified { block_id, is_valid: true });
             }
             Action::ReportReadQuorum { quorum, .. } => self.read_quorums.push(quorum),
+            Action::Admitted { results, .. } => {
+                self.refusals.extend(results.into_iter().filter_map(Result::err))
+            }
             Action::Halt(reason) => panic!("the engine halted: {reason}"),
             _ => {}
         }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::{Event, Message};
-use jonquil_types::testing::{approve_change, build_added_validator, derive_validator_key};
+use jonquil_engine::{Event, Message, Refusal};
+use jonquil_types::testing::{approve_change, build_added_validator, derive_validator_key, sign_transaction};
 use jonquil_types::{BlockId, ValidatorChange, ValidatorIndex};
 
-use crate::node::{Disk, Node};
+use crate::node::{Disk, Node, OWN_INDEX};
 use crate::{build_prevote, finish_handshake};
 
 /// The change replaces validator 0, so the next quorum needs validators 1 and 3, or the added one.
@@ -37,5 +37,22 @@ fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
             expected,
             "{voters:?}, {delay_seconds} s"
         );
+    }
+}
+
+#[test]
+fn validator_refuses_submissions_once_a_pending_change_removes_it() {
+    for (removed_index, expected) in [(ValidatorIndex(0), vec![]), (OWN_INDEX, vec![Refusal::NodeBehind])] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        finish_handshake(&mut node, 0);
+        node.sync_chain(1);
+        let committee = node.genesis.to_committee();
+        let removed = vec![derive_validator_key(0, removed_index).get_public_key()];
+        let change =
+            ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
+        node.handle_event(Event::SubmitChange(Arc::new(approve_change(0, &committee, change))));
+        let transactions = vec![sign_transaction(node.get_chain_id(), 0, 0, node.now.wall, b"payment")];
+        node.handle_event(Event::Submit { token: 0, submitter: Default::default(), transactions });
+        assert_eq!(node.refusals, expected, "{removed_index:?} is removed");
     }
 }
