@@ -15,7 +15,10 @@ harmless before, kept it out for good. A model reviewer found that.
 
 **Test:** `flood_from_another_address_evicts_no_pending_handshake`, `slow_flood_from_many_addresses_evicts_only_its_own_connections` and `follower_connects_to_a_feed_that_another_address_has_filled`.
 
-**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys, so enough addresses still take all of a limit: 16 for a feed, and for a peer port 12 with four validators and two with 33, as a model tester measured. Only a firewall or `feed.allowed_addresses` tells those from peers.
-`flood_from_many_addresses_evicts_no_pending_handshake` is expected to fail.
+**Second fix:** A model tester measured that 12 addresses still sufficed with four validators, and two with 33. Each peer now has four reserved handshakes for the IP addresses at which this node dials it, which nothing evicts.
+`flood_from_many_addresses_evicts_no_pending_handshake` now lists the peer's address. The reservations add up to four sockets per validator.
+
+**Limit:** A connection is anonymous until its handshake ends, and a feed has no keys. Enough addresses therefore still take all 16 connections of a feed, and evict a validator that dials from an address that its peer does not list.
+Only a firewall or `feed.allowed_addresses` tells those from peers. `flood_from_many_addresses_evicts_no_handshake_from_an_unlisted_address` is expected to fail.
 
 **Cost:** Followers that share an address can lose all connections but one while a feed is full.

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 pub struct InboundTasks(Vec<(IpAddr, JoinHandle<()>)>);
 
 /// One IPv6 host can use every address of its /64 network.
-fn get_source(address: IpAddr) -> IpAddr {
+pub fn get_source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

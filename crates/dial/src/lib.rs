@@ -9,17 +9,17 @@ mod tests;
 mod tls;
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-pub use crate::inbound::InboundTasks;
+pub use crate::inbound::{InboundTasks, get_source};
 pub use crate::sockets::{CongestionControl, bind_listener, bind_socket, select_congestion_control};
 
 pub use self::tls::{ReadHalf, TlsClient, WriteHalf, split_stream};
@@ -35,12 +35,12 @@ pub struct HostDialer {
     address: String,
     resolver: Resolver,
     cache: Mutex<LookupCache>,
+    /// The result of the last successful lookup. A lookup in progress holds `cache`, and must not block its readers.
+    socket_addresses: watch::Sender<Vec<SocketAddr>>,
 }
 
 #[derive(Default)]
 struct LookupCache {
-    /// The result of the last successful lookup.
-    socket_addresses: Vec<SocketAddr>,
     /// A lookup outlives the dial that started it, so that the next dial can use its result.
     pending_lookup: Option<JoinHandle<LookupResult>>,
 }
@@ -59,11 +59,17 @@ impl HostDialer {
     pub fn new(address: String) -> Self {
         let resolver: Resolver =
             Box::new(|address| Box::pin(async { Ok(lookup_host(address).await?.collect()) }));
-        Self { address, resolver, cache: Mutex::default() }
+        let socket_addresses = watch::Sender::new(Vec::from_iter(address.parse().ok()));
+        Self { address, resolver, cache: Mutex::default(), socket_addresses }
     }
 
     pub fn get_address(&self) -> &str {
         &self.address
+    }
+
+    /// Whether a known IP address of the host has the [source](get_source) of `address`. It starts no lookup.
+    pub fn has_source(&self, address: IpAddr) -> bool {
+        self.socket_addresses.borrow().iter().any(|known| get_source(known.ip()) == get_source(address))
     }
 
     /// Connects to the IP addresses of the host in overlapping attempts, and returns the first result of
@@ -110,20 +116,21 @@ impl HostDialer {
 
     /// Looks the host up again. If that is slow or fails, returns the previous result, if there is one.
     async fn resolve_addresses(&self) -> LookupResult {
-        let LookupCache { socket_addresses, pending_lookup } = &mut *self.cache.lock().await;
+        let LookupCache { pending_lookup } = &mut *self.cache.lock().await;
+        let socket_addresses = self.socket_addresses.borrow().clone();
         let lookup =
             pending_lookup.get_or_insert_with(|| tokio::spawn((self.resolver)(self.address.clone())));
         let result = tokio::select! {
             biased;
             result = lookup => result,
-            () = sleep(ATTEMPT_DELAY), if !socket_addresses.is_empty() => return Ok(socket_addresses.clone()),
+            () = sleep(ATTEMPT_DELAY), if !socket_addresses.is_empty() => return Ok(socket_addresses),
         };
         *pending_lookup = None;
         match result? {
-            Ok(resolved_addresses) => *socket_addresses = resolved_addresses,
+            Ok(resolved_addresses) => _ = self.socket_addresses.send_replace(resolved_addresses),
             Err(error) if socket_addresses.is_empty() => return Err(error),
             Err(_) => {}
         }
-        Ok(socket_addresses.clone())
+        Ok(self.socket_addresses.borrow().clone())
     }
 }

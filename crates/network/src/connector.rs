@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ use crate::session::{MAX_ACCEPTED_CONNECTIONS, PeerEventHandler, PeerSessions, S
 use crate::tls::{PinnedKeys, TlsIdentity};
 use crate::{NetworkConfig, NetworkCounters, Peer, ThreadHeartbeat, describe_listen_error};
 
-/// A peer dials two channels on each of at most two addresses.
+/// A peer dials two channels on each of at most two addresses. So many handshakes from its own addresses are reserved:
+/// they are never evicted, and count toward no limit.
 const PENDING_HANDSHAKES_PER_PEER: usize = 4;
 /// Pending handshakes allowed beyond those of the peers. At the limit the oldest one is closed, first of an address with
 /// more than all peers need. So neither silent connections nor a flood from one address lock validators out.
@@ -94,8 +96,12 @@ async fn spawn_tasks(
     let identity = TlsIdentity::new(&config.key).map_err(io::Error::other)?;
     let client_keys = identity.pin_keys([]);
     let acceptor = Acceptor::new(&identity, chain_id, client_keys.clone())?;
-    let router =
-        Arc::new(InboundRouter { acceptor, accepted_senders: Mutex::default(), shared: shared.clone() });
+    let router = Arc::new(InboundRouter {
+        acceptor,
+        accepted_senders: Mutex::default(),
+        reservations: Mutex::default(),
+        shared: shared.clone(),
+    });
     tokio::spawn(router.clone().accept_connections(listener));
     let mut supervisor =
         Supervisor { chain_id, own_key, identity, client_keys, router, shared, tasks: BTreeMap::new() };
@@ -125,6 +131,7 @@ impl Supervisor {
             // Only then can it no longer report a session.
             let _ = task.handle.await;
             self.router.accepted_senders.lock().remove(&index);
+            self.router.reservations.lock().remove(&index);
             task.sessions.close_session("it has left the mesh or has a new address");
             self.shared.counters.links.remove_peer(index);
         }
@@ -144,9 +151,25 @@ impl Supervisor {
         let sessions = Arc::new(PeerSessions::new(peer, own_index < index, dialers, self.shared.clone()));
         let (sender, receiver) = mpsc::channel(MAX_ACCEPTED_CONNECTIONS);
         self.router.accepted_senders.lock().insert(index, sender);
+        let reservation = Reservation { sessions: sessions.clone(), handshakes: InboundTasks::default() };
+        self.router.reservations.lock().insert(index, reservation);
         let handle = tokio::spawn(sessions.clone().maintain_sessions(receiver));
         self.tasks.insert(index, PeerTask { sessions, handle });
         Ok(())
+    }
+}
+
+/// The pending handshakes from the addresses of one peer.
+struct Reservation {
+    sessions: Arc<PeerSessions>,
+    handshakes: InboundTasks,
+}
+
+impl Reservation {
+    /// Returns `handshakes` if they have capacity for a connection from `address`.
+    fn find_capacity(&mut self, address: IpAddr) -> Option<&mut InboundTasks> {
+        (self.sessions.has_source(address) && self.handshakes.count_running() < PENDING_HANDSHAKES_PER_PEER)
+            .then_some(&mut self.handshakes)
     }
 }
 
@@ -154,6 +177,7 @@ impl Supervisor {
 struct InboundRouter {
     acceptor: Acceptor,
     accepted_senders: Mutex<BTreeMap<ValidatorIndex, mpsc::Sender<AcceptedConnection>>>,
+    reservations: Mutex<BTreeMap<ValidatorIndex, Reservation>>,
     shared: Arc<SharedState>,
 }
 
@@ -170,7 +194,11 @@ impl InboundRouter {
                 }
             };
             let max_peer_handshakes = PENDING_HANDSHAKES_PER_PEER * self.accepted_senders.lock().len();
-            if handshakes.count_running() >= max_peer_handshakes + SPARE_PENDING_HANDSHAKES {
+            let mut reservations = self.reservations.lock();
+            let reserved = reservations.values_mut().find_map(|it| it.find_capacity(address.ip()));
+            if reserved.is_none()
+                && handshakes.count_running() >= max_peer_handshakes + SPARE_PENDING_HANDSHAKES
+            {
                 // All peers may share one address, so only a higher count shows a flood.
                 if !handshakes.evict_from_largest_source(max_peer_handshakes + 1) {
                     handshakes.evict_oldest();
@@ -194,7 +222,7 @@ impl InboundRouter {
                     }
                 }
             });
-            handshakes.insert_task(address.ip(), task);
+            reserved.unwrap_or(&mut handshakes).insert_task(address.ip(), task);
         }
     }
 }

@@ -10,6 +10,7 @@
 //! A third ALPN protocol, which needs no key of the dialer, carries an [introduction](crate::introduction).
 
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,6 +98,10 @@ impl Dialer {
 
     pub(crate) fn get_address(&self) -> &str {
         self.host.get_address()
+    }
+
+    pub(crate) fn has_source(&self, address: IpAddr) -> bool {
+        self.host.has_source(address)
     }
 
     /// Returns the connections in the order of `CHANNELS`, once the listener has confirmed them.

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -86,6 +87,11 @@ impl PeerSessions {
 
     pub(crate) fn get_peer(&self) -> &Peer {
         &self.peer
+    }
+
+    /// Whether `address` is among those at which this node dials the peer.
+    pub(crate) fn has_source(&self, address: IpAddr) -> bool {
+        self.dialers.iter().any(|dialer| dialer.has_source(address))
     }
 
     pub(crate) async fn maintain_sessions(self: Arc<Self>, accepted: mpsc::Receiver<AcceptedConnection>) {

@@ -528,10 +528,11 @@ fn rejected_dialer_delivers_its_proofs_within_the_limit_and_gets_no_session() {
 }
 
 /// Opens two connections, as a validator does, after `earlier_count` of 200 from `address_count` other loopback addresses.
-fn assert_handshake_outlasts_flood(address_count: u8, earlier_count: u8) {
+/// The listener has their address for its peer if `is_listed`.
+fn assert_handshake_outlasts_flood(address_count: u8, earlier_count: u8, is_listed: bool) {
     let addresses = ports::reserve_addresses(2);
     let mut listener_config = build_config(&addresses, SECOND);
-    listener_config.peers[0].addresses.clear();
+    listener_config.peers[0].addresses = Vec::from_iter(is_listed.then(|| addresses[0].to_string()));
     let listener = TestNode::start_validator(listener_config);
     let connect_from_other_address = |index: u8| {
         let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
@@ -542,8 +543,11 @@ fn assert_handshake_outlasts_flood(address_count: u8, earlier_count: u8) {
     let mut flood: Vec<_> = (0..earlier_count).map(connect_from_other_address).collect();
     let pending = [(); 2].map(|()| TcpStream::connect(addresses[1]).unwrap());
     flood.extend((earlier_count..200).map(connect_from_other_address));
-    wait_until("the flood is evicted", || listener.get_counter("network_rejected_handshakes") >= 202 - 132);
-    // The counter rises before a socket closes. This connection is among the last of the 70 that are evicted.
+    let evicted_count = if is_listed { 200 - 132 } else { 202 - 132 };
+    wait_until("the flood is evicted", || {
+        listener.get_counter("network_rejected_handshakes") >= evicted_count
+    });
+    // The counter rises before a socket closes. This connection is among the last that are evicted.
     flood[67].set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(flood[67].read(&mut [0]).unwrap(), 0);
     for mut stream in pending {
@@ -554,19 +558,24 @@ fn assert_handshake_outlasts_flood(address_count: u8, earlier_count: u8) {
 
 #[test]
 fn slow_flood_from_many_addresses_evicts_only_its_own_connections() {
-    assert_handshake_outlasts_flood(200, 150);
+    assert_handshake_outlasts_flood(200, 150, false);
 }
 
 #[test]
 fn flood_from_another_address_evicts_no_pending_handshake() {
-    assert_handshake_outlasts_flood(1, 0);
+    assert_handshake_outlasts_flood(1, 0, false);
 }
 
-/// Known issue: nothing tells an anonymous connection from a validator's until its handshake ends.
+#[test]
+fn flood_from_many_addresses_evicts_no_pending_handshake() {
+    assert_handshake_outlasts_flood(200, 0, true);
+}
+
+/// Known issue: nothing tells such a connection from an anonymous one until its handshake ends.
 #[test]
 #[should_panic(expected = "the pending handshake is evicted")]
-fn flood_from_many_addresses_evicts_no_pending_handshake() {
-    assert_handshake_outlasts_flood(200, 0);
+fn flood_from_many_addresses_evicts_no_handshake_from_an_unlisted_address() {
+    assert_handshake_outlasts_flood(200, 0, false);
 }
 
 /// Forwards to `target`. In one direction, a connection carries nothing more after a read above 1,000 bytes, as on a path that
