@@ -8,6 +8,8 @@
 
 **Fix:** Each side sends 1,500 bytes of padding in the handshake. Such a link therefore stays down after its first timeout, and every health check and alert sees that.
 
+A model reviewer noted that this misses a path between hosts with jumbo frames that drops only packets above, for example, 8,500 bytes. The padding is now 9,216 bytes, which still fit the initial window, or 37 to 55 kB per session.
+
 **Rejected:** Reading the retransmissions from `TCP_INFO`. Each new connection forgets them, and only the sender would know.
 
 **Test:** `path_that_drops_large_packets_in_one_direction_carries_no_session`.

@@ -28,9 +28,9 @@ use crate::tls::{PinnedKeys, TlsIdentity};
 
 /// Changes with the framing or with the encoding of any peer message.
 pub(crate) const WIRE_VERSION: u32 = 6;
-/// It needs a packet above the usual MTU, or one of the full size. A path that drops those would otherwise connect again
+/// It fills a packet of the full size, also with jumbo frames. A path that drops those would otherwise connect again
 /// after each timeout, and count as a working link.
-const PADDING: [u8; 1500] = [0; 1500];
+const PADDING: [u8; 9216] = [0; 9216];
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 

@@ -578,9 +578,14 @@ fn flood_from_many_addresses_evicts_no_handshake_from_an_unlisted_address() {
     assert_handshake_outlasts_flood(200, 0, false);
 }
 
-/// Forwards to `target`. In one direction, a connection carries nothing more after a read above 1,000 bytes, as on a path that
+/// Forwards to `target`. In one direction, a connection carries nothing more after a read above `max_bytes`, as on a path that
 /// drops large packets. Returns the number of connections that were stopped so.
-fn start_black_hole_proxy(address: SocketAddr, target: SocketAddr, is_toward_target: bool) -> Arc<AtomicU32> {
+fn start_black_hole_proxy(
+    address: SocketAddr,
+    target: SocketAddr,
+    is_toward_target: bool,
+    max_bytes: usize,
+) -> Arc<AtomicU32> {
     let (listener, stopped_count) = (TcpListener::bind(address).unwrap(), Arc::new(AtomicU32::new(0)));
     let shared_count = stopped_count.clone();
     thread::spawn(move || {
@@ -592,9 +597,9 @@ fn start_black_hole_proxy(address: SocketAddr, target: SocketAddr, is_toward_tar
                 let (mut source, mut sink, count) =
                     (source.try_clone().unwrap(), sink.try_clone().unwrap(), shared_count.clone());
                 thread::spawn(move || {
-                    let mut buffer = [0; 4096];
+                    let mut buffer = [0; 16 << 10];
                     while let Ok(length @ 1..) = source.read(&mut buffer) {
-                        if is_limited && length > 1000 {
+                        if is_limited && length > max_bytes {
                             count.fetch_add(1, Ordering::Relaxed);
                             break;
                         }
@@ -610,12 +615,14 @@ fn start_black_hole_proxy(address: SocketAddr, target: SocketAddr, is_toward_tar
 #[test]
 fn path_that_drops_large_packets_in_one_direction_carries_no_session() {
     for (dialer_index, listener_index) in [(FIRST, SECOND), (SECOND, FIRST)] {
-        for is_toward_listener in [true, false] {
+        // The second limit is just below the payload of a jumbo frame.
+        for (is_toward_listener, max_bytes) in [(true, 1000), (false, 1000), (true, 8900), (false, 8900)] {
             let addresses = ports::reserve_addresses(3);
             let stopped_count = start_black_hole_proxy(
                 addresses[2],
                 addresses[listener_index.to_usize()],
                 is_toward_listener,
+                max_bytes,
             );
             let [mut dialer, mut listener] =
                 [dialer_index, listener_index].map(|index| build_config(&addresses[..2], index));
@@ -625,7 +632,7 @@ fn path_that_drops_large_packets_in_one_direction_carries_no_session() {
             wait_until("both connections are stopped", || {
                 assert!(
                     dialer.events.is_empty(),
-                    "{dialer_index} is connected; is_toward_listener {is_toward_listener}"
+                    "{dialer_index} is connected; is_toward_listener {is_toward_listener}, max_bytes {max_bytes}"
                 );
                 stopped_count.load(Ordering::Relaxed) >= 2
             });
