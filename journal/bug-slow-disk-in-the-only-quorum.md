@@ -26,3 +26,13 @@ others reported a stall in over 80% of the samples. With both faults at once, on
 `stall_beside_slow_disks_is_reported_five_seconds_after_a_block_is_due` delivers only heartbeats that claim writes of 1.5 s. A healthy quorum with such disks and a proposer that withholds its block sends the same until
 its nil prevotes are durable, which is at least 6.3 s after the block is due. A report after 5 s would therefore refuse submissions on a live chain. The same holds for
 [peers that send only heartbeats](bug-hung-disks-noticed-when-block-is-due.md) before a block is due.
+
+## Two promises that became weaker
+
+The last release allowed no block to be over 3 s old, and added at most 16 s to the stall timeout, which `f` validators could not cause. A Byzantine validator that the only quorum needs can now exceed both.
+`needed_validator_does_not_extend_the_clock_tolerance` and `needed_validator_delays_a_stall_report_by_at_most_16_seconds` are expected to fail.
+
+An honest validator with that disk sends the same claim, and its chain has commit gaps of 20 s, so a limit of 16 s would refuse submissions on a live chain.
+
+For the block time a fix was built and withdrawn. The voters kept the tolerance of 3 s, and a proposer set its block time ahead by two of its own write durations, less 1 or 2 s.
+Its real wait varied from 4.1 to 8.6 s with its backlog, so a block still missed the tolerance: 15 to 23 blocks and 3 failed rounds in seven runs of the script, against 30 to 39 and 1 in four.

@@ -301,6 +301,42 @@ fn stall_beside_slow_disks_is_reported_five_seconds_after_a_block_is_due() {
     assert_eq!(node.engine.get_phase(), NodePhase::Stalled, "slow disks hide the stall");
 }
 
+/// One validator is down, so the quorum needs the one that claims a slow disk. An honest one would send the same.
+/// Known issue: a write may take 4 s, so the stall timeout grows by up to 32 s.
+#[test]
+#[should_panic(expected = "one claim hides the stall")]
+fn needed_validator_delays_a_stall_report_by_at_most_16_seconds() {
+    let mut node = start_at_longest_interval(Disk::for_new_key());
+    for _ in 0..4 * (12 + 16 + 1) {
+        node.advance_time(Duration::from_millis(250));
+        for (peer, write_duration_ms) in PEERS.into_iter().zip([u16::MAX, 0]) {
+            let progress = Progress { height: Height(2), write_duration_ms, ..Progress::default() };
+            node.deliver_message(peer, Message::Status(progress));
+        }
+    }
+    assert_eq!(node.engine.get_phase(), NodePhase::Stalled, "one claim hides the stall");
+}
+
+/// The same validators. The own proposal leaves 5 s after its block time.
+/// Known issue: the claim also extends the tolerance for the age of a block.
+#[test]
+#[should_panic(expected = "an outdated block gets a prevote")]
+fn needed_validator_does_not_extend_the_clock_tolerance() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    finish_handshake(&mut node, 0);
+    node.handle_event(Event::PeerDisconnected(PEERS[2]));
+    node.is_vote_log_paused = true;
+    for step in 0..24 {
+        for (peer, write_duration_ms) in PEERS.into_iter().zip([u16::MAX, 0]) {
+            let progress = Progress { height: Height(1), write_duration_ms, ..Progress::default() };
+            node.deliver_message(peer, Message::Status(progress));
+        }
+        node.advance_time(Duration::from_millis(250));
+        node.is_vote_log_paused = step < 20;
+    }
+    assert_eq!(node.sent_votes[0].ballot, Ballot::Prevote(None), "an outdated block gets a prevote");
+}
+
 /// Until the next block is due, these are also the messages of a healthy chain.
 /// Known issue: only a round shows that validators withhold their votes.
 #[test]
