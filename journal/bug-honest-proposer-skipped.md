@@ -26,6 +26,6 @@ One fix was built and withdrawn: after 30 ms a large deficit was requested from 
 | 1 s | 4, with 8 | 0 to 2, with 1 | 2 to 4, with 5 |
 
 It passes the test, but only doubles the set that the attacker needs. And after 30 ms a Byzantine holder looks like a distant one, so repairs without any fault used the proposer too:
-576 transactions of an unseen block of 700, and a miss of 100 in one group crossed regions with 1,819 copies or more. Two tests and the documented order of the repair forbid that.
+576 copies for an unseen block of 700 transactions, and a miss of 100 in one group crossed regions with 1,819 copies or more. Two tests and the documented order of the repair forbid that.
 
 **Cost:** One SipHash per transaction of a block that needed a repair. A validator that lowers `short_id_keyed_bits` or [`prefix_bits`](bug-narrow-prefix-avoids-complaint.md) alone draws complaints.

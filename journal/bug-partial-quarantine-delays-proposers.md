@@ -21,7 +21,7 @@ A Byzantine validator can cause the same on purpose, by sending nothing to its g
 
 | Change | Seeds with an honest validator skipped |
 |---|---|
-| 1. Every group forwards an announcement to the next proposer | 8 of 12 |
+| 1. Every group forwards an announcement to the next proposer | 7 of 12 |
 | 1, and an origin sends its batches directly to a peer that has pulled one | 3 of 12 |
 | 1, and a proposer builds on a valid block that it has not prevoted | 11 of 24 |
 | 1, and every block is allowed a round trip for its parent | 2 of 24, with fewer Byzantine validators skipped |
