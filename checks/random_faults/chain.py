@@ -194,10 +194,8 @@ class Chain:
                 yield "a receipt differs from the model", [position, outcome, self.receipts[key]]
             elif not item.is_skip and parse_charges(outcome) != self.model.charges[key]:
                 yield "the charges differ from the model", [position, outcome, self.model.charges[key]]
-            payloads = (
-                normalize_value(it | {"formerIds": None}) for it in (outcome["payload"] or {}, item.payload)
-            )
-            if not item.is_skip and next(payloads) != next(payloads):
+            payload = (outcome["payload"] or {}) | {"formerIds": outcome.get("formerIds") or None}
+            if not item.is_skip and normalize_value(payload) != normalize_value(item.payload):
                 yield "a decoded payload differs from its bytes", [position, outcome]
 
     def get_value(self, topic: str, query: Json, height: int) -> Json:

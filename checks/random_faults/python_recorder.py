@@ -19,6 +19,7 @@ STATUSES = {
     jonquil.TransactionRefusedError: "refused",
     jonquil.OutcomeUnknownError: "unknown",
 }
+ORDER_ID_IN_USE = "an earlier replacement of order_id"
 RANGE_NAMES = "fromHeight", "toHeight", "fromTime", "toTime"
 
 
@@ -139,7 +140,12 @@ class PythonRecorder(Recorder):
         self.clients = [jonquil.AsyncClient(self.genesis_path, self.draw_endpoints()) for _ in range(2)]
 
     async def execute_command(self, command: Json) -> None:
-        await getattr(self, f"run_{command['command']}")(command)
+        try:
+            await getattr(self, f"run_{command['command']}")(command)
+        except ValueError as error:
+            if ORDER_ID_IN_USE not in str(error):
+                raise
+            self.record_event(kind="order_id_in_use", client=self.name)
 
     def create_signer(self, command: Json) -> jonquil.Signer:
         key, grant = jonquil.SigningKey.derive_test_account(command["signer"]), command.get("delegation")

@@ -1,7 +1,7 @@
 // Executes the commands on standard input with the TypeScript package, and records each result.
 import { appendFileSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { Client, SigningKey, Transaction } from "../../typescript/dist/index.js";
+import { Client, OrderIdInUseError, SigningKey, Transaction } from "../../typescript/dist/index.js";
 
 const [directory, clockOffset, ...endpointLists] = process.argv.slice(2);
 const genesis = JSON.parse(readFileSync(`${directory}/genesis/genesis.json`, "utf8"));
@@ -241,7 +241,12 @@ for await (const line of createInterface({ input: process.stdin })) {
   const command = JSON.parse(line, decodeValue);
   const task = { submit: runSubmission, read: runRead, stream: runStream, schedule: runSchedule }
     [command.command](command)
-    .catch((error) => recordEvent({ kind: "client_error", error: error.stack }));
+    .catch((error) =>
+      recordEvent({
+        kind: error instanceof OrderIdInUseError ? "order_id_in_use" : "client_error",
+        error: error.stack,
+      }),
+    );
   pending.add(task);
   void task.finally(() => pending.delete(task));
 }
