@@ -202,7 +202,7 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let bytes = encode_payload(payload)?;
-        self.sign_and_track(payload, bytes, window.valid_from, Some((nonce, window.expires_at)), |bytes| {
+        self.sign_and_track(payload, bytes, window.valid_from, Some(nonce), |bytes| {
             self.sign_bytes(bytes, nonce, window)
         })
     }

@@ -47,8 +47,8 @@ struct Shard {
     renamings: HashMap<u64, Arc<Mutex<Renamings>>>,
     /// The number of `renamings` at which the empty ones are removed.
     pruning_count: usize,
-    /// The `expires_at` and the former IDs of the signings with a nonce of the caller, by `valid_from` and a hash of the other arguments.
-    repeatable_signings: BTreeMap<(Timestamp, Hash), (Timestamp, FormerIds)>,
+    /// The former IDs of the signings with a nonce of the caller, by `valid_from` and a hash of the other arguments.
+    repeatable_signings: BTreeMap<(Timestamp, Hash), FormerIds>,
 }
 
 struct TrailingCancels {
@@ -107,22 +107,6 @@ impl Shard {
         }
         self.process_id = std::process::id();
         Some(self.renamings.entry(signer_id).or_default().clone())
-    }
-
-    /// With the nonce of an unexpired signing, a renaming repeats that one also in a later window. So it does not mean an order
-    /// that has got its old ID since then.
-    fn find_signing(
-        &self,
-        valid_from: Timestamp,
-        digest: Hash,
-        operation: &Operation,
-    ) -> Option<(Timestamp, FormerIds)> {
-        let find_earlier = || {
-            let now = operation.get_items().iter().any(is_renaming).then(Timestamp::read_system_clock)?;
-            let mut earlier = self.repeatable_signings.range(..(valid_from, digest)).rev();
-            earlier.find(|(key, signing)| key.1 == digest && now < signing.0).map(|(_, signing)| signing)
-        };
-        self.repeatable_signings.get(&(valid_from, digest)).or_else(find_earlier).cloned()
     }
 
     fn record_transaction(
@@ -209,13 +193,13 @@ impl OrderTracking {
 
 impl TransactionSigner {
     /// Every signing ends here. `bytes` encode `payload`, and `sign_bytes` gets them with their former IDs.
-    /// `nonce` is set, with the end of the window, if the caller has chosen it.
+    /// `nonce` is set if the caller has chosen it.
     pub(crate) fn sign_and_track(
         &self,
         payload: &Payload,
         mut bytes: Vec<u8>,
         valid_from: Timestamp,
-        nonce: Option<(u64, Timestamp)>,
+        nonce: Option<u64>,
         sign_bytes: impl FnOnce(&[u8]) -> Result<Transaction, SigningError>,
     ) -> Result<Transaction, SigningError> {
         let list_former_ids = || self.list_former_ids(payload, valid_from, compute_capacity(bytes.len()));
@@ -225,14 +209,13 @@ impl TransactionSigner {
                 (Some(stated), _) => FormerIds { stated: stated.clone(), omitted: Vec::new() },
                 (None, None) => list_former_ids()?,
                 // A repeated call must give the same bytes, or the second would be `Expired` once the first has executed.
-                (None, Some((nonce, expires_at))) => {
-                    let digest = hash_parts(&[&self.get_address().0, &nonce.to_le_bytes(), &bytes]);
-                    let known =
-                        lock_shard(self.get_address()).find_signing(valid_from, digest, &payload.operation);
-                    let signing = known.map_or_else(|| list_former_ids().map(|ids| (expires_at, ids)), Ok)?;
-                    let (signings, former_ids) =
-                        (&mut lock_shard(self.get_address()).repeatable_signings, signing.1.clone());
-                    signings.insert((valid_from, digest), signing);
+                (None, Some(nonce)) => {
+                    let key =
+                        (valid_from, hash_parts(&[&self.get_address().0, &nonce.to_le_bytes(), &bytes]));
+                    let known = lock_shard(self.get_address()).repeatable_signings.get(&key).cloned();
+                    let former_ids = known.map_or_else(list_former_ids, Ok)?;
+                    let signings = &mut lock_shard(self.get_address()).repeatable_signings;
+                    signings.insert(key, former_ids.clone());
                     if signings.len() > MAX_REPEATABLE_SIGNING_COUNT {
                         signings.pop_first();
                     }
@@ -415,32 +398,37 @@ mod tests {
         assert_eq!(list_former_ids(first), [1, 1]);
     }
 
-    #[test]
-    fn renaming_with_the_nonce_of_an_unexpired_one_spares_a_later_order() {
+    /// Signs a renaming twice with one nonce, and returns both values of `valid_from` and the highest bound of its cancel.
+    fn repeat_renaming(account_seed: u64) -> ([Timestamp; 2], Timestamp) {
         let _client = ClientRegistration::new();
-        let signer = TransactionSigner::new(derive_account_key(78, 0), ChainId::default());
-        let expired_window = build_default_window(Timestamp::read_system_clock() - Duration::from_secs(40));
-        for (order_id, first_window, expected_count) in [(1, reserve_window(), 1), (3, expired_window, 2)] {
-            let new_order_id = order_id + 1;
-            let renaming = Operation::Replace {
-                market: 0,
-                order_id,
-                new_order_id,
-                price: 1,
-                quantity: 1,
-                post_only: false,
-            };
-            for window in [first_window, first_window, reserve_window()] {
-                signer.sign_payload(&renaming.clone().into(), 5, window).unwrap();
-            }
-            let cancel =
-                signer.sign_operation(Operation::Cancel { market: 0, order_id: new_order_id }, b"").unwrap();
-            let former_ids = decode_payload(cancel.get_payload()).unwrap().former_ids;
-            assert_eq!(
-                (former_ids.len(), former_ids[0].signed_before),
-                (expected_count, first_window.valid_from)
-            );
-        }
+        let signer = TransactionSigner::new(derive_account_key(account_seed, 0), ChainId::default());
+        let renaming = Operation::Replace {
+            market: 0,
+            order_id: 1,
+            new_order_id: 2,
+            price: 1,
+            quantity: 1,
+            post_only: false,
+        };
+        let sign_renaming = |()| signer.sign_payload(&renaming.clone().into(), 5, reserve_window()).unwrap();
+        let times = [(); 2].map(sign_renaming).map(|it| it.get_window().valid_from);
+        let cancel = signer.sign_operation(Operation::Cancel { market: 0, order_id: 2 }, b"").unwrap();
+        let former_ids = decode_payload(cancel.get_payload()).unwrap().former_ids;
+        (times, former_ids.iter().map(|it| it.signed_before).max().unwrap())
+    }
+
+    #[test]
+    fn retry_of_a_refused_renaming_reaches_a_repriced_order() {
+        let ([_, retry_time], bound) = repeat_renaming(78);
+        assert_eq!(bound, retry_time);
+    }
+
+    /// Known issue: the signings are the same as if the first had been refused.
+    #[test]
+    #[should_panic(expected = "the former ID names a later order")]
+    fn retry_of_an_executed_renaming_spares_a_later_order() {
+        let ([first_time, _], bound) = repeat_renaming(79);
+        assert_eq!(bound, first_time, "the former ID names a later order");
     }
 
     #[test]

@@ -61,26 +61,9 @@ const MAX_TRAILED_CANCEL_COUNT = 4096;
 /** The key is the signer ID. It is set by the first client, because only a client gets the receipts that end a renaming. */
 let renamingsBySigner: Map<string, Renamings> | undefined;
 
-interface RepeatableSigning {
-  formerIds: FormerIds;
-  expiresAt: number;
-}
-
-/** The signings with a nonce of the caller, by their arguments. Those of a renaming also have a key without the window. */
-const repeatableSignings = new Map<string, RepeatableSigning>();
+/** The former IDs of the signings with a nonce and a window of the caller, by their arguments. */
+const repeatableSignings = new Map<string, FormerIds>();
 const MAX_REPEATABLE_SIGNING_COUNT = 4096;
-
-/**
- * A repeated call must give the same bytes, or the second would be `expired` once the first has executed. With the nonce of an
- * unexpired signing, a renaming repeats that one also in a later window, and so means no order that has got its old ID since.
- */
-function findSigning(key: string, validFrom: number, now: number): RepeatableSigning | undefined {
-  const earlier = repeatableSignings.get(key);
-  return (
-    repeatableSignings.get(`${key} ${validFrom}`) ??
-    (earlier && now < earlier.expiresAt ? earlier : undefined)
-  );
-}
 
 export function enableRenamings(): void {
   renamingsBySigner ??= new Map();
@@ -163,12 +146,14 @@ export function prepareTransaction(
   const start = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
   const signerId = buildSignerId(chainId, signer.address, delegation);
   const aheadOrders = validFrom === undefined ? listAheadOrders(signerId, start) : [];
-  const window = { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) };
-  const key = nonce === undefined ? undefined : `${signerId} ${nonce} ${bytesToHex(hashBytes(payloadBytes))}`;
-  const hasRenaming = listItems(operation).some(isRenaming);
+  // A repeated call must give the same bytes, or the second would be `expired` once the first has executed.
+  const isRepeatable = nonce !== undefined && validFrom !== undefined;
+  const key = isRepeatable ? `${signerId} ${nonce} ${start} ${bytesToHex(hashBytes(payloadBytes))}` : "";
   const capacity = computeCapacity(payloadBytes.length);
   const now = readClock();
-  const scheduledOrders = hasRenaming ? listScheduledOrders(signerId, start, now) : [];
+  const scheduledOrders = listItems(operation).some(isRenaming)
+    ? listScheduledOrders(signerId, start, now)
+    : [];
   const signing = {
     operation,
     validFrom: start,
@@ -177,17 +162,13 @@ export function prepareTransaction(
     timeBeforeStep,
     capacity,
   };
-  const known = key ? findSigning(key, start, now) : undefined;
-  const formerIds = known?.formerIds ??
+  const formerIds = repeatableSignings.get(key) ??
     openRenamings(signerId, operation)?.recordSigning(signing) ?? { stated: [], omitted: [] };
   recordOrders(signerId, operation, start, validFrom === undefined ? undefined : now);
-  const record = known ?? { formerIds, expiresAt: window.expiresAt };
-  if (key && validFrom !== undefined)
-    setBounded(repeatableSignings, `${key} ${start}`, record, MAX_REPEATABLE_SIGNING_COUNT);
-  if (key && hasRenaming) setBounded(repeatableSignings, key, record, MAX_REPEATABLE_SIGNING_COUNT);
+  if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
   if (formerIds.stated.length > 0) payload.formerIds = formerIds.stated;
   return {
-    window,
+    window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
     listCancelSigners: prepareTrailingCancels(signer, chainId, payload, {
       validFrom: start,

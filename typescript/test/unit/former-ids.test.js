@@ -147,14 +147,10 @@ test("a renaming reaches a post-dated order that has just become valid", async (
   expect(payload.formerIds).toMatchObject([{ orderId: 2n, signedBefore: validFrom + 1 }]);
 });
 
-test("a renaming with the nonce of an unexpired one spares a later order", async () => {
-  for (const [delayMs, expectedCount] of [
-    [0, 1],
-    [1000, 1],
-    [25_000, 2],
-  ]) {
-    vi.setSystemTime(Date.now() + delayMs);
-    await signUnordered(key, client.chainId, buildRenaming(2n, 1n), { nonce: 5n });
-    expect(listFormerIds(await client.openSession(key).signOperation(cancel))).toHaveLength(expectedCount);
-  }
+test("the retry of a renaming with its nonce reaches a repriced order", async () => {
+  const signRenaming = () => signUnordered(key, client.chainId, buildRenaming(2n, 1n), { nonce: 5n });
+  await signRenaming();
+  const { validFrom } = await signRenaming();
+  const { payload } = await client.openSession(key).signOperation(cancel);
+  expect(payload.formerIds.at(-1).signedBefore).toBe(validFrom);
 });
