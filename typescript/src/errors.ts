@@ -36,7 +36,7 @@ export class RpcError extends JonquilError {
   }
 }
 
-/** An earlier replacement of `orderId` could remove the order, after a step back of the clock or a post-dated order. */
+/** An earlier replacement of `orderId` could remove the order, after a step back of the clock or with an explicit `validFrom`. */
 export class OrderIdInUseError extends JonquilError {
   override name = "OrderIdInUseError";
 

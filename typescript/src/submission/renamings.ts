@@ -38,7 +38,7 @@ export interface Signing {
   validFrom: number;
   /** The reading of the clock. */
   now: number;
-  /** The orders without a lower `validFrom` that were signed before a step back of the clock, or were post-dated and are valid. */
+  /** The orders that were signed before a step back of the clock, and have no lower `validFrom`. */
   aheadOrders: (OrderKey & { validFrom: number })[];
   /** The last `validFrom` before the latest step back of over `RETENTION_US`, or 0. */
   timeBeforeStep: number;
@@ -175,18 +175,16 @@ export class Renamings {
   /** Forgets what the chain has had with a transaction. `receipt` must be verified. */
   recordReceipt(validFrom: number, operation: Operation, formerIds: FormerId[], receipt: Receipt): void {
     const results = receipt.result === "batch" ? receipt.results : [receipt];
-    const hasSucceeded = (index: number) => results[index] !== undefined && !("reason" in results[index]);
     const ended = formerIds.flatMap(({ itemIndex, market, orderId, signedBefore }) => {
-      if (!hasSucceeded(itemIndex)) return [];
+      const result = results[itemIndex];
+      if (!result || "reason" in result) return [];
       return this.#oldIds.listRenamings(market, orderId).filter((it) => it.bounds.includes(signedBefore));
     });
     // A replacement that fails leaves an alias. An order that was signed ahead can still execute, and gets none then.
     if (receipt.result !== "failure" || !TRANSACTION_FAILURES.includes(receipt.reason)) {
-      for (const [index, item] of listItems(operation).entries()) {
-        const renamings = isRenaming(item) ? this.#oldIds.listRenamings(item.market, item.orderId) : [];
-        const own = renamings.find((it) => it.validFrom === validFrom);
-        if (own && hasSucceeded(index)) this.#removeRenaming(own);
-        else if (own?.bounds.includes(validFrom)) ended.push(own);
+      for (const { market, orderId } of listItems(operation).filter(isRenaming)) {
+        const renamings = this.#oldIds.listRenamings(market, orderId);
+        ended.push(...renamings.filter((it) => it.validFrom === validFrom && it.bounds.includes(validFrom)));
       }
     }
     for (const renaming of ended) {

@@ -54,42 +54,25 @@ const MIN_REMOVAL_COUNT = 1024;
 /** The orders of all signers of the process whose `validFrom` followed the clock, by ascending `validFrom`. */
 const recentOrders: SignedOrder[] = [];
 
-/** The same for the orders with an explicit `validFrom`. */
-const scheduledOrders: SignedOrder[] = [];
-
-function findIndex(orders: SignedOrder[], validFrom: number): number {
-  return findPartitionPoint(orders, (order) => order.validFrom < validFrom);
-}
-
-function listOrders(orders: SignedOrder[], signerId: string, start: number, end: number): SignedOrder[] {
-  return orders
-    .slice(findIndex(orders, start), findIndex(orders, end))
-    .filter((order) => order.signerId === signerId);
-}
-
-/** Returns the post-dated orders of `signerId` that are valid at `now`, and are not below `validFrom`. */
-export function listScheduledOrders(signerId: string, validFrom: number, now: number): SignedOrder[] {
-  return listOrders(scheduledOrders, signerId, validFrom, now + 1);
+function findIndex(validFrom: number): number {
+  return findPartitionPoint(recentOrders, (order) => order.validFrom < validFrom);
 }
 
 /** Returns the orders of `signerId` that a cancel with `validFrom`, which follows the clock, cannot void. */
 export function listAheadOrders(signerId: string, validFrom: number): SignedOrder[] {
-  return listOrders(recentOrders, signerId, validFrom, validFrom + RETENTION_US);
+  const orders = recentOrders.slice(findIndex(validFrom), findIndex(validFrom + RETENTION_US));
+  return orders.filter((order) => order.signerId === signerId);
 }
 
-/** Call it for each signing. `now` is the reading of the clock if `validFrom` is explicit. */
-export function recordOrders(signerId: string, operation: Operation, validFrom: number, now?: number): void {
+/** Call it for each signing whose `validFrom` follows the clock. */
+export function recordOrders(signerId: string, operation: Operation, validFrom: number): void {
   const placed = listItems(operation).flatMap((item) => {
     const key = findPlacedOrder(item);
     return key ? { ...key, signerId, validFrom, isReplacement: item.op === "replace" } : [];
   });
-  const orders = now === undefined ? recentOrders : scheduledOrders;
-  orders.splice(findIndex(orders, validFrom), 0, ...placed);
-  const outdatedCount = Math.max(
-    findIndex(orders, (now ?? validFrom) - RETENTION_US),
-    orders.length - MAX_ORDER_COUNT,
-  );
-  if (outdatedCount >= MIN_REMOVAL_COUNT) orders.splice(0, outdatedCount);
+  recentOrders.splice(findIndex(validFrom), 0, ...placed);
+  const outdatedCount = Math.max(findIndex(validFrom - RETENTION_US), recentOrders.length - MAX_ORDER_COUNT);
+  if (outdatedCount >= MIN_REMOVAL_COUNT) recentOrders.splice(0, outdatedCount);
 }
 
 /**

@@ -137,14 +137,20 @@ test("the old ID of a renaming that is ahead is refused until it has passed", as
   await session.signOperation(order);
 });
 
-test("a renaming reaches a post-dated order that has just become valid", async () => {
-  const [order, validFrom] = [{ ...place, orderId: 2n }, (Date.now() + 2000) * 1000];
-  for (const time of [validFrom, validFrom + 1000])
-    await client.openSession(key).signOperation(order, { validFrom: time });
+test("the default window follows a confirmed post-dated order of its signer", async () => {
+  const [session, now] = [client.openSession(key), Date.now() * 1000];
+  const validFrom = now + 2_000_000;
+  const order = await client.openSession(key).signOperation(place, { validFrom });
+  expect((await session.signOperation(cancel)).validFrom).toBeLessThan(now);
   vi.setSystemTime(validFrom / 1000);
-  await client.openSession(key).signOperation(buildRenaming(2n, 1n));
-  const { payload } = await client.openSession(key).signOperation(cancel);
-  expect(payload.formerIds).toMatchObject([{ orderId: 2n, signedBefore: validFrom + 1 }]);
+  expect((await client.submitTransaction(order)).status).toBe("confirmed");
+  const [first, second] = [await session.signOperation(cancel), await session.signOperation(place)];
+  expect([first.validFrom, second.validFrom]).toEqual([validFrom + 1, validFrom + 2]);
+  expect(first.expiresAt - validFrom).toBeLessThan(25_001_000);
+  const otherKey = await SigningKey.deriveTestAccount(accountIndex++);
+  expect((await signUnordered(otherKey, client.chainId, cancel)).validFrom).toBeLessThan(now);
+  vi.setSystemTime(now / 1000 + 8000);
+  expect((await session.signOperation(cancel)).validFrom).toBe(now + 3_000_000);
 });
 
 test("the retry of a renaming with its nonce reaches a repriced order", async () => {

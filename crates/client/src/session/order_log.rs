@@ -31,7 +31,7 @@ pub struct SignedOrder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LoggedOrder {
     #[serde(flatten)]
-    pub order: SignedOrder,
+    order: SignedOrder,
     #[serde(default)]
     is_replacement: bool,
 }

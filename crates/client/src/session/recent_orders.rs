@@ -1,8 +1,8 @@
 //! Finds the orders that a cancel misses because the clock has stepped back between their signings.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, MarketId, Operation, OrderId};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, Operation};
 use jonquil_types::Timestamp;
 
 use super::order_log::{LoggedOrder, MissedOrders, OrderLog, RETENTION, SignedOrder};
@@ -19,8 +19,6 @@ pub struct RecentOrders {
     ahead_orders: BTreeMap<u64, OrderLog>,
     /// The latest time of signing among `ahead_orders`.
     ahead_until: Timestamp,
-    /// The orders whose `valid_from` was above the default one at their signing, with the signer.
-    scheduled_orders: BTreeSet<(Timestamp, u64, MarketId, OrderId)>,
     /// The highest recent reading of the clock.
     latest_time: Timestamp,
     /// That of the latest signing which was not post-dated.
@@ -60,9 +58,6 @@ impl RecentOrders {
             self.ahead_orders.entry(signer_id).or_default().insert_order(order);
             self.ahead_until = self.ahead_until.max(signed_at);
         }
-        while self.scheduled_orders.first().is_some_and(|order| order.0 + 2 * CLOCK_SKEW_ALLOWANCE < now) {
-            self.scheduled_orders.pop_first();
-        }
         self.orders.drain(..count.saturating_sub(MAX_ORDER_COUNT));
         while self.orders.pop_front_if(|item| now - item.0 > RETENTION).is_some() {}
     }
@@ -88,35 +83,9 @@ impl RecentOrders {
         self.orders.extend(
             LoggedOrder::iter_orders(valid_from, operation).map(|order| (signed_at, signer_id, order)),
         );
-        if valid_from + CLOCK_SKEW_ALLOWANCE > now {
-            for LoggedOrder { order, .. } in LoggedOrder::iter_orders(valid_from, operation) {
-                self.scheduled_orders.insert((valid_from, signer_id, order.market, order.order_id));
-                if self.scheduled_orders.len() > MAX_ORDER_COUNT {
-                    self.scheduled_orders.pop_last();
-                }
-            }
-        }
         // The orders stay, because this cancel may never be submitted.
         let log = self.ahead_orders.get(&signer_id);
         log.map(|log| log.find_missed_orders(valid_from, operation, former_ids)).unwrap_or_default()
-    }
-
-    /// Returns the orders that a renaming in `operation` can mean although their `valid_from` is not below its own: those that are
-    /// ahead, and the post-dated ones that have become valid.
-    pub fn list_renamable_orders(
-        &mut self,
-        signer_id: u64,
-        valid_from: Timestamp,
-        operation: &Operation,
-        now: Timestamp,
-    ) -> Vec<SignedOrder> {
-        let mut orders = self.list_ahead_orders(signer_id, valid_from, now);
-        if operation.get_items().iter().any(|item| matches!(item, Operation::Replace { order_id, new_order_id, .. } if order_id != new_order_id)) {
-            let valid = self.scheduled_orders.range((valid_from, 0, 0, 0)..).take_while(|order| order.0 <= now);
-            let own = valid.filter(|order| order.1 == signer_id);
-            orders.extend(own.map(|&(valid_from, _, market, order_id)| SignedOrder { valid_from, market, order_id }));
-        }
-        orders
     }
 
     /// Returns the orders of `signer_id` that are ahead, and that a cancel with `valid_from` cannot void.

@@ -52,7 +52,7 @@ pub struct Signing<'a> {
     pub valid_from: Timestamp,
     /// The reading of the clock.
     pub now: Timestamp,
-    /// The result of [`super::RecentOrders::list_renamable_orders`].
+    /// The result of [`super::RecentOrders::list_ahead_orders`].
     pub ahead_orders: &'a [SignedOrder],
     /// The result of [`super::RecentOrders::get_time_before_step`].
     pub time_before_step: Timestamp,
@@ -229,11 +229,8 @@ impl Renamings {
                     | FailureReason::NoAccount
             }
         );
-        for (index, item) in operation.get_items().iter().enumerate().filter(|_| has_executed) {
+        for item in operation.get_items().iter().filter(|_| has_executed) {
             if let Operation::Replace { market, order_id, .. } = *item {
-                if has_succeeded(index) {
-                    self.remove_renaming((market, order_id, valid_from));
-                }
                 // An order that was signed ahead can still execute, and gets no alias then.
                 let is_current =
                     |key: &Key| self.renamings.get(key).is_some_and(|it| it.bounds.contains(&valid_from));

@@ -168,7 +168,7 @@ impl Process {
             operation,
             valid_from,
             now,
-            ahead_orders: &self.recent_orders.list_renamable_orders(0, valid_from, operation, now),
+            ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
             time_before_step: self.recent_orders.get_time_before_step(valid_from),
             capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
         });

@@ -144,7 +144,7 @@ impl Run {
             operation: &operation,
             valid_from,
             now,
-            ahead_orders: &self.recent_orders.list_renamable_orders(0, valid_from, &operation, now),
+            ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
             time_before_step: self.recent_orders.get_time_before_step(valid_from),
             capacity: compute_capacity(payload.len()),
         })?;
@@ -437,26 +437,6 @@ fn failed_renaming_trails_only_a_place_that_is_ahead() {
         if is_alias {
             require_removal(run, 3);
         }
-    }
-}
-
-#[test]
-fn renaming_reaches_a_post_dated_order_that_has_just_opened() {
-    for (quantity, is_executed) in [(1, false), (EXCESSIVE_QUANTITY, true), (1, true)] {
-        let run = &mut Run::new(1);
-        let (order, start) = (run.build_order(1, 1, TimeInForce::Gtc), run.now + Duration::from_secs(2));
-        run.recent_orders.record_operation(0, start, &order, &[], run.now);
-        run.now = start;
-        let window = ValidityWindow { valid_from: start, expires_at: start + Duration::from_secs(9) };
-        run.execute_payload(&Payload::from(order.clone()).to_bytes(), window);
-        let renaming = run.build_replacement(1, 2, quantity);
-        let index = run.sign_operation(renaming);
-        if is_executed {
-            let receipt = run.execute_signed(index);
-            run.deliver_receipt(index, &receipt);
-        }
-        assert_eq!(run.try_sign_operation(order).is_ok(), is_executed && quantity == 1);
-        require_removal(run, 2);
     }
 }
 
