@@ -30,6 +30,8 @@ interface Renaming extends OrderKey {
   appliesFrom: number;
   /** Its own new ID, and those of the replacements that continue it. */
   newIds: bigint[];
+  /** A cancel has omitted it. An order that ended it on the chain would hide the old order from the trailing cancel. */
+  isOmitted?: boolean;
 }
 
 /** A transaction that is being signed. */
@@ -166,8 +168,14 @@ export class Renamings {
         index > itemIndex && other.op === "replace" && isSameOrder(other, renaming);
       // The chain cannot end an omitted one. A replacement that continues it gives the ID to the same order.
       if (placed && !isContinuedBy(renaming, item)) this.#removeNewId(renaming, placed.orderId);
-      if (!placed && !items.some(replacesOrder)) omitted.push(buildFormerId(statement));
+      if (placed || items.some(replacesOrder)) continue;
+      renaming.isOmitted = true;
+      omitted.push(buildFormerId(statement));
     }
+    // An order of the same batch must not end an omitted one either.
+    statements = statements.filter(
+      ({ renaming, item }) => !renaming.isOmitted || !findPlacedOrder(item) || isContinuedBy(renaming, item),
+    );
     this.#evictRenamings();
     return { stated: statements.map(buildFormerId), omitted };
   }
@@ -262,7 +270,10 @@ export class Renamings {
       const bound = getBound(renaming, signing.now);
       if (isNewest && !isContinued && isAhead(signing, bound))
         bounds[bounds.indexOf(bound)] = computeBound(signing, renaming, signing.validFrom);
-      const canEnd = isNewest && getBound(renaming, signing.now) <= signing.validFrom;
+      const canEnd =
+        isNewest &&
+        (isContinued || !renaming.isOmitted) &&
+        getBound(renaming, signing.now) <= signing.validFrom;
       if (!canEnd && !(isNewest && isContinued)) this.#removeNewId(renaming, newId);
       return canEnd;
     });

@@ -44,6 +44,9 @@ struct Renaming {
     applies_from: Timestamp,
     /// Its own new ID, and those of the replacements that continue it.
     new_ids: VecDeque<OrderId>,
+    /// A cancel has omitted it. An order that ended it on the chain would hide the old order from the trailing cancel.
+    #[serde(default)]
+    is_omitted: bool,
 }
 
 /// A transaction that is being signed.
@@ -194,9 +197,17 @@ impl Renamings {
                     self.remove_new_id(key, order_id)
                 }
                 _ if later_items.iter().any(replaces_order) => {}
-                _ => omitted.push(former),
+                _ => {
+                    self.renamings.entry(key).and_modify(|it| it.is_omitted = true);
+                    omitted.push(former);
+                }
             }
         }
+        // An order of the same batch must not end an omitted one either.
+        statements.retain(|(key, former)| {
+            let (item, renaming) = (&items[usize::from(former.item_index)], &self.renamings[key]);
+            !renaming.is_omitted || item.is_removal() || renaming.is_continued_by(*key, item)
+        });
         self.evict_renamings();
         Ok(FormerIds { stated: statements.into_iter().map(|(_, former)| former).collect(), omitted })
     }
@@ -309,7 +320,7 @@ impl Renamings {
     }
 
     /// Returns the renamings that the chain ends if `item` gives `new_id` to an order of any market. The others lose that ID
-    /// now: those that have been continued with a later ID, and those of an order that is ahead.
+    /// now: those that have been continued with a later ID or omitted, and those of an order that is ahead.
     fn take_id(&mut self, item: &Operation, new_id: OrderId, signing: &Signing<'_>) -> Vec<Key> {
         let mut keys = self.find_renamings(None, new_id, signing);
         keys.retain(|&key @ (market, old_id, _)| {
@@ -320,7 +331,9 @@ impl Renamings {
             if is_newest && !is_continued && signing.is_ahead(renaming.bounds[index]) {
                 renaming.bounds[index] = signing.compute_bound(market, old_id, signing.valid_from);
             }
-            let can_end = is_newest && renaming.bounds[index] <= signing.valid_from;
+            let can_end = is_newest
+                && (is_continued || !renaming.is_omitted)
+                && renaming.bounds[index] <= signing.valid_from;
             if !(can_end || is_newest && is_continued) {
                 self.remove_new_id(key, new_id);
             }
@@ -340,6 +353,7 @@ impl Renamings {
                 .collect(),
             applies_from: if valid_from > signing.now { valid_from } else { Timestamp(0) },
             new_ids: VecDeque::new(),
+            is_omitted: false,
         });
         for key in keys {
             let new_ids = &mut self.renamings.get_mut(&key).expect("the renaming is recorded").new_ids;

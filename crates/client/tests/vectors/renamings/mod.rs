@@ -392,6 +392,37 @@ fn cancel_behind_many_renamings_reaches_each() {
 }
 
 #[test]
+fn requote_hides_no_order_from_the_trailing_cancel() {
+    let build_batch = |items: &[Operation]| Operation::Batch {
+        mode: jonquil_exchange::BatchMode::PerItem,
+        items: items.to_vec(),
+    };
+    // With 1, the cancel-all is alone in its transaction.
+    for (order_count, first_item_count) in [(240, 1), (121, 122)] {
+        let run = &mut Run::new(0);
+        let mut items = vec![Operation::CancelAll { market: None, from_order_id: 1000 }];
+        for order_id in 0..order_count {
+            let order = run.build_order(order_id, 1, TimeInForce::Gtc);
+            let index = run.sign_operation(order);
+            run.execute_signed(index);
+            items.push(run.build_order(order_id + 1000, 1, TimeInForce::Gtc));
+        }
+        let renamings = Vec::from_iter((0..order_count).map(|id| run.build_replacement(id, id + 1000, 1)));
+        renamings.chunks(121).for_each(|chunk| _ = run.sign_operation(build_batch(chunk)));
+        let (first_items, later_items) = items.split_at(first_item_count);
+        let cancel_index = run.sign_operation(build_batch(first_items));
+        let receipt = run.execute_signed(cancel_index);
+        for chunk in later_items.chunks(120) {
+            let index = run.sign_operation(build_batch(chunk));
+            run.execute_signed(index);
+        }
+        let cancels = run.deliver_receipt(cancel_index, &receipt);
+        run.execute_cancels(&cancels);
+        assert_eq!(Vec::from_iter(run.list_orders().into_values()), Vec::from_iter(1000..1000 + order_count));
+    }
+}
+
+#[test]
 fn trailing_cancel_of_a_late_receipt_spares_a_later_order() {
     let run = &mut Run::new(1);
     let order = run.build_order(1, 1, TimeInForce::Gtc);
