@@ -9,3 +9,6 @@
 **Fix:** The command warns and resets the file. Its content is lost either way, and the effect is that of a command on another machine. The rename is now synced too: a power loss could undo the record of a renaming that was already sent.
 
 **Test:** `damaged_state_files_block_no_cancel`. **Cost:** One more `fsync` for each write.
+
+**Zero-filled numbers:** A `.height` or `.valid_from` file of zero bytes blocked every command too. A power loss during its first write can leave that, before any result is printed, so it now counts as the empty file does.
+Other damage stays an error, because `.height` keeps reads from going back. The test is `zero_filled_file_counts_as_empty_and_other_damage_is_an_error`.

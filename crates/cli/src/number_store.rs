@@ -25,6 +25,8 @@ pub fn update_and_lock_number(path: &Path, update: impl FnOnce(u64) -> u64) -> R
     let update_file = || {
         let (mut file, mut text) = (lock_file(path)?, String::new());
         file.read_to_string(&mut text)?;
+        // A power loss during the first write can leave zero bytes in place of an empty file.
+        let text = text.trim_end_matches('\0');
         let stored = if text.is_empty() { 0 } else { text.trim().parse()? };
         let number = update(stored);
         if number != stored {
@@ -40,6 +42,18 @@ pub fn update_and_lock_number(path: &Path, update: impl FnOnce(u64) -> u64) -> R
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn zero_filled_file_counts_as_empty_and_other_damage_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = &directory.path().join("chain.height");
+        for size in [21, 4096] {
+            std::fs::write(path, vec![0; size]).unwrap();
+            assert_eq!([(); 2].map(|()| update_number(path, |stored| stored + 7).unwrap()), [7, 14]);
+        }
+        std::fs::write(path, b"\0\0 17\n").unwrap();
+        assert!(update_number(path, |stored| stored).is_err());
+    }
 
     #[test]
     fn concurrent_updates_are_not_lost() {
