@@ -185,9 +185,11 @@ impl Application {
             for (renaming, order_id, is_ahead) in self.renamings.drain(..) {
                 let time = self.inherited_renaming_times.entry(order_id / ORDER_ID_STRIDE).or_default();
                 *time = renaming.get_window().valid_from.max(*time);
-                if is_ahead || context.checker.get_inclusion_height(renaming.get_id()).is_none() {
-                    context.history.record_lost_renaming(self.address, order_id);
-                }
+                context.history.record_lost_renaming(
+                    self.address,
+                    order_id,
+                    (!is_ahead).then(|| renaming.get_id()),
+                );
             }
             self.inherited_order_times = self.order_times.clone();
             self.process.restart_process(context);
@@ -292,7 +294,7 @@ impl Application {
                 self.renamings.push((transaction.clone(), order_id, *time > valid_from));
                 // This process does not know that the previous one has signed the order ahead.
                 if self.inherited_order_times.get(&key) >= Some(&valid_from) {
-                    context.history.record_lost_renaming(self.address, order_id);
+                    context.history.record_lost_renaming(self.address, order_id, None);
                 }
             }
         }
@@ -343,7 +345,7 @@ impl Application {
         if self.inherited_renaming_times.get(&(order_id / ORDER_ID_STRIDE))
             > Some(&cancel.get_window().valid_from)
         {
-            context.history.record_lost_renaming(self.address, order_id);
+            context.history.record_lost_renaming(self.address, order_id, None);
         }
         let is_later_order = |it: &&Transaction| {
             matches!(decode_payload(it), Some(Payload { operation: Operation::Place { order_id: id, .. }, .. }) if id == order_id)

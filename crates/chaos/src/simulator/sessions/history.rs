@@ -36,8 +36,9 @@ pub(super) struct History {
     placements: BTreeMap<(Address, OrderId), Timestamp>,
     /// The highest `valid_from` of an executed cancel of each order.
     cancels: BTreeMap<(Address, OrderId), Timestamp>,
-    /// A restart has lost an old ID of these orders, so they may stay open.
-    forgotten_orders: BTreeSet<(Address, OrderId)>,
+    /// A restart has lost an old ID of these orders, so they may stay open while a renaming is in no block. With `None`, no
+    /// execution helps.
+    forgotten_orders: BTreeMap<(Address, OrderId), Vec<Option<TransactionId>>>,
 }
 
 pub(super) fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
@@ -53,8 +54,13 @@ impl History {
         self.byzantine_receipts.contains(&id)
     }
 
-    pub fn record_lost_renaming(&mut self, address: Address, order_id: OrderId) {
-        self.forgotten_orders.insert((address, order_id / ORDER_ID_STRIDE));
+    pub fn record_lost_renaming(
+        &mut self,
+        address: Address,
+        order_id: OrderId,
+        renaming_id: Option<TransactionId>,
+    ) {
+        self.forgotten_orders.entry((address, order_id / ORDER_ID_STRIDE)).or_default().push(renaming_id);
     }
 
     /// A refusal covers only the submissions before it.
@@ -192,8 +198,9 @@ impl Context<'_> {
     fn check_open_orders(&self, address: Address) -> Checked {
         for order_id in self.list_open_order_ids(address) {
             let key = (address, order_id / ORDER_ID_STRIDE);
+            let mut lost_ids = self.history.forgotten_orders.get(&key).into_iter().flatten();
             let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key)
-                && !self.history.forgotten_orders.contains(&key);
+                && lost_ids.all(|id| id.is_some_and(|id| self.checker.get_inclusion_height(id).is_some()));
             require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
         }
         Ok(())
