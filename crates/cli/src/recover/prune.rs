@@ -16,6 +16,10 @@ use crate::output::print_output;
 
 /// Room for the files whose size does not follow the load.
 const RESERVED_BYTES: u64 = 32_000_000;
+/// The number of those files, with their temporary copies.
+const RESERVED_INODES: u64 = 64;
+/// Its log, its index and a temporary file.
+const INODES_PER_SEGMENT: u64 = 3;
 
 fn check_free_space(free_bytes: u64, required_bytes: u64, remedy: &str) -> Result<()> {
     ensure!(
@@ -82,6 +86,16 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     let required_bytes = (measure_unsealed_bytes(&*disk)? + checkpoint_bytes + RESERVED_BYTES)
         .saturating_add(growth.block_bytes.saturating_mul(growth.block_count.saturating_add(backlog_count)));
     check_free_space(free_bytes, required_bytes, remedy).context(text.clone())?;
+    let new_segment_count =
+        growth.block_bytes.saturating_mul(growth.block_count) / config.segment_bytes.max(1);
+    let required_inodes = RESERVED_INODES + INODES_PER_SEGMENT * new_segment_count.min(growth.block_count);
+    // A file system without a limit reports 0 inodes.
+    ensure!(
+        volume.f_files == 0 || volume.f_favail >= required_inodes,
+        "{text}: only {} inodes are free, and the node needs {required_inodes} to reach its next checkpoint; delete other \
+         files of the volume, or enlarge it",
+        volume.f_favail,
+    );
     if growth.has_peers && (service.is_some() || follower.is_none_or(|follower| follower.archive)) {
         let first_retained_height =
             config.retained_blocks.map_or(Height(0), |count| newest_height - count) + 1;

@@ -35,6 +35,9 @@ struct ResourceSampler {
     metrics: ResourceMetrics,
     /// The free bytes of the disk, oldest first.
     disk_samples: VecDeque<(Instant, u64)>,
+    inode_samples: VecDeque<(Instant, u64)>,
+    /// The time until the inodes are used up.
+    inode_full_seconds: Option<f64>,
 }
 
 impl ResourceMetrics {
@@ -43,7 +46,7 @@ impl ResourceMetrics {
             ("disk_free_bytes", "Free space for the data directory", self.disk_free_bytes),
             (
                 "disk_full_seconds",
-                "Time until that space is used up, at the rate of the last hour",
+                "Time until that space or its inodes are used up, at the rate of the last hour",
                 self.disk_full_seconds,
             ),
             ("memory_used_bytes", "Memory that counts toward the limit", self.memory_used_bytes),
@@ -61,12 +64,15 @@ impl ResourceMetrics {
     pub(super) fn start_sampling(self, data_directory: PathBuf) -> io::Result<mpsc::Sender<()>> {
         self.disk_full_seconds.set(f64::INFINITY);
         let (stop_signal, receiver) = mpsc::channel();
-        let mut sampler = ResourceSampler { metrics: self, disk_samples: VecDeque::new() };
-        let (mut delay, mut next_warning_times) = (Duration::ZERO, [Instant::now(); 2]);
+        let mut sampler = ResourceSampler { metrics: self, ..ResourceSampler::default() };
+        let (mut delay, mut next_warning_times) = (Duration::ZERO, [Instant::now(); 3]);
         std::thread::Builder::new().name("resources".into()).spawn(move || {
             while receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
                 let (now, volume) = (Instant::now(), rustix::fs::statvfs(&data_directory).ok());
+                // A file system without a limit reports 0 inodes.
+                let free_inodes = volume.as_ref().filter(|it| it.f_files > 0).map(|it| it.f_favail);
                 let warnings = [
+                    free_inodes.and_then(|count| sampler.record_inodes(now, count)),
                     volume.and_then(|it| sampler.record_disk(now, it.f_bavail.saturating_mul(it.f_frsize))),
                     sampler.record_memory(read_memory_limit()),
                 ];
@@ -83,22 +89,43 @@ impl ResourceMetrics {
     }
 }
 
+/// Adds a sample, and returns the use per second and the seconds of its window. The rate compares the minima of the two
+/// halves of the window, which cancels the oscillation that checkpoints and retention cause.
+fn update_usage_rate(
+    samples: &mut VecDeque<(Instant, u64)>,
+    now: Instant,
+    free_amount: u64,
+) -> Option<(f64, f64)> {
+    samples.push_back((now, free_amount));
+    while samples.pop_front_if(|(time, _)| now - *time > MAX_FORECAST_WINDOW).is_some() {}
+    let window_seconds = Some(now - samples[0].0).filter(|it| *it >= MIN_FORECAST_WINDOW)?.as_secs_f64();
+    let middle = samples.len() / 2;
+    let [older_amount, newer_amount] = [0..middle, middle..samples.len()]
+        .map(|indexes| samples.range(indexes).map(|sample| sample.1).min().unwrap_or(0));
+    Some((older_amount.saturating_sub(newer_amount) as f64 / (window_seconds / 2.0), window_seconds))
+}
+
 impl ResourceSampler {
-    /// Returns a warning if the disk is full soon. The rate compares the minima of the two halves of the window, which
-    /// cancels the oscillation that checkpoints and retention cause.
+    /// Returns a warning if the inodes are used up soon. Call it before `record_disk`, which exports the forecast.
+    fn record_inodes(&mut self, now: Instant, free_count: u64) -> Option<String> {
+        let (inodes_per_second, window_seconds) =
+            update_usage_rate(&mut self.inode_samples, now, free_count)?;
+        let remaining_seconds = *self.inode_full_seconds.insert(free_count.max(1) as f64 / inodes_per_second);
+        (remaining_seconds < WARNING_WINDOW_MULTIPLE * window_seconds).then(|| {
+            let days = remaining_seconds / SECONDS_PER_DAY;
+            format!("the disk has no free inode in {days:.3} days: {free_count} are free; delete files, or add space")
+        })
+    }
+
+    /// Returns a warning if the disk is full soon.
     fn record_disk(&mut self, now: Instant, free_bytes: u64) -> Option<String> {
         self.metrics.disk_free_bytes.set(free_bytes as f64);
-        let samples = &mut self.disk_samples;
-        samples.push_back((now, free_bytes));
-        while samples.pop_front_if(|(time, _)| now - *time > MAX_FORECAST_WINDOW).is_some() {}
-        let window_seconds = Some(now - samples[0].0).filter(|it| *it >= MIN_FORECAST_WINDOW)?.as_secs_f64();
-        let middle = samples.len() / 2;
-        let [older_bytes, newer_bytes] = [0..middle, middle..samples.len()]
-            .map(|indexes| samples.range(indexes).map(|sample| sample.1).min().unwrap_or(0));
-        let bytes_per_second = older_bytes.saturating_sub(newer_bytes) as f64 / (window_seconds / 2.0);
+        let (bytes_per_second, window_seconds) = update_usage_rate(&mut self.disk_samples, now, free_bytes)?;
         let remaining_seconds = free_bytes.max(1) as f64 / bytes_per_second;
         let days = remaining_seconds / SECONDS_PER_DAY;
-        self.metrics.disk_full_seconds.set(remaining_seconds);
+        self.metrics
+            .disk_full_seconds
+            .set(remaining_seconds.min(self.inode_full_seconds.unwrap_or(f64::INFINITY)));
         (remaining_seconds < WARNING_WINDOW_MULTIPLE * window_seconds).then(|| {
             format!(
                 "the disk is full in {days:.3} days: {} MB are free, and {:.1} MB/s are added; add space, or set \
@@ -145,6 +172,17 @@ mod tests {
         assert_eq!(simulate_disk(51_000_000_000, 7_000_000).1, Some(60));
         assert_eq!(simulate_disk(200_000_000, 0), (f64::INFINITY, None));
         assert_eq!(simulate_disk(2_000_000_000_000, 1_000_000).1, None);
+    }
+
+    #[test]
+    fn forecast_follows_the_inodes_if_they_end_first() {
+        let (mut sampler, start) = (ResourceSampler::default(), Instant::now());
+        for second in 0..=100 {
+            let now = start + Duration::from_secs(second);
+            assert_eq!(sampler.record_inodes(now, 1100 - second).is_some(), second >= 60);
+            assert_eq!(sampler.record_disk(now, 1 << 40), None);
+        }
+        assert!((950.0..1050.0).contains(&sampler.metrics.disk_full_seconds.get()));
     }
 
     #[test]
