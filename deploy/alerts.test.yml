@@ -105,6 +105,24 @@ tests:
           - {labels: '{alertname="ConflictingVotes"}', value: 1}
           - {labels: '{alertname="ArchiveCopyLost"}', value: 1}
       - {expr: ALERTS, eval_time: 70m, exp_samples: []}
+  - name: a failed scrape repeats no alert for an old event
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_equivocations_total{job="jonquil", instance="a"}', values: 0 1+0x599 stale 1+0x400}
+      - {series: 'jonquil_archive_lost_copies_total{job="jonquil", instance="a"}', values: 0 1+0x599 stale 1+0x400}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 160m15s, exp_samples: []}
+      - {expr: ALERTS, eval_time: 210m15s, exp_samples: []}
+  - name: an event fires after 20 minutes without a scrape, also after a restart
+    interval: 15s
+    input_series:
+      - {series: 'jonquil_equivocations_total{job="jonquil", instance="a"}', values: 1+0x79 stale _x80 2+0x40}
+      - {series: 'jonquil_equivocations_total{job="jonquil", instance="b"}', values: 1+0x79 stale _x80 1+0x40}
+      - {series: 'jonquil_start_time_seconds{job="jonquil", instance="b"}', values: 1+0x79 stale _x80 2+0x40}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ConflictingVotes", alertstate="firing"})
+        eval_time: 42m
+        exp_samples: [{labels: '{}', value: 2}]
   - name: an archive keeps failing while no block is pending
     interval: 15s
     input_series:

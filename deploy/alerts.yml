@@ -119,7 +119,7 @@ groups:
           runbook: docs/operations.md#archive-faults
       # The second term of this rule and of ConflictingVotes covers an event before the first scrape.
       - alert: ArchiveCopyLost
-        expr: increase(jonquil_archive_lost_copies_total[1h]) > 0 or jonquil_archive_lost_copies_total > 0 unless jonquil_archive_lost_copies_total offset 1h
+        expr: increase(jonquil_archive_lost_copies_total[1h]) > 0 or jonquil_archive_lost_copies_total > 0 unless (jonquil_archive_lost_copies_total == last_over_time(jonquil_archive_lost_copies_total[1d] offset 1h) unless jonquil_start_time_seconds != last_over_time(jonquil_start_time_seconds[1d] offset 1h))
         labels: {severity: critical}
         annotations:
           summary: An archived object is missing or damaged. The log names it.
@@ -156,7 +156,7 @@ groups:
           summary: Every vote waits for an fsync, whose p99 exceeds 50 ms.
           runbook: docs/operations.md#slow-disk
       - alert: ConflictingVotes
-        expr: increase(jonquil_equivocations_total[10m]) > 0 or jonquil_equivocations_total > 0 unless jonquil_equivocations_total offset 10m
+        expr: increase(jonquil_equivocations_total[10m]) > 0 or jonquil_equivocations_total > 0 unless (jonquil_equivocations_total == last_over_time(jonquil_equivocations_total[1d] offset 10m) unless jonquil_start_time_seconds != last_over_time(jonquil_start_time_seconds[1d] offset 10m))
         labels: {severity: critical}
         annotations:
           summary: A validator has signed conflicting votes. getEvidence names it.
