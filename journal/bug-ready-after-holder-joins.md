@@ -15,3 +15,4 @@ search again. Only `engine.sync.backfill_excluded_peers` ends the wait for a pee
 
 **Cost:** While a height is missing on all honest peers, one dead or Byzantine validator keeps `/readyz` failing until the operator excludes it.
 `/healthz` is not affected. No rule avoids that: a silent peer without the block and the only holder during an outage send the same, so any timeout that ends one wait can lose the other's block.
+A limit of 20 passes was tried. `backfill_of_a_lost_height_ends_although_a_peer_is_silent` then ends, but `possible_holder_keeps_the_backfill_pending_until_it_is_excluded` fails: the node is ready while a possible holder is down.

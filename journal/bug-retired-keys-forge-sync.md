@@ -37,3 +37,12 @@ The limit of 262,144 IDs concerns only block sync. That test links a longer gap,
 
 **Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A peer that ignores those requests adds 10 s to each,
 unless `f + 1` others agree.
+
+## What no rule can reject before the accumulator
+
+Take a block below a gap of headers, or a result of the last `W - 1` heights of an epoch, for which one peer or endpoint has a certificate and no other knows anything. In one execution that peer is honest and has the last copy.
+In another it has the retired keys, and the true value differs. Nothing that later validators have signed can be linked to either value, so a node or a client receives messages that pass the same checks in both.
+It accepts the forgery, or loses confirmed history without any fault. A client with a checkpoint chooses the second.
+
+Requiring `f + 1` supporters for an unlinked block was tried: `unproven_page_needs_an_honest_peer_or_no_contradiction` then fails for the true block of a single holder, whose backfill would never end.
+The two expected failures also have cases that more downloads could decide: the ancestors whose headers one honest peer has, and a client's block beyond its 64 links. Their attempts and costs are above, and in [the client's entry](bug-retired-keys-forge-unlinked-block.md).
