@@ -66,6 +66,8 @@ Each commit looks up 512 transactions instead of 64; that CPU time was not measu
 ## What failed
 
 - **Judging every block below half of the own work limit.** In a fivefold overload, equal validators had limits from 8,500 to 22,600. Honest ones drew complaints, and the goodput fell from 7,961 to 6,345 tx/s. It is now a quarter.
+- **Judging the priority transactions of every block, however full.** It blames the censor of `block_that_omits_cancels_is_blamed_although_it_is_a_third_full`. But a full honest block also leaves out cancels, probably those that
+  wait behind their signers' orders. Despite the [comparison with the median](bug-load-causes-omissions.md), the complaints among honest validators rose from 8 to 64 in the runs of `fivefold_overload_keeps_the_goodput`, and from 2 to 10 with bursts and an outage.
 - **Escalating the rest of a large deficit.** The part from the farthest holder always came from the proposer. It now waits 250 ms more.
 - **Escalating up to 512 transactions after 280 or 170 ms.** Four or two rounds still failed, four honest validators were skipped, and at 170 ms a shared miss crossed regions eight times.
 - **The processing time included the wait for the parent's repair.** `private-gossip` got three validators skipped as slow.
@@ -83,4 +85,4 @@ A rule that blames the first column lets each Byzantine origin get an honest pro
 lacks: a proposal would have to carry the signed batches from which it was selected, so that an origin's two versions, or a transaction without an origin, become proofs. That is a new protocol, and was not built.
 
 `large_private_gossip_gets_no_honest_proposer_skipped` is the reverse case, and is open. A proposer's upload is limited, so a large private set must come from the fragment holders, and Byzantine holders make that as slow as a proposer that withholds it.
-Excusing slow repairs would excuse that proposer too. A larger repair budget only moves the threshold, and a cap on transactions that other proposers have passed over does not cover a burst just before the turn. Neither was built.
+Excusing slow repairs would excuse that proposer too. A larger repair budget only moves the threshold, and a cap on transactions that other proposers have passed over does not cover a burst just before the turn. Neither was built, and [an earlier request to the proposer](bug-honest-proposer-skipped.md) was withdrawn.
