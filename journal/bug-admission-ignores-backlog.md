@@ -1,11 +1,11 @@
 # Validators accepted more than the chain committed
 
-**Found by:** A model's [latency profile](latency-profile.md#hard-cases). 100 validators on one machine confirmed 33 to 43% of 20,000 tx/s, and refused only 29 to 40%. **Partly fixed.**
+**Found by:** A model's [latency profile](latency-profile.md#hard-cases). 100 validators on one machine confirmed 33 to 43% of 20,000 tx/s, and refused only 29 to 40%. **Open:** the fix below was [reverted](#why-it-was-reverted).
 
 **Cause:** The admission window never fell below a rate that follows the core count and the time of a block's verification and execution. Neither shows a bottleneck in the engine thread, the gossip's signatures, the uplink or
 other processes. Each overdue commit also widened the window, as is right for a failed round. A slow chain so held tens of seconds of work, and its slower rounds admitted still more.
 
-**Fix:** A validator has a *backlog* once a committed block leaves out own transactions that were published 1 s before it arrived. Its window is then at most what the chain has executed in 2 s.
+**Attempt:** A validator has a *backlog* once a committed block leaves out own transactions that were published 1 s before it arrived. Its window is then at most what the chain has executed in 2 s.
 The backlog ends only at a commit, 5 s after the last overdue work or congestion.
 
 `jonquil-chaos predict --accounts 10000 --rate 10000 --duration 40s --drain-timeout 35s`, with 7 validators of 16 cores and windows of 30 s, one seed each. *Lost* transactions were neither confirmed nor refused, of 400,000.
@@ -32,12 +32,16 @@ Most of their latency preceded the acceptance, where no window applies. Two pres
 - **A window of 1 s,** with smaller reserves, halved the losses with windows of 10 s, but lowered the goodput of the third row to 165,000. A chain whose latency exceeds the window's time shrinks the window with each commit, and 48 starved validators
   sustain 19,500 tx/s at 1.2 s.
 
-## Open
+## What the attempt left open
 
 An idle fast chain and an idle slow one look alike, so the first seconds of a load are accepted, and the fast one must not refuse them. If they collapse the chain, or the windows are 10 s, some still expire: four such runs lost 20,000 to 71,000 instead of
 32,000 to 101,000. The fivefold overloads of `prediction.rs` have another cause: their bottleneck is execution, which the window does follow, and their expected failures remain.
 
-**Cost:** In a backlog, a validator refuses a burst above 2 s of the recent blocks, or 1,024 transactions if that is more. A client can cause that state at its node with enough transactions that wait, such as those behind its matured backlog.
+## Why it was reverted
 
-**Tests:** `overdue_transactions_limit_the_window_to_what_the_chain_commits`, `backlog_outlasts_a_stall_and_ends_after_its_commit` and `chain_that_commits_less_than_estimated_refuses_what_would_expire`, whose run lost 7,140 before.
-`chain_that_commits_less_than_estimated_expires_no_window_of_10_s` is an expected failure.
+A model tester of the clients made a healthy chain refuse load without end. One session put 1,400 payments behind a predecessor that expired, which began a backlog. The reduced window then caused the congestion that prolonged it.
+A minute after the pool had evicted those payments, 36% of a steady 1,000 tx/s were still refused at a block interval of 5 s, and up to 65% of each burst of 16,000 at the default interval. Nothing was refused before the attempt.
+
+No small change excludes that. Without the rule that a congestion prolongs a backlog, it ends by a timer, which failed above. One client could still begin it, because the age of a transaction does not show whether the chain or its own session delays it.
+
+**Tests:** `chain_that_commits_less_than_estimated_refuses_what_would_expire` and `chain_that_commits_less_than_estimated_expires_no_window_of_10_s` are expected failures. The script `backlog-window-sustains-itself` shows the attempt's regression.

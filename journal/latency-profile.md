@@ -83,7 +83,7 @@ The disk is never the cause: both logs together spend under a tenth of the time 
 | 16 validators at 60,000 tx/s | 156 to 757 expiries. The driver lags too, so part of that latency is its own |
 | A market crash | The median block is as fast as without it, but the p99 is 3.5 s, 1.4 to 4.4% are refused, and about 1,000 transactions expire. The driver's own lag is 2.4 s of that p99, so it needs a separate machine |
 
-The first three are the README's known issue of validators that are short of CPU time. Admission has since been [limited in a backlog](bug-admission-ignores-backlog.md).
+The first three are the README's known issue of validators that are short of CPU time.
 
 ## What stands in the way
 

@@ -126,13 +126,8 @@ impl BlockBudget {
         u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
     }
 
-    /// Returns the work per second of the recent blocks.
-    pub(crate) fn get_executed_rate(&self, now: MonotonicTime) -> f64 {
-        self.executed_work.get_rate(now)
-    }
-
     fn get_justified_rate(&self, now: MonotonicTime) -> f64 {
-        self.get_executed_rate(now) * GROWTH_FACTOR
+        self.executed_work.get_rate(now) * GROWTH_FACTOR
     }
 
     /// Returns the work per second that may be admitted, whatever the speed of this machine.

@@ -32,9 +32,6 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
 /// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
 /// third of the hosts could not work off.
 const SATURATED_WINDOW_FRACTION: f64 = 0.37;
-/// In a backlog, the window holds the executed work of this time and two block intervals. It exceeds the latency of a
-/// chain that lacks CPU time, because a shorter one would lower the goodput, and with it the window.
-const BACKLOG_WINDOW_DURATION: Duration = Duration::from_secs(2);
 /// Limit on the recent failed rounds that widen the window. After a longer stall it would admit a large backlog.
 const MAX_CREDITED_ROUND_COUNT: u32 = 4;
 /// Each origin may exceed its credit by one transaction, which must not have to wait for a further block.
@@ -99,8 +96,6 @@ impl Engine {
                 .or(self.consensus.is_removal_pending(context).then_some(Refusal::NodeBehind)),
             total_window,
             saturated_window: total_window * SATURATED_WINDOW_FRACTION,
-            backlog_window: budget.get_executed_rate(now)
-                * (BACKLOG_WINDOW_DURATION + context.block_interval * 2).as_secs_f64(),
             space_window: block_count * f64::from(MAX_BLOCK_COST) * BLOCK_FILL_FRACTION,
             max_work_rate: budget.get_max_work_rate(now),
             is_far_behind: is_far_behind(pipeline, context),

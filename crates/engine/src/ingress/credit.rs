@@ -9,7 +9,6 @@ use jonquil_types::{MonotonicTime, Transaction, TransactionId, ValidatorIndex};
 use super::Conditions;
 use super::holdings::{Allowance, CreditKind, Holding, Holdings};
 use super::ticket::Ticket;
-use crate::block_budget::TYPICAL_WORK;
 use crate::decaying_sum::DecayingSum;
 
 /// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
@@ -20,12 +19,6 @@ const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 const RESERVE_FACTOR: f64 = 1.5;
 /// The chain is saturated once this many commits have left the window full. The first one drains a burst or a failed round.
 const SATURATION_COMMIT_COUNT: u32 = 2;
-/// A transaction is overdue if it is still pending after the commit of a block that arrived this much later.
-const OVERDUE_AGE: Duration = Duration::from_secs(1);
-/// A backlog ends at the first commit this long after the last one that left overdue work or a congestion.
-const BACKLOG_DURATION: Duration = Duration::from_secs(5);
-/// The window of a backlog never falls below this. Less overdue work than this origin's share of it is no backlog.
-const MIN_BACKLOG_WINDOW: f64 = (1024 * TYPICAL_WORK) as f64;
 
 /// It spans more than a window. Otherwise what an origin admits would enlarge its share by more than it uses.
 type Demand = DecayingSum<1200>;
@@ -34,7 +27,6 @@ struct Publication {
     id: TransactionId,
     /// That of the pool after the insertion.
     arrival_count: u64,
-    published_at: MonotonicTime,
     holding: Holding,
     /// No commit returns the credit of a post-dated transaction, so it returns at this time.
     release_at: Option<MonotonicTime>,
@@ -52,8 +44,6 @@ pub(super) struct Credit {
     congested_until: MonotonicTime,
     /// The commits that have left the window full since the congestion began.
     full_commit_count: u32,
-    /// Set while the chain commits less than the window assumes. `Conditions::backlog_window` then limits the window.
-    backlog_until: Option<MonotonicTime>,
     publications: Vec<Publication>,
     /// Has `publications`, and the submissions that are being verified.
     holdings: Holdings,
@@ -82,7 +72,6 @@ impl Credit {
             space: Demand::default(),
             congested_until: MonotonicTime(0),
             full_commit_count: 0,
-            backlog_until: None,
             publications: Vec::new(),
             holdings: Holdings::new(seed),
             unpublished_work: 0,
@@ -182,10 +171,7 @@ impl Credit {
     ) -> Allowance {
         let pending_count = mempool.get_selectable_count() + mempool.get_unverified_count();
         let undecided_count = mempool.get_current_count() - mempool.get_selectable_count();
-        let mut total_window = self.limit_window(conditions.total_window, conditions.space_window, now);
-        if self.backlog_until.is_some() {
-            total_window = total_window.min(conditions.backlog_window.max(MIN_BACKLOG_WINDOW));
-        }
+        let total_window = self.limit_window(conditions.total_window, conditions.space_window, now);
         let window =
             if self.is_saturated() { total_window.min(conditions.saturated_window) } else { total_window };
         let common_work =
@@ -241,13 +227,7 @@ impl Credit {
             || release_at.is_none() && transaction.is_in_session() && mempool.has_post_dated_signer(signer);
         let holding = self.holdings.assign_signer(build_holding(ticket), signer, is_specific);
         let arrival_count = mempool.get_arrival_count();
-        self.publications.push(Publication {
-            id: transaction.get_id(),
-            arrival_count,
-            published_at: now,
-            holding,
-            release_at,
-        });
+        self.publications.push(Publication { id: transaction.get_id(), arrival_count, holding, release_at });
     }
 
     /// Refunds each transaction that has left the pool, through a commit or because none can include it. Those
@@ -255,7 +235,6 @@ impl Credit {
     pub(super) fn refund_finished(&mut self, mempool: &Mempool, now: MonotonicTime) {
         let end =
             self.publications.partition_point(|it| it.arrival_count <= mempool.get_decided_arrival_count());
-        let last_decided_at = self.publications[..end].last().map(|it| it.published_at);
         let ids = Vec::from_iter(self.publications[..end].iter().map(|publication| publication.id));
         let mut availabilities = mempool.list_availabilities(&ids).into_iter();
         let is_finished = |publication: &mut Publication| {
@@ -265,22 +244,6 @@ impl Credit {
         self.publications
             .extract_if(..end, is_finished)
             .for_each(|it| self.holdings.remove_holding(it.holding));
-        self.update_backlog(last_decided_at, now);
-    }
-
-    /// Runs after each commit. `last_decided_at` is the time of the last publication before the arrival of its block. The
-    /// age counts up to then, so that the blocks that were undecided during an outage begin no backlog.
-    fn update_backlog(&mut self, last_decided_at: Option<MonotonicTime>, now: MonotonicTime) {
-        let has_backlog = self.backlog_until.is_some();
-        let Some(time) = has_backlog.then_some(now).or(last_decided_at) else { return };
-        let overdue = self.publications.iter().take_while(|it| it.published_at + OVERDUE_AGE <= time);
-        let overdue_work: u64 = overdue.filter(|it| it.release_at.is_none()).map(|it| it.holding.work).sum();
-        if overdue_work as f64 >= MIN_BACKLOG_WINDOW * self.compute_share(now)
-            || has_backlog && now < self.congested_until
-        {
-            self.backlog_until = Some(now + BACKLOG_DURATION);
-        }
-        self.backlog_until.take_if(|end| *end <= now);
     }
 }
 

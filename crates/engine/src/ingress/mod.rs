@@ -62,8 +62,6 @@ pub(crate) struct Conditions {
     pub(crate) total_window: f64,
     /// Replaces it while the chain is saturated.
     pub(crate) saturated_window: f64,
-    /// Limits both while this origin has a backlog. It follows only the recent commits.
-    pub(crate) backlog_window: f64,
     /// The block space that all origins together may have outstanding, in the units of `Charge::space`.
     pub(crate) space_window: f64,
     /// The work per second that the recent commits would justify on the fastest machine.

@@ -86,7 +86,6 @@ impl Fixture {
             refusal: None,
             total_window: (window_count * WORK) as f64 - 0.5,
             saturated_window: (window_count * WORK) as f64 - 0.5,
-            backlog_window: f64::INFINITY,
             space_window: f64::INFINITY,
             max_work_rate: f64::INFINITY,
             is_far_behind: false,
