@@ -108,12 +108,25 @@ export class Reader {
   #pollTips(): Promise<void> {
     return new Promise((resolve, reject) => {
       const pollEndpoint = (endpoint: Endpoint) =>
-        this.#fetchTip(endpoint).then(
+        this.#fetchTipOfAnyBackend(endpoint).then(
           (header) => this.isOutdated(header) || resolve(),
           (error) => isFatalError(error) && reject(error),
         );
       void Promise.all(this.pool.endpoints.map(pollEndpoint)).then(() => resolve());
     });
+  }
+
+  /** If only the local clock calls the tip outdated, another backend of a load balancer may prove that it is. */
+  async #fetchTipOfAnyBackend(endpoint: Endpoint): Promise<BlockHeader> {
+    const tip = await this.#fetchTip(endpoint);
+    if (!this.isOutdated(tip) || this.#isBehind(tip)) return tip;
+    let trialTip = tip;
+    await endpoint.tryOtherBackend(async (trial) => {
+      const answer = await trial.callMethod<CertifiedAnswer>("getBlock", {}, this.settings.requestTimeoutMs);
+      trialTip = await this.verifier.verifyHeader(answer, endpoint);
+      return !this.isOutdated(trialTip) && this.#isBehind(tip);
+    });
+    return trialTip;
   }
 
   async #fetchTip(endpoint: Endpoint, minHeight = this.verifier.highestHeight): Promise<BlockHeader> {

@@ -26,8 +26,10 @@ export class Endpoint {
   #suspensionMs = MIN_SUSPENSION_MS;
   /** A suspension after this time starts at the minimum again. */
   #resetAt = 0;
+  #nextTrialAt = 0;
+  #trialIntervalMs = MIN_SUSPENSION_MS;
   #connection?: Connection;
-  /** The replaced connections that may still await answers. */
+  /** The replaced and the trial connections that may still await answers. */
   #draining: Connection[] = [];
   #isClosed = false;
   readonly #url: URL;
@@ -45,13 +47,19 @@ export class Endpoint {
   getConnection(): Connection {
     if (this.#isClosed) throw new ClientClosedError();
     if (this.#connection?.isUsable) return this.#connection;
-    this.#draining = [...this.#draining, this.#connection ?? []]
-      .flat()
-      .filter(({ closeError }) => !closeError);
+    if (this.#connection) this.#addDraining(this.#connection);
+    this.#connection = this.#openConnection();
+    return this.#connection;
+  }
+
+  #addDraining(connection: Connection): void {
+    this.#draining = [...this.#draining, connection].filter(({ closeError }) => !closeError);
+  }
+
+  #openConnection(): Connection {
     try {
       const socket = openSocket(this.#url, this.#url.protocol === "wss:" ? this.#settings : {});
-      this.#connection = new Connection(socket, this.#settings.connectTimeoutMs);
-      return this.#connection;
+      return new Connection(socket, this.#settings.connectTimeoutMs);
     } catch (cause) {
       throw new UnreachableError(String(cause), { cause });
     }
@@ -60,6 +68,25 @@ export class Endpoint {
   /** The result is untrusted, whatever `T` declares. */
   async callMethod<T>(method: string, params: object, timeoutFactor = 1): Promise<T> {
     return this.getConnection().callMethod(method, params, this.#settings.requestTimeoutMs * timeoutFactor);
+  }
+
+  /**
+   * Opens a trial connection, for which a load balancer can select another backend, and changes to it if `isBetter`.
+   * Does nothing if the previous trial is too recent. The interval between trials doubles.
+   */
+  async tryOtherBackend(isBetter: (trial: Connection) => Promise<boolean>): Promise<void> {
+    if (this.#isClosed || performance.now() < this.#nextTrialAt) return;
+    this.#nextTrialAt = performance.now() + this.#trialIntervalMs;
+    this.#trialIntervalMs = Math.min(2 * this.#trialIntervalMs, MAX_SUSPENSION_MS);
+    const trial = this.#openConnection();
+    let unused: Connection | undefined = trial;
+    this.#addDraining(trial);
+    try {
+      if (await isBetter(trial)) [unused, this.#connection] = [this.#connection, trial];
+    } finally {
+      unused?.closeWhenIdle();
+      if (unused) this.#addDraining(unused);
+    }
   }
 
   /** Attributes `cause` to this node, and suspends it unless a healthy node gives the same error. */

@@ -1,0 +1,51 @@
+/** Every connection of a client can reach an outdated backend of a load balancer. */
+
+import { beforeEach, expect, test } from "vitest";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
+import { MockChain } from "../support/mock-chain.js";
+import { createClient, startNode } from "../support/mock-node.js";
+import { key } from "../support/sessions.js";
+
+let chain, advanceMonotonicClock;
+beforeEach(() => {
+  freezeClock();
+  advanceMonotonicClock = mockMonotonicClock();
+  chain = new MockChain();
+});
+
+/** The first connection reaches a node of `firstChain`, and each later one a node of `chain`. */
+async function startBalancer(firstChain) {
+  const sockets = [];
+  const backends = [await startNode(firstChain), await startNode(chain)];
+  const selectBackend = (socket) => {
+    if (!sockets.includes(socket)) sockets.push(socket);
+    return backends[socket === sockets[0] ? 0 : 1];
+  };
+  const balancer = await startNode(chain, {
+    getBlock: (params, { socket }) => selectBackend(socket).getBlock(params),
+    getAccount: (_, { socket }) => selectBackend(socket).getAccount(),
+  });
+  return Object.assign(balancer, { sockets });
+}
+
+test("a read leaves the outdated backends of two balancers", async () => {
+  const outdatedChain = chain.createFork();
+  advanceClock(8000);
+  const { height } = chain.commitBlock();
+  const balancers = [await startBalancer(outdatedChain), await startBalancer(outdatedChain)];
+  const client = createClient(balancers);
+  expect((await client.getBalances(key.address)).header.height).toBe(height);
+});
+
+test("a fast clock closes no connection in use, and opens few others", async () => {
+  const balancers = [await startBalancer(chain), await startBalancer(chain)];
+  const client = createClient(balancers);
+  advanceClock(8000);
+  for (let index = 0; index < 8; index++) {
+    await client.getBalances(key.address);
+    advanceMonotonicClock(500);
+  }
+  // The trials are at 0, 1 and 3 s.
+  expect(balancers.map(({ sockets }) => sockets.length)).toEqual([4, 4]);
+  expect(balancers.map(({ sockets }) => sockets[0].readyState)).toEqual([1, 1]);
+});
