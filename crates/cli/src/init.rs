@@ -1,7 +1,8 @@
 //! `jonquil init`: a new home for an independent operator.
 
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -126,6 +127,19 @@ fn create_configured_home(arguments: &InitArguments, peer_listen: Option<SocketA
     replace_file(&home.join(CONFIG_FILE_NAME), &config)
 }
 
+/// Removes what a failed `init` has created, so that it can be repeated. The files of a concurrent `init` stay.
+fn remove_partial_home(home: &Path, key: &SigningKey) -> Result<()> {
+    let (key_path, data_path) = (home.join(KEY_FILE_NAME), home.join(DATA_DIRECTORY_NAME));
+    if key_path.try_exists()? {
+        ensure!(read_private_key_file(&key_path)?.get_public_key() == key.get_public_key(), "another key");
+        if data_path.try_exists()? {
+            fs::remove_dir_all(data_path)?;
+        }
+        fs::remove_file(key_path)?;
+    }
+    Ok(fs::remove_file(home.join(CONFIG_FILE_NAME))?)
+}
+
 fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) -> Result<()> {
     let home = &arguments.home;
     let imported_key = arguments.import_key.as_deref().map(read_private_key_file).transpose()?;
@@ -136,10 +150,11 @@ fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) ->
     create_configured_home(arguments, Some(peer_listen))?;
     let (key_path, record_path) = (home.join(KEY_FILE_NAME), home.join(RECORD_FILE_NAME));
     match arguments.import_key {
-        Some(_) => write_key_file(&key_path, &key)?,
-        None => create_identity(home, &key)?,
+        Some(_) => write_key_file(&key_path, &key),
+        None => create_identity(home, &key),
     }
-    replace_json_file(&record_path, &record)?;
+    .and_then(|()| replace_json_file(&record_path, &record))
+    .inspect_err(|_| _ = remove_partial_home(home, &key))?;
     let text = format!(
         "public key {}\nSend {} to the other operators. Back up {}, and keep it secret.",
         record.public_key,

@@ -60,9 +60,11 @@ pub(crate) fn refuse_key_file(path: &Path) -> std::io::Result<()> {
 pub fn write_key_file(path: &Path, key: &SigningKey) -> Result<()> {
     let write_file = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(key.to_bytes()))?;
-        file.sync_all()?;
-        File::open(Path::new(".").join(path).with_file_name("."))?.sync_all()
+        writeln!(file, "{}", hex::encode(key.to_bytes()))
+            .and_then(|()| file.sync_all())
+            .and_then(|()| File::open(Path::new(".").join(path).with_file_name("."))?.sync_all())
+            // This call has created the file, which would block a retry.
+            .inspect_err(|_| _ = std::fs::remove_file(path))
     };
     write_file().with_context(|| format!("cannot create the key file {}", path.display()))
 }

@@ -290,3 +290,19 @@ fn genesis_with_symbols_requires_display_units() {
     assert_eq!(summary["assetTotals"], serde_json::json!(["1000000000", "29000000"]));
     assert_eq!(summary["deposit"], "100000");
 }
+
+#[test]
+fn failed_write_leaves_nothing_that_blocks_a_retry() {
+    let workspace = Workspace::new();
+    workspace.assert_write_failure("keys generate a.key");
+    workspace.run_json("keys generate a.key");
+    for (home, options) in [("new", ""), ("imported", "--import-key a.key")] {
+        // The record is the last file that `init` writes.
+        let record_path = workspace.get_path(home).join(jonquil_node::RECORD_FILE_NAME);
+        let arguments = format!("init --home {home} {options} {RECORD_OPTIONS}");
+        fs::create_dir_all(&record_path).unwrap();
+        workspace.assert_failure(&arguments, "cannot write");
+        fs::remove_dir(&record_path).unwrap();
+        workspace.run_json(&arguments);
+    }
+}

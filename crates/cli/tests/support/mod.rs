@@ -67,6 +67,20 @@ impl Workspace {
         parse_output(self.run_command(&format!("{arguments} --json")))
     }
 
+    /// Runs the command with a file size limit of 0, so that each write fails as on a full disk.
+    pub fn assert_write_failure(&self, arguments: &str) {
+        let command = self.build_command(arguments);
+        let output = Command::new("sh")
+            .args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh", PROGRAM])
+            .args(command.get_args())
+            .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
+            .current_dir(self.directory.path())
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains("File too large"), "{arguments}: {message}");
+    }
+
     pub fn assert_failure(&self, arguments: &str, expected_message: &str) {
         let output = self.run_command(arguments);
         let message = String::from_utf8_lossy(&output.stderr);
