@@ -1,5 +1,7 @@
 //! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
 
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +11,7 @@ use futures_util::future::join;
 use jonquil_client::ActivityReport;
 use jonquil_client::changes::describe_change_offline;
 use jonquil_client::set_proposals::{SetProposal, list_warnings};
-use jonquil_node::{load_keyless_home, write_json_file};
+use jonquil_node::{is_key_file, load_keyless_home, replace_json_file, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{Committee, PublicKey, ValidatorHistory};
 use serde_json::{Value, json};
@@ -116,6 +118,22 @@ async fn read_history(session: &Session) -> Result<(Arc<ValidatorHistory>, bool)
     }
 }
 
+/// Replaces an existing checkpoint atomically, because a client that loses it must trust the genesis again.
+fn save_checkpoint(path: &Path, committee: &Committee) -> Result<()> {
+    let is_replaceable =
+        path.is_file() && !is_key_file(path) && File::options().write(true).open(path).is_ok();
+    if !is_replaceable {
+        return write_json_file(path, committee);
+    }
+    replace_json_file(path, committee).or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        // The directory is not writable, or the file is a mount point.
+        Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::ResourceBusy) => {
+            write_json_file(path, committee)
+        }
+        _ => Err(error),
+    })
+}
+
 async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> Result<()> {
     let read_committee = async {
         let Some(path) = checkpoint_path else {
@@ -123,7 +141,7 @@ async fn list_validators(session: &Session, checkpoint_path: Option<&Path>) -> R
             return anyhow::Ok((history.get_latest().clone(), lacks_block));
         };
         let committee = session.client.fetch_checkpoint().await?;
-        write_json_file(path, &*committee)?;
+        save_checkpoint(path, &committee)?;
         Ok((committee, false))
     };
     let (result, report) = join(read_committee, session.client.get_validator_activity()).await;

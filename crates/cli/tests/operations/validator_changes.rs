@@ -84,6 +84,10 @@ fn set_changes_under_load_without_a_halt() {
     let set = workspace.run_json(&rotation);
     assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
     let mut listed = workspace.run_json("validators list --save-checkpoint checkpoint.json");
+    let checkpoint = std::fs::read(workspace.get_path("checkpoint.json")).unwrap();
+    workspace.assert_write_failure("validators list --save-checkpoint checkpoint.json");
+    assert_eq!(std::fs::read(workspace.get_path("checkpoint.json")).unwrap(), checkpoint);
+    workspace.run_json("validators list --save-checkpoint checkpoint.json");
     listed.as_object_mut().unwrap().remove("activity").unwrap();
     assert_eq!(listed, set);
     assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
