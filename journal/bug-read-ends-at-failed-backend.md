@@ -27,5 +27,6 @@ A candidate whose block cannot be verified counts with its claim, because the cl
 **Cost:** Two more calls and one more round trip per trial.
 
 **Limit:** A backend that proves the current block and withholds other answers, or that refuses `getStatus`, keeps its connection. The balancer is then a faulty endpoint: its answers fail or are marked as outdated, and the client needs a second one.
+The expected failure `read_leaves_a_current_backend_that_withholds_state` shows it. No fix was tried beyond the rejected rule above.
 
 **Test:** `read_leaves_a_backend_that_claims_a_false_height`.

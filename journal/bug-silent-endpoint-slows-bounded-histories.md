@@ -27,3 +27,9 @@ since the silent one had no later block then. The command line uses the same fun
 
 **Tests:** `range_waits_for_a_distant_node_although_the_local_clock_is_behind_the_first_node`; the script `slow-clock-and-distant-nodes-shorten-csv-export`. The test above is now
 `range_whose_end_commits_during_the_call_waits_for_no_silent_node`, and its height is five blocks ahead instead of a million.
+The case of a million is the expected failure `range_with_a_far_future_end_waits_for_no_silent_node`.
+
+## Open
+
+No rule without a clock ends that wait and keeps the promise that a page reaches `to_height` if any endpoint has it. In one execution, the first endpoint is current at height 100 and the second is frozen.
+In another, the first replays old blocks at their original pace, and the second has `to_height` and answers just before its timeout. Until then the client receives the same messages in both, and in the second it must wait.

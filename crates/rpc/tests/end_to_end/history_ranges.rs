@@ -242,6 +242,18 @@ async fn range_waits_for_a_distant_node_although_the_local_clock_is_behind_the_f
 
 #[tokio::test]
 async fn range_whose_end_commits_during_the_call_waits_for_no_silent_node() {
+    assert_no_wait_for_silent_node(5, 200).await;
+}
+
+/// Known issue: only the silent node could show that the other one is behind the end of the range.
+#[tokio::test]
+#[should_panic(expected = "still waits after")]
+async fn range_with_a_far_future_end_waits_for_no_silent_node() {
+    assert_no_wait_for_silent_node(1_000_000, 20).await;
+}
+
+/// Reads a range that ends `block_count` blocks ahead, and one that ends at the present time.
+async fn assert_no_wait_for_silent_node(block_count: u64, max_wait_block_count: u64) {
     let chain = Chain::new(4);
     chain.commit_block(Vec::new());
     let node = chain.start_node().await;
@@ -254,10 +266,10 @@ async fn range_whose_end_commits_during_the_call_waits_for_no_silent_node() {
         let (height, time) = (chain.commit_block(Vec::new()), Timestamp::read_system_clock());
         let range = match is_by_time {
             true => HistoryRange { to_time: Some(time), ..Default::default() },
-            false => HistoryRange { to_height: Some(height + 5), ..Default::default() },
+            false => HistoryRange { to_height: Some(height + block_count), ..Default::default() },
         };
         let commit_blocks = async {
-            for _ in 0..200 {
+            for _ in 0..max_wait_block_count {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 chain.set_block_time(Some(Timestamp::read_system_clock()));
                 chain.commit_block(Vec::new());
@@ -267,7 +279,7 @@ async fn range_whose_end_commits_during_the_call_waits_for_no_silent_node() {
             page = client.get_account_history_in_range(get_address(1), range, None, 3) => {
                 assert!(page.unwrap().header.header.time >= time, "{range:?}");
             }
-            () = commit_blocks => panic!("the read of {range:?} still waits after 200 blocks"),
+            () = commit_blocks => panic!("the read of {range:?} still waits after {max_wait_block_count} blocks"),
         }
     }
 }

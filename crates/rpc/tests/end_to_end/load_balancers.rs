@@ -391,3 +391,35 @@ async fn read_leaves_a_backend_that_claims_a_false_height() {
         assert!(account.get_height() >= height, "the read has stayed with the outdated backend");
     }
 }
+
+#[tokio::test]
+async fn reads_leave_the_outdated_backend_of_two_balancers() {
+    let Deployment { chain, nodes: [outdated, current], .. } = start_deployment().await;
+    isolate_node(&outdated, NodePhase::Active);
+    let height = (0..200).map(|_| chain.commit_block(Vec::new())).max().unwrap();
+    let backends = vec![outdated.get_endpoint(), current.get_endpoint()];
+    let balancers = join_all([(); 2].map(|()| start_balancer(backends.clone()))).await;
+    let client = chain.build_client(&balancers.iter().map(|it| it.endpoint.clone()).collect::<Vec<_>>());
+    wait_until(async || client.get_account(get_address(1)).await.unwrap().get_height() >= height).await;
+}
+
+/// Known issue: a search compares only the latest blocks, and a refusal starts no new connection.
+#[tokio::test]
+#[should_panic(expected = "the read has stayed with the refusing backend")]
+async fn read_leaves_a_current_backend_that_withholds_state() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    // The node answers `NodeBehind` to each read of state.
+    let raise_min_height = |request: &mut serde_json::Value| {
+        if request["method"] == "getAccount" {
+            request["params"]["minHeight"] = 1_000_000.into();
+        }
+    };
+    let faulty = start_proxy(node.get_endpoint(), raise_min_height, |_| {}).await;
+    let balancer = start_balancer(vec![faulty]).await;
+    let client = chain.build_client(std::slice::from_ref(&balancer.endpoint));
+    client.get_status().await.unwrap();
+    *balancer.backends.lock() = vec![node.get_endpoint()];
+    client.get_account(get_address(1)).await.expect("the read has stayed with the refusing backend");
+}
