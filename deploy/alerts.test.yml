@@ -148,3 +148,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="HistoryLost", instance="a"}', value: 1}
           - {labels: '{alertname="BackfillStuck", instance="b"}', value: 1}
+  - name: one node is in a crash loop, and another restarts twice
+    interval: 15s
+    input_series:
+      - {series: 'up{job="jonquil", instance="a"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'jonquil_ready{job="jonquil", instance="a"}', values: 0 stale 0 stale 0 stale 0 stale 0 stale 0 stale 0}
+      - {series: 'jonquil_start_time_seconds{job="jonquil", instance="a"}', values: 0 stale 30 stale 60 stale 90 stale 120 stale 150 stale 180}
+      - {series: 'up{job="jonquil", instance="b"}', values: 1 0 1 0 1+0x8}
+      - {series: 'jonquil_start_time_seconds{job="jonquil", instance="b"}', values: 0 stale 30 stale 60+0x8}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="NodeDown", instance="a"}', value: 1}

@@ -40,14 +40,16 @@ groups:
           summary: The validator in the labels neither votes nor is ready to.
           runbook: docs/operations.md#validators-down
       # A job is known by its name or by its series, and by this alert once all its nodes have been down for an hour.
+      # The last term covers a crash loop, whose successful scrapes would reset the timer.
       - alert: NodeDown
         expr: >-
           up{job=~"(?i).*jonquil.*"} == 0 or up == 0 and on (job)
           (last_over_time(jonquil_ready[1h]) or last_over_time(ALERTS{alertname="NodeDown", alertstate="firing"}[1h]))
+          or changes(jonquil_start_time_seconds[10m]) >= 3
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The node does not answer. The last line of its log names the cause.
+          summary: The node does not answer, or has restarted three times in 10 minutes. The last line of its log names the cause.
           runbook: docs/operations.md#node-down
       - alert: NodeNotReady
         expr: jonquil_ready == 0
