@@ -1,29 +1,42 @@
-# The cancel of a new ID missed a post-dated order
+# The cancel of a new ID misses a post-dated order
 
 **Found by:** A model tester of the clients, with one process and a correct clock.
 
-**Symptom:** A post-dated order opened. Within 5 s its replacement with a new ID failed or was refused, and the cancel of that ID left it open.
+**Symptom:** A post-dated order opens. Within 5 s its replacement with a new ID fails or is refused, and the cancel of that ID leaves it open. The same follows a post-dated replacement that fails. The previous release has the bug too. A cancel of both IDs removes the order.
 
-**Cause:** A default `valid_from` is 5 s old, so a transaction that was signed after a receipt could be earlier than the transaction of that receipt. The order then got no alias, and no former ID named it.
+**Cause:** A default `valid_from` is 5 s old, so a transaction that is signed after a receipt can be earlier than the transaction of that receipt. The order then gets no alias, and no former ID names it.
 
-**First fix, reverted:** The bound of a former ID covered the post-dated orders that were valid by the local clock, and so lay up to 5 s in the future. A model tester of cancels found four bugs, each now a script in `checks/reproductions`:
+**Open.** Two fixes were implemented, and both are reverted. Model testers of cancels found the bugs below. The scripts of regressions are in `checks/reproductions`, and pass without either fix.
+
+## First attempt: a bound in the future
+
+The bound of a former ID covered the post-dated orders that were valid by the local clock, and so lay up to 5 s after the default `valid_from`. Each later order with the old ID was below it too.
 
 | Script | Effect |
 |---|---|
-| `batch-reuse-after-scheduled-order-is-cancelled` | The bound named a newer order with the old ID |
-| `scheduled-order-makes-signing-fail` | `OrderIdInUse` although the program had every receipt |
-| `scheduled-replacement-survives-cancel-of-new-id` | A post-dated replacement was not covered |
-| `slow-clock-cancel-misses-scheduled-order` | The order opened before the local clock called it valid |
+| `batch-reuse-after-scheduled-order-is-cancelled` | Regression: the cancel removed a newer order with the old ID |
+| `scheduled-order-makes-signing-fail` | Regression: `OrderIdInUse` although the program had every receipt |
+| `scheduled-replacement-survives-cancel-of-new-id` | Not fixed: a post-dated replacement was not covered |
+| `slow-clock-cancel-misses-scheduled-order` | Not fixed: the order opened before the local clock called it valid |
 
-**Fix:** The rule of a Lamport clock. A signer's default `valid_from` is above that of each of its confirmed post-dated transactions that names an order. `TransactionSigner::reserve_lifetime` and `applyMinValidFrom` apply it, and renamings need no special case.
+## Second attempt: a Lamport clock
 
-- A block has reached that time, so the rule delays nothing. A lagging node judges the lead by its clock.
-- `expires_at` still follows the local clock. If that is not above the new `valid_from`, the window had ended already, and gets 1 µs.
-- Later defaults count on from it, so session positions ascend. Payments share the session and follow it too, but the receipt of a payment raises nothing.
-- The minimum ends once the clock passes it, so it does not hide a later step of the clock. Other signers and explicit windows are unchanged.
-- The command line cannot post-date, and its state file orders its commands, so it is unchanged.
+The review of those bugs suggested it. A signer's default `valid_from` was above that of each of its confirmed post-dated transactions that named an order. The original script and those four passed.
+But the chain, the sessions and the key's other processes all take `valid_from` + 5 s as the time of signing, and the rule advanced it by up to 5 s for every operation.
 
-**Test:** `default_window_follows_a_confirmed_post_dated_order_of_its_signer`, `former-ids.test.js`, and the five scripts.
+| Script | Regression |
+|---|---|
+| `scheduled-order-defeats-dead-mans-switch` | An order that was signed before the deadline rested after the switch had fired |
+| `scheduled-order-splits-default-session` | The jump counted as the age of an unsubmitted session. Two transactions got different sessions, and a cancel-all removed the later order |
+| `scheduled-order-voids-later-orders-of-other-process` | A cancel-all voided another process's later order, an order escaped its cancel-all, and its renewal of a deadline had no effect |
 
-**Cost:** For at most 5 s the signer is ahead of its other processes and of `reserve_window`, as with a fast clock: their cancels void none of its pending orders, and its cancels void theirs. A cancel still removes every resting order.
-Without a receipt the rule does nothing. So an unconfirmed renaming with an explicit `valid_from` in the last 5 s still gets a reuse of its old ID [refused](bug-renamings-at-clock-steps.md), also with a correct clock.
+These affect programs that give no order a new ID, so they are worse than the original bug. Advancing only the transactions that name the order does not suffice, because their successors in the session must follow them.
+
+## Not tried
+
+A fix must change no window, and name no later order.
+
+- A former ID that names one exact `valid_from`, taken from a verified receipt, instead of all below a bound. That changes the payload and the execution rules, and a repricing changes the value.
+- An alias for any order that rests when its replacement fails, whatever its `valid_from`. That changes the execution rules, does not cover a refused replacement, and lets a delayed replacement alias a later order.
+
+**Test:** `cancel_by_the_new_id_of_a_post_dated_order_removes_it` is an expected failure. So are `scheduled-order-survives-cancel-of-new-id` and the two scripts marked "Not fixed", in `checks/known_issues`. `former-ids.test.js` checks that a receipt does not advance the default window.

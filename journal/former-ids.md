@@ -55,7 +55,7 @@ A model tester of the first version found [four bugs](bug-former-ids-first-versi
 - A format change. Earlier libraries cannot decode such a payload, and so reject the history of its sponsor or its trade key's account. Only programs with new IDs produce one.
 - 19 bytes and a cost of 1 for each former ID, and a trial execution at the admission of such a cancel. The second fee is gone.
 - A transaction has at most 221, and fewer beside a long batch or memo. A leading cancel had the same count, but only for abandoned renamings. [Trailing cancels](bug-omitted-former-ids.md) carry the others.
-- An order whose `valid_from` is not below the renaming's is not reached, as with aliases and voiding. That needs another process, whose clock is ahead or which post-dates.
+- An order whose `valid_from` is not below the renaming's is not reached, as with aliases and voiding. That needs [an explicit window](bug-scheduled-order-survives-cancel.md), or another process whose clock is ahead.
 - `adopt_transaction` takes signed bytes, and so has no such protection any more.
 
 ## What cannot be fixed

@@ -143,7 +143,7 @@ impl TransactionSigner {
         self.key.get_public_key()
     }
 
-    /// Signs `operation` with the window of [`Self::reserve_lifetime`], in the default session of this key and delegation. A
+    /// Signs `operation` with the window of [`reserve_window`], in the default session of this key and delegation. A
     /// process without a [`Client`](crate::Client) signs version 1, with a random nonce.
     ///
     /// Two calls make two transactions, which both execute: to retry, submit the same one again.
@@ -159,7 +159,7 @@ impl TransactionSigner {
         lifetime: Duration,
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
-        let (bytes, reserve_window) = (encode_payload(&payload)?, || self.reserve_lifetime(lifetime));
+        let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
         match registry::reserve_default_position(self, &payload, reserve_window) {
             Some(reservation) => self.sign_reserved(&payload, bytes, reservation?),
             None => self.sign_in_window(payload.operation, memo, reserve_window()),
@@ -247,7 +247,7 @@ impl SessionSigner {
         memo: &[u8],
         lifetime: Duration,
     ) -> Result<Transaction, SigningError> {
-        self.sign_next(operation, memo, || self.signer.reserve_lifetime(lifetime))
+        self.sign_next(operation, memo, || reserve_lifetime(lifetime))
     }
 
     /// `window.valid_from` must exceed that of the previous transaction.

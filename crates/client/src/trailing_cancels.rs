@@ -5,20 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, MutexGuard};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{
-    CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, Receipt, append_former_ids, decode_payload,
-};
+use jonquil_exchange::{Delegation, Operation, Payload, Receipt, append_former_ids, decode_payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{
-    Address, ChainId, Hash, Timestamp, Transaction, TransactionId, ValidityWindow, hash_parts,
-};
+use jonquil_types::{Address, ChainId, Hash, Timestamp, Transaction, TransactionId, hash_parts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -27,11 +22,10 @@ use crate::driver::Completion;
 use crate::routing::{Event, Resolution, RouteId, Router};
 use crate::session::registry::has_open_client;
 use crate::session::{
-    FormerIds, MissedOrders, POSITION_STEP, RecentOrders, Renamings, SignedOrder, Signing, TrailingCancel,
-    compute_capacity,
+    FormerIds, MissedOrders, RecentOrders, Renamings, SignedOrder, Signing, TrailingCancel, compute_capacity,
 };
 use crate::signing::get_reserved_time;
-use crate::{Client, Confirmation, SigningError, TransactionSigner, reserve_lifetime, reserve_window};
+use crate::{Client, Confirmation, SigningError, TransactionSigner, reserve_window};
 
 const SHARD_COUNT: usize = 64;
 /// For each shard.
@@ -53,8 +47,6 @@ struct Shard {
     renamings: HashMap<u64, Arc<Mutex<Renamings>>>,
     /// The number of `renamings` at which the empty ones are removed.
     pruning_count: usize,
-    /// By signer ID, the lowest next default `valid_from`, or 0 once the clock has passed it.
-    min_valid_from: HashMap<u64, Arc<AtomicU64>>,
     /// The former IDs of the signings with a nonce of the caller, by `valid_from` and a hash of the other arguments.
     repeatable_signings: BTreeMap<(Timestamp, Hash), FormerIds>,
 }
@@ -70,8 +62,6 @@ pub(crate) struct OrderTracking {
     transaction: Transaction,
     cancels: Option<Arc<TrailingCancels>>,
     renamings: Option<Arc<Mutex<Renamings>>>,
-    /// That of its signer, if it names an order and a default window could start before its own.
-    min_valid_from: Option<Arc<AtomicU64>>,
 }
 
 fn names_order(item: &Operation) -> bool {
@@ -117,15 +107,6 @@ impl Shard {
         }
         self.process_id = std::process::id();
         Some(self.renamings.entry(signer_id).or_default().clone())
-    }
-
-    fn open_min_valid_from(&mut self, signer_id: u64, default_time: Timestamp) -> Arc<AtomicU64> {
-        let times = &mut self.min_valid_from;
-        if times.len() == times.capacity() {
-            times.retain(|_, it| Arc::strong_count(it) > 1 || it.load(Ordering::Relaxed) > default_time.0);
-            times.reserve(times.len());
-        }
-        times.entry(signer_id).or_default().clone()
     }
 
     fn record_transaction(
@@ -174,32 +155,20 @@ impl TrailingCancels {
 }
 
 impl OrderTracking {
-    /// Returns `None` if the receipt of `transaction` affects no later one.
+    /// Returns `None` if `transaction` has no trailing cancel, renaming or former ID.
     pub fn find_for(chain_id: ChainId, transaction: &Transaction) -> Option<Arc<Self>> {
-        let default_time = Timestamp::read_system_clock() - CLOCK_SKEW_ALLOWANCE;
-        let is_ahead = transaction.get_window().valid_from > default_time;
         let mut shard = lock_shard(transaction.get_signer());
         let cancels = shard.cancels.get(&get_cancel_key(transaction)).cloned();
-        let (mut renamings, mut min_valid_from) = (None, None);
-        if (is_ahead || !shard.get_renamings().is_empty())
-            && let Ok(payload) = decode_payload(transaction.get_payload())
-        {
-            let signer_id = shard.compute_signer_id(chain_id, transaction.get_signer(), payload.delegation);
-            let items = payload.operation.get_items();
-            if !payload.former_ids.is_empty() || items.iter().any(is_renaming) {
-                renamings = shard.get_renamings().get(&signer_id).cloned();
-            }
-            if is_ahead && items.iter().any(names_order) {
-                min_valid_from = Some(shard.open_min_valid_from(signer_id, default_time));
-            }
-        }
-        (cancels.is_some() || renamings.is_some() || min_valid_from.is_some())
-            .then(|| Arc::new(Self { transaction: transaction.clone(), cancels, renamings, min_valid_from }))
-    }
-
-    fn raise_min_valid_from(&self) {
-        let next_time = self.transaction.get_window().valid_from + POSITION_STEP;
-        self.min_valid_from.as_ref().map(|it| it.fetch_max(next_time.0, Ordering::Relaxed));
+        let payload =
+            (!shard.get_renamings().is_empty()).then(|| decode_payload(transaction.get_payload()).ok());
+        let payload = payload
+            .flatten()
+            .filter(|it| !it.former_ids.is_empty() || it.operation.get_items().iter().any(is_renaming));
+        let signer_id =
+            payload.map(|it| shard.compute_signer_id(chain_id, transaction.get_signer(), it.delegation));
+        let renamings = signer_id.and_then(|signer_id| shard.renamings.get(&signer_id).cloned());
+        (cancels.is_some() || renamings.is_some())
+            .then(|| Arc::new(Self { transaction: transaction.clone(), cancels, renamings }))
     }
 
     /// Returns the trailing cancels that need no receipt.
@@ -209,7 +178,6 @@ impl OrderTracking {
 
     /// Returns the further trailing cancels. A repeated call changes nothing, and returns the same.
     pub fn record_confirmation(&self, confirmation: &Confirmation) -> Vec<Transaction> {
-        self.raise_min_valid_from();
         let (Ok(receipt), Ok(payload)) =
             (confirmation.decode_receipt(), decode_payload(self.transaction.get_payload()))
         else {
@@ -224,21 +192,6 @@ impl OrderTracking {
 }
 
 impl TransactionSigner {
-    /// Returns the default window of this signer: that of [`reserve_lifetime`], but with a `valid_from` above that of each
-    /// post-dated order, replacement or cancel that has been confirmed. A block has reached that time, so it delays nothing.
-    pub fn reserve_lifetime(&self, lifetime: Duration) -> ValidityWindow {
-        let shard = lock_shard(self.get_address());
-        let ValidityWindow { mut valid_from, expires_at } = reserve_lifetime(lifetime);
-        let signer_id = shard.compute_signer_id(self.chain_id, self.get_address(), self.delegation);
-        if let Some(min_valid_from) = shard.min_valid_from.get(&signer_id) {
-            let advance_time = |time: u64| if time < valid_from.0 { 0 } else { time + 1 };
-            let time = min_valid_from
-                .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| Some(advance_time(it)));
-            valid_from = valid_from.max(Timestamp(time.expect("the update is unconditional")));
-        }
-        ValidityWindow { valid_from, expires_at: expires_at.max(valid_from + POSITION_STEP) }
-    }
-
     /// Every signing ends here. `bytes` encode `payload`, and `sign_bytes` gets them with their former IDs.
     /// `nonce` is set if the caller has chosen it.
     pub(crate) fn sign_and_track(
@@ -443,35 +396,6 @@ mod tests {
         let [first, second] = [(); 2].map(|()| signer.sign_payload(&requote.clone().into(), 6, window));
         assert_eq!(first, second);
         assert_eq!(list_former_ids(first), [1, 1]);
-    }
-
-    #[test]
-    fn default_window_follows_a_confirmed_post_dated_order_of_its_signer() {
-        let build_signer = |index| TransactionSigner::new(derive_account_key(80, index), ChainId::default());
-        let (signer, other_signer) = (build_signer(0), build_signer(1));
-        let (cancel, lifetime) = (Operation::Cancel { market: 0, order_id: 1 }, Duration::from_secs(100));
-        let payment = Operation::Transfer { to: signer.get_address(), asset: 0, amount: 1 };
-        // The block time is ahead of the clock.
-        let start = Timestamp::read_system_clock() + Duration::from_secs(90);
-        let window = ValidityWindow { valid_from: start, expires_at: start + lifetime };
-        let track_operation = |operation: &Operation| {
-            let transaction = signer.sign_in_window(operation.clone(), b"", window).unwrap();
-            OrderTracking::find_for(signer.chain_id, &transaction)
-        };
-        assert!(track_operation(&payment).is_none());
-        let tracking = track_operation(&cancel).unwrap();
-        assert!(signer.reserve_lifetime(lifetime).valid_from < start);
-        tracking.raise_min_valid_from();
-        let session = signer.open_session();
-        let transactions = [
-            signer.sign_with_lifetime(cancel.clone(), b"", lifetime),
-            session.sign_with_lifetime(payment, b"", lifetime),
-            session.sign_with_lifetime(cancel, b"", Duration::from_secs(1)),
-        ];
-        let windows = transactions.map(|it| it.unwrap().get_window());
-        assert_eq!(windows.map(|it| it.valid_from.0 - start.0), [1, 2, 3]);
-        assert!(windows[0].expires_at <= Timestamp::read_system_clock() + lifetime + Duration::from_secs(1));
-        assert!(other_signer.reserve_lifetime(lifetime).valid_from < start);
     }
 
     /// Signs a renaming twice with one nonce, and returns both values of `valid_from` and the highest bound of its cancel.

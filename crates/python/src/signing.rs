@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use jonquil_client::changes::{read_json_file, review_and_approve_change};
-use jonquil_client::{DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing};
+use jonquil_client::{
+    DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing, reserve_lifetime,
+};
 use jonquil_exchange::{Delegation, Operation, Payload, decode_payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
@@ -203,10 +205,9 @@ impl Signer {
         match window {
             // These bytes are not recorded as new, because the caller may have signed and sent them before.
             Some(window) => self.signer.sign_payload(payload, nonce, window),
-            None => self
-                .signer
-                .sign_payload(payload, nonce, self.signer.reserve_lifetime(lifetime))
-                .inspect(record_signing),
+            None => {
+                self.signer.sign_payload(payload, nonce, reserve_lifetime(lifetime)).inspect(record_signing)
+            }
         }
     }
 }

@@ -8,8 +8,6 @@ import {
   computeCapacity,
   type Delegation,
   encodePayload,
-  findPlacedOrder,
-  isRemoval,
   isRenaming,
   listItems,
   type Operation,
@@ -55,9 +53,6 @@ const MAX_SIGNING_ATTEMPT_COUNT = 3;
 let lastValidFrom = 0;
 /** Its value before the latest step back of over `RETENTION_US`. */
 let timeBeforeStep = 0;
-/** By signer ID, the lowest next default `validFrom`. It follows a confirmed post-dated order until the clock has passed that. */
-const minValidFromBySigner = new Map<string, number>();
-const MAX_MIN_VALID_FROM_COUNT = 65_536;
 const unsubmittedTransactions = new WeakSet<Transaction>();
 /** The key is the ID of the caller's cancel. */
 const trailingCancels = new Map<Hash, CancelSignerList>();
@@ -92,25 +87,14 @@ function decodeReceipt(confirmation: Confirmation): Receipt | undefined {
   }
 }
 
-/** Whether a default window can start before that of `transaction`. */
-export function isAheadOfDefault({ validFrom }: Transaction): boolean {
-  return validFrom > readClock() - CLOCK_SKEW_ALLOWANCE_US;
-}
-
-/** `isAhead` is the result of `isAheadOfDefault` at the submission. */
 export function recordConfirmation(
   chainId: Hash,
   transaction: Transaction,
   confirmation: Confirmation,
-  isAhead: boolean,
 ): void {
-  const payload = isAhead || renamingsBySigner?.size ? transaction.payload : undefined;
+  const payload = renamingsBySigner?.size ? transaction.payload : undefined;
   if (!payload) return;
   const signerId = buildSignerId(chainId, transaction.signer, payload.delegation);
-  if (isAhead && listItems(payload.operation).some((item) => isRemoval(item) || findPlacedOrder(item))) {
-    const time = Math.max(transaction.validFrom + 1, minValidFromBySigner.get(signerId) ?? 0);
-    setBounded(minValidFromBySigner, signerId, time, MAX_MIN_VALID_FROM_COUNT);
-  }
   const renamings = renamingsBySigner?.get(signerId);
   const receipt = renamings && decodeReceipt(confirmation);
   if (receipt)
@@ -128,14 +112,6 @@ function reserveValidFrom(): number {
   if (lastValidFrom > now - CLOCK_SKEW_ALLOWANCE_US + RETENTION_US) timeBeforeStep = lastValidFrom;
   lastValidFrom = Math.max(now - CLOCK_SKEW_ALLOWANCE_US, lastValidFrom > now ? 0 : lastValidFrom + 1);
   return lastValidFrom;
-}
-
-/** Returns the default `validFrom` of a signer. A block has reached its minimum, so that delays nothing. */
-function applyMinValidFrom(signerId: string, clockValidFrom: number): number {
-  const time = minValidFromBySigner.get(signerId) ?? 0;
-  if (time < clockValidFrom) minValidFromBySigner.delete(signerId);
-  else minValidFromBySigner.set(signerId, time + 1);
-  return Math.max(time, clockValidFrom);
 }
 
 /** Validates everything that will be signed, and records its orders. `nonce` is set if the caller has chosen it. */
@@ -166,10 +142,8 @@ export function prepareTransaction(
     memo: typeof memo === "string" ? utf8ToBytes(memo) : memo,
   };
   const payloadBytes = encodePayload(payload);
-  const origin = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
+  const start = checkInteger("validFrom", validFrom ?? reserveValidFrom(), 1);
   const signerId = buildSignerId(chainId, signer.address, delegation);
-  const start = validFrom ?? applyMinValidFrom(signerId, origin);
-  const expiresAt = Math.max(start + 1, origin + allowanceUs + Math.ceil(lifetimeMs * 1000));
   const aheadOrders = validFrom === undefined ? listAheadOrders(signerId, start) : [];
   // A repeated call must give the same bytes, or the second would be `expired` once the first has executed.
   const isRepeatable = nonce !== undefined && validFrom !== undefined;
@@ -182,7 +156,7 @@ export function prepareTransaction(
   if (isRepeatable) setBounded(repeatableSignings, key, formerIds, MAX_REPEATABLE_SIGNING_COUNT);
   if (formerIds.stated.length > 0) payload.formerIds = formerIds.stated;
   return {
-    window: { validFrom: start, expiresAt },
+    window: { validFrom: start, expiresAt: start + allowanceUs + Math.ceil(lifetimeMs * 1000) },
     payloadBytes: payload.formerIds ? encodePayload(payload) : payloadBytes,
     listCancelSigners: prepareTrailingCancels(signer, chainId, payload, {
       ...signing,

@@ -24,7 +24,6 @@ import {
   claimFirstSubmission,
   enableRenamings,
   hasTrailingCancels,
-  isAheadOfDefault,
   listTrailingCancelSigners,
   recordConfirmation,
   retrySigning,
@@ -115,11 +114,9 @@ export class Submitter {
       const queue = sessionId === undefined ? this.#getQueue(id) : this.getSessionQueue(signer, sessionId);
       submission = queue.addTransaction(transaction, mayHaveSpread);
       this.#submissions.set(id, submission);
-      const isAhead = isAheadOfDefault(transaction);
       void submission.outcome.then((outcome) => {
         this.#submissions.delete(id);
-        if (outcome.status === "confirmed")
-          recordConfirmation(this.#reader.chainId, transaction, outcome, isAhead);
+        if (outcome.status === "confirmed") recordConfirmation(this.#reader.chainId, transaction, outcome);
       });
       this.#scheduleFlush();
     }
@@ -130,13 +127,12 @@ export class Submitter {
 
   resolveTransaction(transaction: Transaction): Promise<Outcome> {
     const submission = new Submission(transaction, true);
-    const isAhead = isAheadOfDefault(transaction);
     this.#resolutions.add(submission);
     void this.#scanner.addSubmission(submission);
     return submission.outcome.then((outcome) => {
       this.#resolutions.delete(submission);
       if (outcome.status !== "confirmed") return outcome;
-      recordConfirmation(this.#reader.chainId, transaction, outcome, isAhead);
+      recordConfirmation(this.#reader.chainId, transaction, outcome);
       return hasTrailingCancels(transaction)
         ? this.#submitTrailingCancels(transaction, submission.outcome, false)
         : outcome;

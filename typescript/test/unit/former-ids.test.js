@@ -137,20 +137,12 @@ test("the old ID of a renaming that is ahead is refused until it has passed", as
   await session.signOperation(order);
 });
 
-test("the default window follows a confirmed post-dated order of its signer", async () => {
-  const [session, now] = [client.openSession(key), Date.now() * 1000];
-  const validFrom = now + 2_000_000;
+test("a confirmed post-dated order does not advance the default validFrom", async () => {
+  const validFrom = Date.now() * 1000 + 2_000_000;
   const order = await client.openSession(key).signOperation(place, { validFrom });
-  expect((await session.signOperation(cancel)).validFrom).toBeLessThan(now);
   vi.setSystemTime(validFrom / 1000);
   expect((await client.submitTransaction(order)).status).toBe("confirmed");
-  const [first, second] = [await session.signOperation(cancel), await session.signOperation(place)];
-  expect([first.validFrom, second.validFrom]).toEqual([validFrom + 1, validFrom + 2]);
-  expect(first.expiresAt - validFrom).toBeLessThan(25_001_000);
-  const otherKey = await SigningKey.deriveTestAccount(accountIndex++);
-  expect((await signUnordered(otherKey, client.chainId, cancel)).validFrom).toBeLessThan(now);
-  vi.setSystemTime(now / 1000 + 8000);
-  expect((await session.signOperation(cancel)).validFrom).toBe(now + 3_000_000);
+  expect((await client.openSession(key).signOperation(cancel)).validFrom).toBe(validFrom - 5_000_000);
 });
 
 test("the retry of a renaming with its nonce reaches a repriced order", async () => {

@@ -471,6 +471,23 @@ fn failed_renaming_trails_only_a_place_that_is_ahead() {
     }
 }
 
+/// Known issue: the default `valid_from` of the renaming is below that of the order, so no alias or former ID names it.
+#[test]
+#[should_panic(expected = "the old order stays open")]
+fn cancel_by_the_new_id_of_a_post_dated_order_removes_it() {
+    let run = &mut Run::new(1);
+    let (order, valid_from) = (run.build_order(1, 1, TimeInForce::Gtc), run.now + Duration::from_secs(2));
+    run.recent_orders.record_operation(0, valid_from, &order, &[], run.now);
+    run.now = valid_from;
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(9) };
+    run.execute_payload(&Payload::from(order).to_bytes(), window);
+    let renaming = run.build_replacement(1, 2, EXCESSIVE_QUANTITY);
+    let index = run.sign_operation(renaming);
+    let receipt = run.execute_signed(index);
+    run.deliver_receipt(index, &receipt);
+    require_removal(run, 2);
+}
+
 #[test]
 fn late_resubmission_of_a_renaming_leaves_no_order() {
     // The refused renaming executes after a later transaction of its signer, and before or after the cancel.
