@@ -30,3 +30,15 @@ A candidate whose block cannot be verified counts with its claim, because the cl
 The expected failure `read_leaves_a_current_backend_that_withholds_state` shows it. No fix was tried beyond the rejected rule above.
 
 **Test:** `read_leaves_a_backend_that_claims_a_false_height`.
+
+## A current backend in a new epoch
+
+**Found by:** A model tester of the clients, as a lead from reading the fix above.
+
+**Symptom:** A search replaced a backend at height 402 by one at height 201.
+
+**Cause:** The client lacked the proof of a validator set change, so the present backend's block failed verification and counted as height 0.
+
+**Fix:** After a failed certificate, the search fetches the change proofs on that same connection, and verifies the block again. If that call fails too, the backend still counts as height 0.
+
+**Test:** `search_keeps_a_current_backend_whose_epoch_is_new_to_the_client`.

@@ -18,7 +18,7 @@ use jonquil_types::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::Purpose;
+use crate::connection::{Connection, Purpose};
 use crate::endpoint::Endpoint;
 use crate::{Client, ClientError, ErrorKind, VerificationError, Verified, Verifier};
 
@@ -54,6 +54,18 @@ impl Endpoint {
             add_proofs(verifier, &result).map(|()| result.epoch).map_err(|error| self.reject_answer(error))
         };
         Box::pin(fetch_pages(verifier, fetch_page))
+    }
+
+    /// Fetches the change proofs of the backend of `connection`, which need not be this endpoint's present one.
+    pub async fn fetch_backend_changes(&self, connection: &Connection) -> Result<(), ClientError> {
+        let verifier = &self.context.chain.verifier;
+        let fetch_page = move |parameters| async move {
+            let result = connection.call_method(methods::GET_VALIDATOR_CHANGES, parameters).await?;
+            add_proofs(verifier, &result)
+                .map(|()| result.epoch)
+                .map_err(|error| ClientError::Verification { endpoint: self.get_name(), error })
+        };
+        fetch_pages(verifier, fetch_page).await
     }
 
     /// Handles `error` of a verification that began in `old_epoch`, and first at `started_at`. `Ok` means that it is worth repeating.

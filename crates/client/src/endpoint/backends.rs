@@ -15,9 +15,9 @@ use jonquil_types::{Backoff, Height, NodePhase, Timestamp, Transaction};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::ClientError;
 use crate::connection::{Connection, Purpose};
 use crate::endpoint::Endpoint;
+use crate::{ClientError, VerificationError};
 
 /// The pause after a search that replaced nothing. Up to half of it is added at random, which spreads the clients.
 const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), MAX_SEARCH_PAUSE);
@@ -75,7 +75,7 @@ struct BackendStatus {
 }
 
 /// `current` is the later answer, so one honest process is never ahead of its verified height. Otherwise `started_at`
-/// tells two processes apart. A candidate may be in an epoch whose change proof the client lacks, so its claim can count.
+/// tells two processes apart. The call for a candidate's change proofs may have failed, so its claim can count.
 fn is_better(candidate: &BackendStatus, current: &BackendStatus, block_interval: Duration) -> bool {
     let max_lag = MAX_LAG.div_duration_f64(block_interval).ceil() as u64;
     let height = candidate.verified_height.unwrap_or(candidate.claims.engine.height);
@@ -172,7 +172,7 @@ impl Endpoint {
         .boxed()
     }
 
-    /// Fetches no change proof, because that call could wait for the end of this search.
+    /// Fetches change proofs only on `connection`, because a call of the endpoint could wait for the end of this search.
     async fn fetch_backend_status(&self, connection: &Connection) -> Result<BackendStatus, ClientError> {
         let (min_height, detail) = (Height(0), BlockDetail::Header);
         let parameters = GetBlockParameters { height: None, detail, min_height, known_heights: Vec::new() };
@@ -180,9 +180,14 @@ impl Endpoint {
             connection.call_method(methods::GET_STATUS, [(); 0]),
             connection.call_method(methods::GET_BLOCK, parameters)
         );
-        let verify_block =
-            |block| self.context.chain.verifier.verify_block(None, min_height, detail, block).ok();
-        let verified_height = block.ok().and_then(verify_block).map(|block| block.header.get_height());
+        let verify_block = |block| self.context.chain.verifier.verify_block(None, min_height, detail, block);
+        let block = block.ok();
+        let mut result = block.clone().map(verify_block);
+        if let Some(Err(VerificationError::Certificate(_))) = result {
+            _ = self.fetch_backend_changes(connection).await;
+            result = block.map(verify_block);
+        }
+        let verified_height = result.and_then(Result::ok).map(|block| block.header.get_height());
         Ok(BackendStatus { claims: claims?, verified_height })
     }
 

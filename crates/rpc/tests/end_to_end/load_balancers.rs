@@ -423,3 +423,17 @@ async fn read_leaves_a_current_backend_that_withholds_state() {
     *balancer.backends.lock() = vec![node.get_endpoint()];
     client.get_account(get_address(1)).await.expect("the read has stayed with the refusing backend");
 }
+
+#[tokio::test]
+async fn search_keeps_a_current_backend_whose_epoch_is_new_to_the_client() {
+    let Deployment { chain, nodes: [current, outdated], balancer, client } = start_deployment().await;
+    (0..200).for_each(|_| _ = chain.commit_block(Vec::new()));
+    isolate_node(&outdated, NodePhase::Active);
+    crate::validator_changes::commit_rotation(&chain, &current, 4);
+    let height = (0..200).map(|_| chain.commit_block(Vec::new())).max().unwrap();
+    *balancer.backends.lock() = vec![outdated.get_endpoint()];
+    // The refusal starts a search, and has no block from which the client could learn the epoch.
+    client.with_min_height(height + 1).get_account(get_address(1)).await.unwrap_err();
+    assert!(balancer.connection_count.load(Relaxed) > 1, "the refusal has started no search");
+    assert_eq!(client.get_status().await.unwrap().engine.height, height);
+}

@@ -21,7 +21,7 @@ pub fn sign_rotation(chain: &Chain, key_index: u16) -> SignedChange {
     approve_change(chain.seed, &committee, ValidatorChange::new(&committee, removed, added))
 }
 
-fn commit_rotation(chain: &Chain, node: &Node, key_index: u16) {
+pub fn commit_rotation(chain: &Chain, node: &Node, key_index: u16) {
     node.backend.submit_validator_change(Arc::new(sign_rotation(chain, key_index)));
     chain.commit_block(Vec::new());
 }
