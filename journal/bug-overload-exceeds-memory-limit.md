@@ -21,6 +21,7 @@ and a flood makes most of them use such buffers.
 Execution relies on huge pages, and returned memory stalls threads in virtual machines, so both stay.
 
 **Fix.** `.cargo/config.toml` compiles mimalloc with `MI_ENABLE_LARGE_PAGES=0`, which has no run-time option. Such a buffer then takes only its own size, rounded up to 64 KiB.
+An exported `HOST_CFLAGS` replaced the flag, and the test below then failed. On Linux, it is therefore also in `CFLAGS_<target>`, whose hyphens no shell exports.
 
 **Result.** The whole scenario took 2.88 and 2.36 GB before, and 2.17, 1.71, 1.70 and 1.90 GB after. All ran with debug builds at load averages above 200, which commit little. No run on idle cores was possible.
 
