@@ -15,3 +15,9 @@ subscriptions; `rpc.account_index` avoids that.
 **Test:** `a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_repeated` in `crates/rpc/tests/end_to_end/account_streams.rs`.
 
 **Cost:** After 16 steps, each step of a search reads three blocks instead of two. A table of up to 4,096 searches.
+
+## A race in the test
+
+It failed 1 of 300 runs on busy cores. The first stream reads on after its entry, and its search of a later gap replaces the one position that the node keeps per account, so the second subscription searched again.
+With a pause of 300 ms between the subscriptions, 20 of 20 runs failed. The first stream now stops at a damaged block after its entry, and none of 20 does. The limits are the same.
+Waiting for the index rebuild, a first guess, changed nothing. Two concurrent streams of one account can still replace each other's progress, which costs a repeated search.

@@ -195,10 +195,16 @@ async fn a_replay_skips_the_blocks_that_name_an_account_without_giving_it_an_ent
 async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_repeated() {
     const RANGE_BLOCK_COUNT: u64 = 2000;
     let (chain, mut random) = (Chain::new(1), ChaCha8Rng::seed_from_u64(1));
+    let mut next_idle_height = None;
     for height in 1..=2 * RANGE_BLOCK_COUNT {
         let is_active = height == RANGE_BLOCK_COUNT || height > RANGE_BLOCK_COUNT && random.random_bool(0.5);
         chain.commit_block(Vec::from_iter(is_active.then(|| chain.sign_transfer(1))));
+        if height > RANGE_BLOCK_COUNT && !is_active {
+            next_idle_height.get_or_insert(Height(height));
+        }
     }
+    // The first stream stops there. Otherwise its search of a later gap could replace the progress that the second needs.
+    chain.set_damaged_height(next_idle_height);
     chain.has_account_index.store(false, Ordering::Relaxed);
     let node = chain.start_node().await;
     let client = chain.build_client(&[node.get_endpoint()]);
