@@ -16,3 +16,13 @@ A member excepts those up to the height of its last scan, which its import decid
 
 **Cost:** A former validator cannot import those bundles, so its peers stay unready until an operator copies the objects or excludes it, and fetch none of its lower heights meanwhile. The same holds for a height that is lost
 inside a listed bundle of a shared archive.
+
+## An incomplete listing still counted
+
+**Found by** a model tester of this fix, with `unmounted-archive-is-denied` and `unlisted-second-archive-is-denied`.
+
+**Cause.** An empty mount point lists nothing, and the error of one of two archives was dropped.
+
+**Fix.** Neither the listing nor the search counts unless every archive is listed and [identified](../docs/archive.md#identity). **Tests:** both scripts, and `listing_fails_unless_every_location_is_identified`.
+
+**Cost.** A node that starts while one of its archives is unusable denies nothing until that is repaired or removed.

@@ -61,17 +61,17 @@ impl Archiver {
         Ok(!self.inventory.unchecked_bundles.is_empty())
     }
 
-    /// Returns the heights without a local copy whose bundle a reachable location lists, although the catalog has never
-    /// had it, as after a start from an old disk. Fails if no location is reachable.
+    /// Returns the heights without a local copy whose bundle a location lists, although the catalog has never
+    /// had it, as after a start from an old disk. Fails unless every location is listed and identified.
     pub fn list_unrecorded_heights(&self) -> io::Result<RangeSet<Height>> {
         let held_heights = &self.blocks.get_available_heights() | &self.archive.catalog.get_heights();
         let heights = RangeSet::from_iter(held_heights.gaps(&(Height(1)..Height(u64::MAX))));
-        let merge_results = |left: io::Result<Vec<_>>, right: io::Result<Vec<_>>| match (left, right) {
-            (Ok(left), Ok(right)) => Ok([left, right].concat()),
-            (left, right) => left.or(right),
-        };
-        let results = self.archive.locations.iter().map(|location| list_bundles(&**location, &heights));
-        let mut ids = results.reduce(merge_results).transpose()?.unwrap_or_default();
+        let mut ids = Vec::new();
+        for location in &self.archive.locations {
+            ids.extend(list_bundles(&**location, &heights)?);
+        }
+        // An empty mount point lists nothing.
+        self.archive.bind_locations()?;
         ids.retain(|id| !matches!(self.archive.catalog.read_digest(id.0), Ok(Some(_))));
         Ok(&heights & &ids.into_iter().map(BundleId::get_heights).collect())
     }

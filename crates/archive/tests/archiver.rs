@@ -546,6 +546,17 @@ fn only_an_old_disk_finds_a_later_bundle() {
 }
 
 #[test]
+fn listing_fails_unless_every_location_is_identified() {
+    let (chain, [volume, other]) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, &[volume.clone(), other.clone()]).upload_bundles().unwrap();
+    for (second, is_identified) in [(other, true), (MemoryLocation::default(), false)] {
+        let node = chain.start_node(&disk, &[volume.clone(), second]);
+        assert_eq!(node.archiver.list_unrecorded_heights().is_ok(), is_identified);
+    }
+}
+
+#[test]
 fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
     for is_empty in [true, false] {
         let (chain, [lost, other]) = (Chain::new(1), create_locations());

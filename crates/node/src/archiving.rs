@@ -127,11 +127,12 @@ fn run_archiver(
         ("list the archive", &|it| {
             if is_import_idle.replace(false) {
                 let number = import_progress.start_search();
-                // The audit reports an archive that fails here.
-                _ = it
+                // The import from the other archives proceeds, but a search counts only if it covers all.
+                let listing = it
                     .list_unrecorded_heights()
                     .map(|heights| import_progress.set_unrecorded_heights(heights));
                 it.start_import()?;
+                listing?;
                 search_number.set(Some(number));
             }
             Ok((started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
