@@ -6,8 +6,10 @@
 
 **Cause:** The archiver's tasks share a thread, and each listing and each read of a whole object waited 30 s for the hung location. Only reads failed fast, and only for 5 s.
 
-**Fix:** For two minutes after a timeout, those requests are [probes](bug-archive-outage-outlasts-its-end.md) of 0.5 s too. Any answer ends that.
+**Fix:** For 30 s after a timeout, those requests are [probes](bug-archive-outage-outlasts-its-end.md) of 0.5 s too. Any answer ends that.
 
 **Tests:** The script, and `first_read_after_an_outage_succeeds`.
 
-**Cost:** The first timeout, and one every two minutes, still holds the archiver for 30 s. A bucket that needs over 0.5 s for every request can stay unused for two minutes after an outage, unless a block or a manifest is read.
+**Wrong choice:** Two minutes of probes. A model tester showed with `slow-bucket-fails-long-after-outage` that a bucket with a latency of 0.6 s then stayed unused for 117 s. It is now 25 s.
+
+**Cost:** A hung archive still holds the archiver for half of the time.

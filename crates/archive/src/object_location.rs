@@ -40,7 +40,7 @@ const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// that they occupy no thread.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The same for the requests with `OBJECT_TIMEOUT`, which would hold up the archiver's work on the other locations.
-const OBJECT_RETRY_DELAY: Duration = Duration::from_secs(120);
+const OBJECT_RETRY_DELAY: Duration = OBJECT_TIMEOUT;
 
 /// The threads that perform the requests of a location. A hung file system keeps one for each request, so locations must
 /// not share them.
