@@ -13,3 +13,5 @@ A probe alone would miss a bad sector inside an object. A home without a block i
 Its mode `--unreadable` first injected the errors only into the nodes, so that the command rightly found the files intact. It now injects them into the command too.
 
 **Cost:** The command needs the archives and their credentials, and makes at least two requests per archived bundle.
+
+**Regression:** One refused read first discarded every loss that the search had found. A model tester of this fix showed that with `recover-blocks-ignores-losses-beside-one-failure`. The search now decides each bundle by itself.

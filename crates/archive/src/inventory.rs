@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 use crate::bundle::list_bundles;
 use crate::location::is_unreadable;
 use crate::verification::{probe_bundle, read_listed_manifest, verify_data_objects};
-use crate::{Archive, Archiver, BundleId};
+use crate::{Archive, Archiver, BundleId, is_unreachable};
 
 /// A sample has up to this many evenly spaced bundles, and the lowest and the highest one.
 const SAMPLE_BUNDLE_COUNT: usize = 32;
@@ -152,41 +152,44 @@ impl Archiver {
 }
 
 impl Archive {
-    /// Returns those of the archived `heights` whose bundle is lost or unreadable in every location. A bundle that overlaps
-    /// `source_heights` is read completely, and any other is probed. Fails if a location leaves that open.
+    /// Returns those of the archived `heights` whose bundle one location has lost or cannot read, and none returns. A
+    /// bundle that overlaps `source_heights` is read completely, and any other is probed. The second result is an error
+    /// if no location has decided some bundle.
     pub fn find_lost_heights(
         &self,
         heights: &RangeSet<Height>,
         source_heights: &RangeSet<Height>,
-    ) -> io::Result<RangeSet<Height>> {
-        let is_lost = |id: BundleId| {
-            let Some(digest) = self.catalog.read_digest(id.0).map_err(io::Error::other)? else {
-                return Ok(true);
-            };
-            let mut result = Ok(true);
-            for location in self.locations.iter().map(|location| &**location) {
-                let read_bundle = || match source_heights.overlaps(&id.get_heights()) {
-                    true => verify_data_objects(
-                        location,
-                        id,
-                        &read_listed_manifest(location, id, digest)?,
-                        |_| Ok(()),
-                    ),
-                    false => probe_bundle(location, id, digest),
-                };
-                match self.check_copy(location, &id.format_directory(), || read_bundle().map(Some)) {
-                    Ok(Some(())) => return Ok(false),
-                    Err(error) if !is_unreadable(&error) => result = Err(error),
-                    _ => {}
-                }
-            }
-            result
-        };
-        let mut lost_heights = RangeSet::new();
+    ) -> (RangeSet<Height>, io::Result<()>) {
+        let mut locations = Vec::from_iter(self.locations.iter().map(|location| &**location));
+        let (mut lost_heights, mut is_undecided, mut last_error) = (RangeSet::new(), false, None);
         for id in list_bundle_ids(heights) {
-            lost_heights.extend(is_lost(id)?.then(|| id.get_heights()));
+            let read_bundle = |location, digest| match source_heights.overlaps(&id.get_heights()) {
+                true => verify_data_objects(
+                    location,
+                    id,
+                    &read_listed_manifest(location, id, digest)?,
+                    |_| Ok(()),
+                ),
+                false => probe_bundle(location, id, digest),
+            };
+            let digest = self.catalog.read_digest(id.0).ok().flatten();
+            let (mut is_held, mut is_lost) = (false, digest.is_none());
+            // An unreachable location costs one timeout.
+            locations.retain(|location| {
+                let Some(digest) = digest.filter(|_| !is_held) else { return true };
+                match self.check_copy(*location, &id.format_directory(), || {
+                    read_bundle(*location, digest).map(Some)
+                }) {
+                    Ok(Some(())) => is_held = true,
+                    Err(error) if !is_unreadable(&error) => return !is_unreachable(last_error.insert(error)),
+                    _ => is_lost = true,
+                }
+                true
+            });
+            lost_heights.extend((is_lost && !is_held).then(|| id.get_heights()));
+            is_undecided |= !is_lost && !is_held;
         }
-        Ok(&lost_heights & heights)
+        (&lost_heights & heights, last_error.filter(|_| is_undecided).map_or(Ok(()), Err))
     }
 }
 

@@ -1150,20 +1150,22 @@ fn search_for_lost_heights_reads_the_archive_and_fails_without_an_answer() {
     node.upload_bundles().unwrap();
     let find_lost_heights = |node: &Node| {
         let source_heights = RangeSet::from_iter([BundleId(1).get_heights()]);
-        node.history.archive.as_ref().unwrap().find_lost_heights(&heights, &source_heights)
+        let (lost_heights, result) =
+            node.history.archive.as_ref().unwrap().find_lost_heights(&heights, &source_heights);
+        (lost_heights, result.is_ok())
     };
     let data_paths = locations[0].list_paths(".data");
     locations[0].objects.lock().retain(|path, _| !data_paths.contains(path));
-    assert!(find_lost_heights(&node).unwrap().is_empty());
+    assert_eq!(find_lost_heights(&node), (RangeSet::new(), true));
     locations[1].damage_object(".data", 1);
     locations[1].unreadable_paths.lock().insert(data_paths[0].clone());
-    assert_eq!(find_lost_heights(&node).unwrap(), heights);
+    assert_eq!(find_lost_heights(&node), (heights.clone(), true));
 
     locations[1].unreadable_paths.lock().clear();
-    locations[1].refused_paths.lock().insert(data_paths[0].clone());
-    assert!(find_lost_heights(&node).is_err());
+    locations.iter().for_each(|location| _ = location.refused_paths.lock().insert(data_paths[0].clone()));
+    assert_eq!(find_lost_heights(&node), ([BundleId(1).get_heights()].into_iter().collect(), false));
     let mount_points = create_locations();
-    assert!(find_lost_heights(&chain.start_node(&disk, &mount_points)).is_err());
+    assert_eq!(find_lost_heights(&chain.start_node(&disk, &mount_points)), (RangeSet::new(), false));
 }
 
 #[test]

@@ -31,11 +31,13 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
     let source = Arc::new(OverlayDisk::open_directory(source)?);
     let mut archive_result = Ok(());
     let find_lost_heights = |heights: &_, source_heights: &_| {
-        let search_archive = || {
-            let service = ArchiveService::open_archive(&home, disk.clone())?.context("no archive is set")?;
-            anyhow::Ok(service.archive.find_lost_heights(heights, source_heights)?)
-        };
-        search_archive().map_err(|error| archive_result = Err(error)).unwrap_or_default()
+        let service = ArchiveService::open_archive(&home, disk.clone());
+        let service = service.map_err(|error| archive_result = Err(error)).ok().flatten();
+        service.map_or_else(Default::default, |service| {
+            let (lost_heights, result) = service.archive.find_lost_heights(heights, source_heights);
+            archive_result = result.map_err(Into::into);
+            lost_heights
+        })
     };
     let ImportReport { imported_count, missing_count } = import_blocks(
         disk.clone(),
