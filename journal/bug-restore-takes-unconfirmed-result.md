@@ -11,4 +11,5 @@ A state has no last copy: every later checkpoint replaces it.
 
 **Test:** `forged_decision_from_before_the_accumulator_is_rejected` was an expected failure. `checkpoint_is_restored_only_with_its_true_result` covers the true result.
 
-**Cost:** If fewer peers have that certificate, the node syncs blocks or waits for a later checkpoint.
+**Cost:** If fewer peers have that certificate, the node syncs blocks or waits for a later checkpoint. By the code, that wait has no end if the blocks are pruned too and the chain cannot advance without this node:
+a set that was replaced just before the upgrade, whose newest checkpoint is in its last window. Only current validators count as supporters.
