@@ -3,7 +3,7 @@
 //! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. It then visits
 //! the skipped ones that lack even their block, because a peer may have that without its receipts. The next page is
 //! requested while the worker stores the previous one, and no earlier, so the slowest of the peer, the
-//! link, the worker's thread and the disk sets the rate. A late request is *hedged*: another peer is also asked. A page is opaque here: the worker finds the missing
+//! link, the worker's thread and the disk sets the rate. A page is opaque here: the worker finds the missing
 //! heights, and decodes, verifies and stores the pages.
 
 mod driver;
@@ -248,16 +248,14 @@ impl Backfill {
         if let Some(action) = self.poll_tile_action(context) {
             return Some(action);
         }
-        self.sources.expire_hedged_requests(context);
-        if let Some(Page { height, source, requested_at: Some(_), byte_count, .. }) = self.page {
-            if !self.sources.expire_request(source, context) {
-                // A hedge discards the received parts, so a page with many might never arrive.
-                let is_due = byte_count.is_none_or(|count| count <= MAX_UNPROVEN_PAGE_BYTES)
-                    && self.is_awaited_height(height)
-                    && self.sources.is_hedge_due(source, height, context);
-                is_due.then(|| self.sources.record_hedge(source))?;
+        if let Some(Page { source, requested_at: Some(requested_at), .. }) = self.page {
+            if context.connected_peers.contains(&source) {
+                if context.now - requested_at < self.sources.get_timeout(source) {
+                    return None;
+                }
+                self.sources.record_timeout(source);
             }
-            self.page = None;
+            self.record_failure();
         }
         if let Some(job) = &mut self.job {
             let height = job.prefetch_height.take()?;
@@ -330,14 +328,7 @@ impl Backfill {
         if self.is_paced(context.now) {
             return None;
         }
-        self.request_part(height, context)
-            .or_else(|| (!self.sources.has_hedged_request()).then(|| self.skip_height(height, context)))
-    }
-
-    /// Whether the worker waits for the page of `height`. A prefetched one is not awaited yet.
-    fn is_awaited_height(&self, height: Height) -> bool {
-        self.job.as_ref().is_none_or(|job| job.is_for_tile)
-            && self.report.is_some_and(|report| report.target_height == height)
+        self.request_part(height, context).or_else(|| Some(self.skip_height(height, context)))
     }
 
     fn is_paced(&self, now: MonotonicTime) -> bool {
@@ -372,7 +363,6 @@ impl Backfill {
             return requested_at.into_iter().for_each(|time| self.add_pacing_cost(byte_count, time));
         }
         self.sources.record_response(from, matches!(response, SyncResponse::Page(_)), now);
-        self.handle_hedged_response(from, &response, now);
         let Some(page) = self.page.as_mut().filter(|page| page.source == from) else { return };
         let Some(requested_at) = page.requested_at else { return };
         let mut byte_count = 0;
@@ -395,33 +385,6 @@ impl Backfill {
             _ => return,
         }
         self.add_pacing_cost(byte_count, requested_at);
-    }
-
-    /// Makes the hedged request of `from` the open one again, if `response` begins the awaited page before any other.
-    fn handle_hedged_response(&mut self, from: ValidatorIndex, response: &SyncResponse, now: MonotonicTime) {
-        let Some((requested_at, is_current)) = self.sources.take_hedged_request(from) else { return };
-        match *response {
-            SyncResponse::Page(PagePart { height, offset: 0, .. })
-                if is_current
-                    && self.is_awaited_height(height)
-                    && self.page.as_ref().is_none_or(|page| page.parts.is_empty()) =>
-            {
-                let page = Page { height, source: from, requested_at: Some(requested_at), ..Page::default() };
-                return self
-                    .page
-                    .replace(page)
-                    .into_iter()
-                    .for_each(|it| self.sources.record_hedge(it.source));
-            }
-            SyncResponse::Page(ref part) => self.add_pacing_cost(part.bytes.len(), requested_at),
-            SyncResponse::PageUnavailable { height, next_height }
-                if is_current && self.is_awaited_height(height) =>
-            {
-                self.sources.record_denial(from, height, next_height)
-            }
-            _ => {}
-        }
-        self.sources.record_latency(from, now - requested_at);
     }
 
     fn add_pacing_cost(&mut self, byte_count: usize, requested_at: MonotonicTime) {
@@ -480,7 +443,6 @@ impl Backfill {
         }
         self.page.take_if(|page| is_invalid || page.height != report.target_height);
         self.sources.clear_announcements();
-        self.sources.mark_hedges_obsolete();
     }
 
     /// Drops the page that is being received, and excludes its source from this pass.

@@ -17,9 +17,6 @@ const LATENCY_FACTOR: u32 = 2;
 const SWITCH_MARGIN: Duration = Duration::from_secs(1);
 /// Bounds the time for which a peer that has answered slowly can hold up a pass.
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(160);
-/// The shortest wait before another peer is also asked. It doubles with each such hedge for one page or tile, because
-/// the own link may be the cause.
-const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Sources(BTreeMap<ValidatorIndex, Source>);
@@ -36,15 +33,6 @@ struct Source {
     /// The size that it announced for the current page, if that is above `MAX_UNPROVEN_PAGE_BYTES`.
     announced_bytes: usize,
     claim: Claim,
-    /// Set from the hedge of its request until the response or the timeout. The peer gets no other request meanwhile.
-    hedged_request: Option<HedgedRequest>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum HedgedRequest {
-    Current,
-    /// The worker has moved on since it was sent.
-    Obsolete,
 }
 
 /// What a peer has said in the current pass.
@@ -68,10 +56,6 @@ impl Source {
         } else {
             self.latency.unwrap_or(INITIAL_LATENCY)
         }
-    }
-
-    fn can_request(&self, height: Height) -> bool {
-        self.claim != Claim::Failed && self.hedged_request.is_none() && self.get_offer_below(height).is_none()
     }
 
     /// Returns the highest height that the peer offers, if it cannot supply `height`.
@@ -117,15 +101,10 @@ impl Sources {
     ) -> Option<ValidatorIndex> {
         let mut candidates: Vec<_> =
             context.connected_peers.iter().map(|peer| (*peer, self.get_source(*peer))).collect();
-        candidates.retain(|(_, source)| source.can_request(height));
+        candidates
+            .retain(|(_, source)| source.claim != Claim::Failed && source.get_offer_below(height).is_none());
         let min_bytes = candidates.iter().map(|(_, source)| source.announced_bytes).min()?;
         candidates.retain(|(_, source)| source.announced_bytes == min_bytes);
-        // The peers that have not been asked may all be silent.
-        let is_responsive =
-            |(_, source): &(_, Source)| source.latency.is_some_and(|it| it < REQUEST_TIMEOUT / 2);
-        if self.count_current_hedges() > 0 && candidates.iter().any(is_responsive) {
-            candidates.retain(is_responsive);
-        }
         let get_latency = |(peer, source): &(_, Source)| {
             source.get_latency(context.remote_peers.binary_search(peer).is_ok())
         };
@@ -142,76 +121,16 @@ impl Sources {
         Some(peer)
     }
 
-    fn count_current_hedges(&self) -> u32 {
-        self.0.values().filter(|source| source.hedged_request == Some(HedgedRequest::Current)).count() as u32
-    }
-
-    /// Whether a response is awaited, without which `select_peer` may find no peer although one has the height.
-    pub(super) fn has_hedged_request(&self) -> bool {
-        self.0.values().any(|source| source.hedged_request.is_some())
-    }
-
-    /// Whether the open request to `peer` is late by the latency of the fastest peer, and another may have `height`.
-    pub(super) fn is_hedge_due(
-        &self,
-        peer: ValidatorIndex,
-        height: Height,
-        context: &BackfillContext,
-    ) -> bool {
-        let mut sources = Vec::from_iter(context.connected_peers.iter().map(|it| self.get_source(*it)));
-        sources.retain(|source| source.can_request(height));
-        let latency = sources.iter().filter_map(|source| source.latency).min().unwrap_or_default();
-        let delay = MIN_HEDGE_DELAY.max(latency * LATENCY_FACTOR);
-        sources.len() > 1
-            && context.now - self.get_source(peer).requested_at
-                >= delay.saturating_mul(2_u32.saturating_pow(self.count_current_hedges()))
-    }
-
-    pub(super) fn record_hedge(&mut self, peer: ValidatorIndex) {
-        self.get_source_mut(peer).hedged_request = Some(HedgedRequest::Current);
-    }
-
-    pub(super) fn mark_hedges_obsolete(&mut self) {
-        let requests = self.0.values_mut().filter_map(|source| source.hedged_request.as_mut());
-        requests.for_each(|request| *request = HedgedRequest::Obsolete);
-    }
-
-    /// Ends the hedged request of `peer`, if it has one. Returns when that was sent, and whether it is current.
-    pub(super) fn take_hedged_request(&mut self, peer: ValidatorIndex) -> Option<(MonotonicTime, bool)> {
-        let source = self.0.get_mut(&peer)?;
-        Some((source.requested_at, source.hedged_request.take()? == HedgedRequest::Current))
-    }
-
-    /// Returns whether the open request to `peer` has timed out or lost its connection, and then records the failure.
-    pub(super) fn expire_request(&mut self, peer: ValidatorIndex, context: &BackfillContext) -> bool {
-        if context.connected_peers.contains(&peer) {
-            if context.now - self.get_source(peer).requested_at < self.get_timeout(peer) {
-                return false;
-            }
-            self.record_timeout(peer);
-        }
-        self.take_hedged_request(peer);
-        self.record_failure(peer);
-        true
-    }
-
-    pub(super) fn expire_hedged_requests(&mut self, context: &BackfillContext) {
-        let sources = self.0.iter().filter(|(_, source)| source.hedged_request.is_some());
-        for peer in Vec::from_iter(sources.map(|(peer, _)| *peer)) {
-            self.expire_request(peer, context);
-        }
-    }
-
     pub(super) fn record_latency(&mut self, peer: ValidatorIndex, sample: Duration) {
         let latency = &mut self.get_source_mut(peer).latency;
         *latency = Some((latency.unwrap_or(sample) + sample) / 2);
     }
 
-    fn get_timeout(&self, peer: ValidatorIndex) -> Duration {
+    pub(super) fn get_timeout(&self, peer: ValidatorIndex) -> Duration {
         (2 * self.get_source(peer).part_duration).clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT)
     }
 
-    fn record_timeout(&mut self, peer: ValidatorIndex) {
+    pub(super) fn record_timeout(&mut self, peer: ValidatorIndex) {
         let source = self.get_source_mut(peer);
         source.late_request_at.get_or_insert(source.requested_at);
     }

@@ -56,7 +56,6 @@ impl TileFetch {
         if has_moved {
             (self.request, self.response) = (None, None);
             self.sources.clear_denials();
-            self.sources.mark_hedges_obsolete();
         } else if let Some(peer) = source {
             self.sources.record_denial(peer, TARGET_HEIGHT, Height(0));
             // A peer must not appear fast by sending little.
@@ -98,16 +97,18 @@ impl TileFetch {
         context: &BackfillContext,
     ) -> Option<(BackfillAction, Option<ValidatorIndex>)> {
         context.is_caught_up.then_some(())?;
-        self.sources.expire_hedged_requests(context);
         let Some(id) = self.target else {
             let is_due = is_worker_idle && self.advance_passes(context.now);
             return is_due.then_some((BackfillAction::RunJob(BackfillJob::SeekTile), None));
         };
-        if let Some((peer, _)) = self.request {
-            if !self.sources.expire_request(peer, context) {
-                let is_due = self.sources.is_hedge_due(peer, TARGET_HEIGHT, context);
-                is_due.then(|| self.sources.record_hedge(peer))?;
+        if let Some((peer, requested_at)) = self.request {
+            if context.connected_peers.contains(&peer) {
+                if context.now - requested_at < self.sources.get_timeout(peer) {
+                    return None;
+                }
+                self.sources.record_timeout(peer);
             }
+            self.sources.record_failure(peer);
             self.request = None;
         }
         if self.response.is_some() {
@@ -115,14 +116,14 @@ impl TileFetch {
             return Some((BackfillAction::RunJob(BackfillJob::StoreTile { id, hashes }), Some(source)));
         }
         let Some(peer) = self.sources.select_peer(TARGET_HEIGHT, None, context) else {
-            (is_worker_idle && !self.sources.has_hedged_request()).then(|| self.skip_target(context))?;
+            is_worker_idle.then(|| self.skip_target(context))?;
             return Some((BackfillAction::RunJob(BackfillJob::RebuildTile(id)), None));
         };
         self.request = Some((peer, context.now));
         Some((BackfillAction::SendRequest(peer, SyncRequest::Tile(id)), None))
     }
 
-    /// Returns when the request was sent, or `None` if the response answers neither the open nor a hedged one.
+    /// Returns when the request was sent, or `None` if the response does not answer the open one.
     pub(super) fn handle_response(
         &mut self,
         from: ValidatorIndex,
@@ -131,14 +132,9 @@ impl TileFetch {
         now: MonotonicTime,
     ) -> Option<MonotonicTime> {
         self.sources.record_response(from, true, now);
-        let open_request = self.request.take_if(|(peer, _)| *peer == from && self.target == Some(id));
-        let requested_at =
-            open_request.map(|it| it.1).or_else(|| Some(self.sources.take_hedged_request(from)?.0))?;
+        let (_, requested_at) = self.request.take_if(|(peer, _)| *peer == from && self.target == Some(id))?;
         self.sources.record_latency(from, now - requested_at);
-        if self.target == Some(id) && self.response.is_none() {
-            self.request.take().inspect(|(peer, _)| self.sources.record_hedge(*peer));
-            self.response = Some((from, hashes));
-        }
+        self.response = Some((from, hashes));
         Some(requested_at)
     }
 }
