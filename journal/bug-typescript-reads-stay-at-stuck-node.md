@@ -26,3 +26,13 @@
 **Cost:** A stuck node gets the reads of another 500 ms: the 40 blocks take 1.2 s. Behind a load balancer, reads by height fail until a backend's block is outdated if that backend advances with a lag, or if the block interval exceeds 250 ms.
 
 **Tests:** The two "keeps an endpoint" tests of `unproven-claims.test.js`, whose test of a stuck node now waits for the second call; the scripts `next-block-read-suspends-current-typescript-endpoint` and `fast-clock-suspends-current-typescript-endpoints`.
+
+## A backend that advances with a lag
+
+**Found by:** A model reviewer of the changed tests, from the cost above.
+
+**Fix:** A node that lacks a height, and whose latest block is older than 1 s, is compared with the backend of a [trial connection](bug-two-balancers-keep-outdated-backend.md). The client changes to that one if its verified block is over 1 s later.
+
+**Cost:** The read waits for the trial. A trial that reaches the lagging backend again doubles the interval to the next one, and those reads fail until then.
+
+**Test:** "a read by height leaves a backend that advances 3 s behind the others" in `typescript/test/unit/lagging-backends.test.js`.

@@ -6,6 +6,7 @@ import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
 import type { Settings } from "./options.js";
 import type { Query, StateView } from "./queries.js";
+import type { Connection } from "./transport/connection.js";
 import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
 import { EndpointPool } from "./transport/pool.js";
 import { checkInteger, sleepFor } from "./utilities.js";
@@ -122,8 +123,7 @@ export class Reader {
     if (!this.isOutdated(tip) || this.#isBehind(tip)) return tip;
     let trialTip = tip;
     await endpoint.tryOtherBackend(async (trial) => {
-      const answer = await trial.callMethod<CertifiedAnswer>("getBlock", {}, this.settings.requestTimeoutMs);
-      trialTip = await this.verifier.verifyHeader(answer, endpoint);
+      trialTip = await this.#fetchTrialTip(endpoint, trial);
       return !this.isOutdated(trialTip) && this.#isBehind(tip);
     });
     return trialTip;
@@ -141,7 +141,8 @@ export class Reader {
   async #isStuck(endpoint: Endpoint): Promise<boolean> {
     const tip = await this.#fetchTip(endpoint);
     if (this.#isBehind(tip)) return true;
-    if (!this.isOutdated(tip, MAX_TIP_AGE_MS) || 2 * this.blockIntervalMs > NODE_HEIGHT_WAIT_MS) return false;
+    if (!this.isOutdated(tip, MAX_TIP_AGE_MS) || (await this.#leaveLaggingBackend(endpoint))) return false;
+    if (2 * this.blockIntervalMs > NODE_HEIGHT_WAIT_MS) return false;
     try {
       await this.#fetchTip(endpoint, tip.height + 1);
       return false;
@@ -149,6 +150,26 @@ export class Reader {
       if (error instanceof RpcError && error.kind === "NodeBehind") return true;
       throw error;
     }
+  }
+
+  /** Returns whether another backend has proven a lag. The present one is asked last, so no node is ahead of itself. */
+  async #leaveLaggingBackend(endpoint: Endpoint): Promise<boolean> {
+    let isLagging = false;
+    const compareTips = async (trial: Connection) => {
+      const trialTip = await this.#fetchTrialTip(endpoint, trial);
+      isLagging = (trialTip.time - (await this.#fetchTip(endpoint, 0)).time) / 1000 > MAX_TIP_AGE_MS;
+      return isLagging;
+    };
+    // A failed trial is no fault of the present backend.
+    await endpoint
+      .tryOtherBackend(compareTips)
+      .catch((error) => isFatalError(error) && Promise.reject(error));
+    return isLagging;
+  }
+
+  async #fetchTrialTip(endpoint: Endpoint, trial: Connection): Promise<BlockHeader> {
+    const answer = await trial.callMethod<CertifiedAnswer>("getBlock", {}, this.settings.requestTimeoutMs);
+    return this.verifier.verifyHeader(answer, endpoint);
   }
 
   async getLatestHeader(firstEndpoint?: Endpoint): Promise<BlockHeader> {

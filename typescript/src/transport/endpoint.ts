@@ -82,7 +82,9 @@ export class Endpoint {
     let unused: Connection | undefined = trial;
     this.#addDraining(trial);
     try {
-      if (await isBetter(trial)) [unused, this.#connection] = [this.#connection, trial];
+      if (!(await isBetter(trial))) return;
+      [unused, this.#connection] = [this.#connection, trial];
+      this.#trialIntervalMs = MIN_SUSPENSION_MS;
     } finally {
       unused?.closeWhenIdle();
       if (unused) this.#addDraining(unused);

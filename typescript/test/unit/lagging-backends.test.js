@@ -49,3 +49,18 @@ test("a fast clock closes no connection in use, and opens few others", async () 
   expect(balancers.map(({ sockets }) => sockets.length)).toEqual([4, 4]);
   expect(balancers.map(({ sockets }) => sockets[0].readyState)).toEqual([1, 1]);
 });
+
+test("a read by height leaves a backend that advances 3 s behind the others", async () => {
+  const laggingChain = chain.createFork();
+  for (let index = 0; index < 20; index++) chain.commitBlock();
+  advanceClock(3000);
+  const { height } = chain.commitBlock();
+  const balancer = await startBalancer(laggingChain);
+  const { getBlock } = balancer.overrides;
+  balancer.overrides.getBlock = (params, context) => {
+    if (params.minHeight === laggingChain.blocks.length + 1)
+      laggingChain.blocks.push(chain.blocks[params.minHeight - 1]);
+    return getBlock(params, context);
+  };
+  expect((await createClient([balancer]).getTransactionIds(height)).header.height).toBe(height);
+});
