@@ -103,6 +103,10 @@ test("a large false receipt blocks little longer than an ignored member", async 
     falseTimes.push(await measureLongestTask({ receipt: LARGE_FIELD }));
   }
   expect(Math.min(...falseTimes)).toBeLessThan(1.5 * Math.min(...ignoredTimes));
+  // Both lookups share the receive path, so only this bound shows a slowdown of it.
+  const [text, takeCpuTime] = [JSON.stringify(LARGE_FIELD), startCpuTimer()];
+  const parsingTime = Math.min(...Array.from({ length: 5 }, () => JSON.parse(text) && takeCpuTime()));
+  expect(Math.min(...falseTimes)).toBeLessThan(12 * parsingTime);
 });
 
 // Known issue: a browser has no synchronous native hash, and only recent ones have a native base64 decoder.
