@@ -67,3 +67,5 @@ was never placed; and three immediate retries all meet the same full pool. The l
 
 An audit found that this excused any refusal. In 1,200 seeds with all faults, nodes refused a prepaid cancel twice, with `ChainStalled` and `RateLimited`. A verdict on the transaction itself now fails the run, unless a Byzantine node got it.
 `final_cancel_needs_one_attempt_if_no_validator_is_faulty` also counted a cancel whose order never opened and whose account could not pay, as in seed 17 after a change of the router. No node may include that one, so it has its own counter.
+
+A review found that this test ignored the violations of its runs, that the counter had no bound and included expiries, and that any RPC error but two counted as an unavailability. The test now requires no violation and at most two unpayable refusals in its 40 seeds, and only a stall, a lag, a lack of capacity or no answer excuses a refusal.

@@ -60,10 +60,15 @@ fn sessions_survive_the_faults_of_clients_and_the_follower() {
 /// The progress check allows further attempts only for the sake of faulty validators.
 #[test]
 fn final_cancel_needs_one_attempt_if_no_validator_is_faulty() {
-    (0..40).into_par_iter().for_each(|seed| {
+    let count_unpayable_cancels = |seed| {
         let run = simulate_seed(&build_options(seed, &[]));
+        assert_eq!(run.violation, None, "seed {seed}");
         assert_eq!(run.effects.get("sessions: refused final cancels"), None, "seed {seed}");
-    });
+        run.effects.get("sessions: unpayable final cancels").copied().unwrap_or_default()
+    };
+    // Another session must spend the funds of the final order, which is rare.
+    let counts: Vec<_> = (0..40).into_par_iter().map(count_unpayable_cancels).collect();
+    assert!(counts.iter().sum::<u64>() <= 2, "unpayable final cancels by seed: {counts:?}");
 }
 
 /// In these seeds a block holds four transactions, so each exceeds the work up to which a cancel has priority.

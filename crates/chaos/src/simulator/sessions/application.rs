@@ -84,8 +84,9 @@ fn build_cancel(order_id: OrderId) -> Payload {
 
 /// Whether `error` reports a stall, a lack of capacity or no answer, and so does not judge the transaction.
 fn is_unavailability(error: &ClientError) -> bool {
-    let verdicts = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing];
-    !matches!(error, ClientError::Rpc { error, .. } if verdicts.contains(&error.kind))
+    let kinds =
+        [ErrorKind::ChainStalled, ErrorKind::NodeBehind, ErrorKind::RateLimited, ErrorKind::MempoolFull];
+    error.get_rpc_error().is_none_or(|error| kinds.contains(&error.kind))
 }
 
 fn decode_payload(transaction: &Transaction) -> Option<Payload> {
@@ -249,7 +250,7 @@ impl Application {
             let (balance, fee) = self.read_funds(context);
             context.count_effect(match outcome {
                 Outcome::Confirmed(_) => "final cancels",
-                _ if !is_prepaid && balance < fee => "unpayable final cancels",
+                Outcome::Refused if !is_prepaid && balance < fee => "unpayable final cancels",
                 _ => "refused final cancels",
             });
             self.next_attempt_at = context.now + FINAL_RETRY_DELAY;
