@@ -39,4 +39,4 @@ A fix must change no window, and name no later order.
 - A former ID that names one exact `valid_from`, taken from a verified receipt, instead of all below a bound. That changes the payload and the execution rules, and a repricing changes the value.
 - An alias for any order that rests when its replacement fails, whatever its `valid_from`. That changes the execution rules, does not cover a refused replacement, and lets a delayed replacement alias a later order.
 
-**Test:** `cancel_by_the_new_id_of_a_post_dated_order_removes_it` is an expected failure. So are `scheduled-order-survives-cancel-of-new-id` and the two scripts marked "Not fixed", in `checks/known_issues`. `former-ids.test.js` checks that a receipt does not advance the default window.
+**Test:** `cancel_by_the_new_id_of_a_post_dated_order_removes_it` is an expected failure. So are `scheduled-order-survives-cancel-of-new-id` and the two scripts marked "Not fixed", in `checks/known_issues`. `confirmed_post_dated_order_does_not_advance_the_default_window` and `former-ids.test.js` check that a receipt does not advance the default window.

@@ -305,12 +305,13 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use jonquil_exchange::{Operation, Side, TimeInForce};
+    use jonquil_exchange::{FailureReason, Operation, Side, TimeInForce};
     use jonquil_types::testing::{build_genesis, derive_account_key};
+    use jonquil_types::{Block, BlockPosition, ValidityWindow, encode_value};
 
     use super::*;
     use crate::session::registry::ClientRegistration;
-    use crate::{ClientConfig, build_default_window};
+    use crate::{ClientConfig, VerifiedHeader, build_default_window};
 
     #[test]
     fn every_way_to_sign_a_cancel_gets_the_same_trailing_cancel() {
@@ -429,6 +430,43 @@ mod tests {
     fn retry_of_an_executed_renaming_spares_a_later_order() {
         let ([first_time, _], bound) = repeat_renaming(79);
         assert_eq!(bound, first_time, "the former ID names a later order");
+    }
+
+    /// The dead man's switch, sessions and other processes take `valid_from` + `CLOCK_SKEW_ALLOWANCE` as the time of signing.
+    #[test]
+    fn confirmed_post_dated_order_does_not_advance_the_default_window() {
+        let _client = ClientRegistration::new();
+        let signer = TransactionSigner::new(derive_account_key(80, 0), ChainId::default());
+        // A renaming has an `OrderTracking`, which gets the receipt.
+        let renaming = Operation::Replace {
+            market: 0,
+            order_id: 1,
+            new_order_id: 2,
+            price: 1,
+            quantity: 1,
+            post_only: false,
+        };
+        let valid_from = Timestamp::read_system_clock() + Duration::from_secs(2);
+        let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(9) };
+        let transaction = signer.sign_in_window(renaming, b"", window).unwrap();
+        let position = BlockPosition { time: valid_from, ..Default::default() };
+        let block = Block::new(position, Default::default(), Vec::new());
+        let (header, block_id) = (block.get_header().clone(), block.get_id());
+        let receipt = Receipt::from(FailureReason::OrderNotFound);
+        let confirmation = Confirmation {
+            transaction_id: transaction.get_id(),
+            header: Arc::new(VerifiedHeader { header, block_id, result: Default::default() }),
+            index: 0,
+            receipt_bytes: encode_value(&(receipt, [0u8; 2])),
+        };
+        confirmation.decode_receipt().unwrap();
+        OrderTracking::find_for(signer.chain_id, &transaction).unwrap().record_confirmation(&confirmation);
+        let cancel = || Operation::Cancel { market: 0, order_id: 2 };
+        for result in
+            [signer.sign_operation(cancel(), b""), signer.open_session().sign_operation(cancel(), b"")]
+        {
+            assert!(result.unwrap().get_window().valid_from < reserve_window().valid_from);
+        }
     }
 
     #[test]
