@@ -48,3 +48,6 @@ Each has an expected failure in `wrong_clocks.rs`. In each pair the process make
 | A renaming with a fast clock, an order with its old ID, and a pause of 10 minutes | A renaming with the correct clock, and that order with a slow one. The cancel misses |
 
 A monotonic clock would separate the first two pairs, and the order's receipt the third. Neither was built. After a restart, the new process knows nothing of a step: the three `new_id_by_another_process` tests there show the cases that the simulator exempts.
+
+`OrderIdInUse` also needs the process that signed the renaming. Any other signs an order with the old ID, and the waiting renaming replaces it: `old_id_reused_by_another_process_is_spared_by_a_renaming_that_is_ahead` is its expected failure.
+The model exempts a slow clock at a place or a renaming that takes either ID, but not at a replacement that keeps its ID. A review of the tests found both gaps.

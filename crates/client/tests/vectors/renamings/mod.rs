@@ -391,6 +391,15 @@ fn cancel_behind_many_renamings_reaches_each() {
     }
 }
 
+/// Known issue: the trailing cancel with the omitted former ID needs the receipt, and so a running process.
+#[test]
+#[should_panic(expected = "the old order stays open")]
+fn cancel_behind_many_renamings_needs_no_receipt() {
+    let run = &mut Run::new(0);
+    let order_id = rename_order(run, 700, 120);
+    require_removal(run, order_id);
+}
+
 #[test]
 fn requote_hides_no_order_from_the_trailing_cancel() {
     let build_batch = |items: &[Operation]| Operation::Batch {

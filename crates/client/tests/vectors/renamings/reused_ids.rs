@@ -65,12 +65,13 @@ impl Oracle {
     /// Known issue: the library cannot tell an order with a slow clock from one that follows the correction of a fast clock.
     fn reuse_with_slow_clock(&mut self, operation: &Operation) {
         for item in operation.get_items() {
-            if let Operation::Place { order_id, .. } | Operation::Replace { new_order_id: order_id, .. } =
-                item
-            {
-                let has_id = |it: &&mut Order| it.order_id == *order_id || it.allowed_ids.contains(order_id);
-                self.0.iter_mut().filter(has_id).for_each(|order| order.required_ids.clear());
-            }
+            let order_id = match item {
+                Operation::Place { order_id, .. } => order_id,
+                Operation::Replace { order_id, new_order_id, .. } if order_id != new_order_id => new_order_id,
+                _ => continue,
+            };
+            let has_id = |it: &&mut Order| it.order_id == *order_id || it.allowed_ids.contains(order_id);
+            self.0.iter_mut().filter(has_id).for_each(|order| order.required_ids.clear());
         }
     }
 

@@ -124,6 +124,19 @@ fn old_id_of_a_renaming_that_is_ahead_is_refused_until_it_has_passed() {
     run.sign_operation(order);
 }
 
+/// Known issue: only the previous process knew that the renaming is ahead, so the order is signed without `OrderIdInUse`.
+#[test]
+#[should_panic(expected = "the later order is replaced")]
+fn old_id_reused_by_another_process_is_spared_by_a_renaming_that_is_ahead() {
+    let mut steps = vec![Confirm(Place(1)), Clock(15), SignOnly(Replace(1, 2)), Clock(0), Confirm(Cancel(2))];
+    steps.extend([Restart, Confirm(Place(1))]);
+    let run = &mut run_steps(&steps);
+    let expected_orders = run.list_orders();
+    assert_eq!(Vec::from_iter(expected_orders.values()), [&1]);
+    run.execute_signed(1);
+    assert_eq!(run.list_orders(), expected_orders, "the later order is replaced");
+}
+
 /// Known issue: only the previous process knew that the order is ahead.
 #[test]
 #[should_panic(expected = "the old order stays open")]
