@@ -115,7 +115,10 @@ impl<C> Streams<C> {
                 matches!(entry.state, State::Sent | State::Pending) || entry.state.lacks_predecessor();
             if abandoned_times.binary_search(&entry.get_valid_from()).is_ok() {
                 self.stop_entry(id, routes, now);
-            } else if is_waiting && session.needs_new_skip(&entry.transaction, entry.sent_after) {
+            } else if is_waiting
+                && (entry.is_removal || session.needs_new_skip(&entry.transaction, entry.sent_after))
+            {
+                // The remaining run may be short enough now, and a node includes it only if one call has its successor too.
                 self.queue_entry(id, now);
             }
         }

@@ -83,6 +83,15 @@ fn removal_is_passed_only_if_three_of_four_endpoints_call_it_blocking() {
 }
 
 #[test]
+fn skip_of_a_blocking_cancel_is_sent_with_all_pending_cancels() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_expiring((1..=4).map(|order_id| (build_cancel(order_id), 20_000)));
+    let build_reply =
+        |index| if index == 0 { build_refusal(InvalidTransaction) } else { report_pending(index) };
+    assert_eq!(fixture.answer_until_skip(1000, build_reply), "skip(0) 1 2 3");
+}
+
+#[test]
 fn cancel_that_is_refused_for_capacity_is_resent_while_another_waits_behind_it() {
     let mut fixture = Fixture::new(&[0]);
     (1..=2).for_each(|order_id| _ = fixture.submit_operation(build_cancel(order_id)));
