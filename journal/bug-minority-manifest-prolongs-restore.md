@@ -11,4 +11,4 @@ Byzantine peers could complete the group of one honest peer to end each restore,
 
 **Test:** `restore_from_f_peers_yields_to_a_checkpoint_of_more` fails without the fix.
 
-**Cost:** An honest restore from few peers can lose its progress once. While no `f + 1` peers agree, the slow sources may be the only ones, and still set the pace.
+**Cost:** An honest restore from few peers can lose its progress once. While no `f + 1` peers agree, the slow sources may be the only ones, and still set the pace (`restore_from_f_slow_peers_yields_to_one_fast_peer`, an expected failure).

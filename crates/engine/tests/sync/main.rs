@@ -335,3 +335,23 @@ fn restore_from_f_peers_yields_to_a_checkpoint_of_more() {
     let heights = Vec::from_iter(network.manifests.iter().map(|it| it.checkpoint.header.height.0));
     assert_eq!((heights, network.count_restores()), (vec![399, 400], 1));
 }
+
+/// Known issue: only an offer of `f + 1` peers ends a restore that makes progress. Peer 3 alone has a later checkpoint.
+#[test]
+#[should_panic(expected = "the slow sources still set the pace")]
+fn restore_from_f_slow_peers_yields_to_one_fast_peer() {
+    let chain = Chain::new(7, 400, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    for step in 0..150 {
+        network.run_interval(chain.get_block(400), |peer, request| match (peer, request) {
+            _ if is_block_request(request, |height| height < 200) => Some(deny_request(request, 200)),
+            (1 | 2, SyncRequest::Chunk { height: Height(399), index }) if index > step / 20 => None,
+            (1 | 2, _) => Some(chain.answer_request(request, 399, 1000)),
+            (3, SyncRequest::Chunk { height: Height(399), .. }) | (4.., _) => {
+                Some(deny_request(request, 200))
+            }
+            _ => Some(chain.answer_request(request, 400, 4)),
+        });
+    }
+    assert_eq!(network.count_restores(), 1, "the slow sources still set the pace");
+}
