@@ -20,4 +20,4 @@ subscriptions; `rpc.account_index` avoids that.
 
 It failed 1 of 300 runs on busy cores. The first stream reads on after its entry, and its search of a later gap replaces the one position that the node keeps per account, so the second subscription searched again.
 With a pause of 300 ms between the subscriptions, 20 of 20 runs failed. The first stream now stops at a damaged block after its entry, and none of 20 does. The limits are the same.
-Waiting for the index rebuild, a first guess, changed nothing. Two concurrent streams of one account can still replace each other's progress, which costs a repeated search.
+Waiting for the index rebuild, a first guess, changed nothing. Two concurrent streams of one account can still replace each other's progress, which costs a repeated search. `search_of_a_later_gap_keeps_the_progress_of_an_earlier_one` is the expected failure for that.

@@ -193,6 +193,17 @@ async fn a_replay_skips_the_blocks_that_name_an_account_without_giving_it_an_ent
 
 #[tokio::test]
 async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_repeated() {
+    repeat_search_of_idle_range(false).await;
+}
+
+/// Known issue: a node keeps the progress of one search per account.
+#[tokio::test]
+#[should_panic(expected = "idle blocks were read from height 1000")]
+async fn search_of_a_later_gap_keeps_the_progress_of_an_earlier_one() {
+    repeat_search_of_idle_range(true).await;
+}
+
+async fn repeat_search_of_idle_range(searches_later_gaps: bool) {
     const RANGE_BLOCK_COUNT: u64 = 2000;
     let (chain, mut random) = (Chain::new(1), ChaCha8Rng::seed_from_u64(1));
     let mut next_idle_height = None;
@@ -204,7 +215,7 @@ async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_re
         }
     }
     // The first stream stops there. Otherwise its search of a later gap could replace the progress that the second needs.
-    chain.set_damaged_height(next_idle_height);
+    chain.set_damaged_height(next_idle_height.filter(|_| !searches_later_gaps));
     chain.has_account_index.store(false, Ordering::Relaxed);
     let node = chain.start_node().await;
     let client = chain.build_client(&[node.get_endpoint()]);
@@ -218,6 +229,9 @@ async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_re
         let read_count =
             node.backend.read_heights.lock().iter().filter(|it| it.0 < RANGE_BLOCK_COUNT).count();
         assert!(read_count <= max_read_count, "{read_count} idle blocks were read from height {from_height}");
+        while searches_later_gaps && stream.get_next_height() < Height(RANGE_BLOCK_COUNT + 200) {
+            stream.receive_update().await.unwrap();
+        }
     }
 }
 
