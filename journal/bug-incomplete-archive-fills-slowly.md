@@ -15,3 +15,17 @@ A kill can leave a directory with some of its objects, so the bundle above each 
 **Test:** `audit_fills_an_incomplete_archive_without_waiting_for_its_sweep` fails without the fix.
 
 **Cost:** One more listing of each archive per start and per repair. A directory that a kill has left incomplete, and that has no absent neighbour, still waits for the sweep.
+
+## Runs of `replace-everything`
+
+All on 20 shared cores, mostly two at a time. No run had a wrong answer, and each that reached its end found every payment on every node.
+
+| Build | Load average | Seeds | Result |
+|---|---|---|---|
+| Before this fix | Up to 490 | 1, 3 | Both timed out at 880 s, in the final checks |
+| With it, as other fixes followed | 80 to 330 | 1, 2 | Passed |
+| The same | The same | 1, and 3 four times | Failed: twice `archive verify` did not pass within 300 s, and three times an archive was behind at the end |
+| With all fixes of the archive | About 100 | 1, 2, 3 | Passed, with the replacements done in about 380 to 420 s |
+
+In the one failing run that was sampled, the archiver's thread, at nice 10, ran for about 0.5 s of 20 s and waited for a core for 12 to 14 s. Its uploads then fell behind the chain of 20 ms blocks.
+No `InternalError` of these ten runs with the fix came outside a pause of the bucket, or the 0.6 s after it.
