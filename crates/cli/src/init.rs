@@ -1,8 +1,8 @@
 //! `jonquil init`: a new home for an independent operator.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -154,7 +154,13 @@ fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) ->
         None => create_identity(home, &key),
     }
     .and_then(|()| replace_json_file(&record_path, &record))
-    .inspect_err(|_| _ = remove_partial_home(home, &key))?;
+    .inspect_err(|error| {
+        // The home belongs to the `init` that has created the key file, which may have imported the same key.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::AlreadyExists)
+        {
+            _ = remove_partial_home(home, &key);
+        }
+    })?;
     let text = format!(
         "public key {}\nSend {} to the other operators. Back up {}, and keep it secret.",
         record.public_key,

@@ -292,6 +292,18 @@ fn genesis_with_symbols_requires_display_units() {
 }
 
 #[test]
+fn init_that_finds_a_concurrent_key_file_removes_nothing() {
+    let workspace = Workspace::new();
+    workspace.run_json("keys generate a.key");
+    let home = workspace.get_path("home");
+    fs::create_dir(&home).unwrap();
+    // A dangling link passes the first check and fails the exclusive creation, as the key of a concurrent `init` does.
+    std::os::unix::fs::symlink("missing", home.join(jonquil_node::KEY_FILE_NAME)).unwrap();
+    workspace.assert_failure(&format!("init --home home --import-key a.key {RECORD_OPTIONS}"), "File exists");
+    assert!(home.join(jonquil_node::CONFIG_FILE_NAME).exists());
+}
+
+#[test]
 fn failed_write_leaves_nothing_that_blocks_a_retry() {
     let workspace = Workspace::new();
     workspace.assert_write_failure("keys generate a.key");
