@@ -72,6 +72,10 @@ define_metrics! {
         /// 1 while the validator signs nothing because its vote log is lost, copied or old.
         vote_log_rolled_back: Gauge,
     }
+    RemovalMetrics {
+        /// 1 while the validator refuses submissions because a pending change removes it.
+        removal_pending: Gauge,
+    }
     BackfillMetrics {
         /// Highest height whose block or receipts are missing, or 0.
         backfill_height: Gauge,

@@ -299,9 +299,10 @@ impl Consensus {
         self.pending_change.set_change(signed, now);
     }
 
-    /// Whether the pending change removes this validator. Its gossip then ends with the epoch, and nobody repeats it.
+    /// Whether a recent pending change removes this validator. Its gossip then ends with the epoch, and nobody repeats it.
     pub(crate) fn is_removal_pending(&self, context: &Context) -> bool {
-        self.pending_change.removes_key(&context.get_peer_table().get_own_peer().public_key)
+        self.pending_change
+            .is_removal_imminent(&context.get_peer_table().get_own_peer().public_key, context.now.monotonic)
     }
 
     pub(crate) fn import_own_vote(&mut self, signed: SignedVote) {

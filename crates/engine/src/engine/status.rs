@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics, VoteLogMetrics};
+use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics, RemovalMetrics, VoteLogMetrics};
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round, ValidatorContact, scale_block_count};
 
 use super::Engine;
@@ -144,6 +144,8 @@ impl Engine {
         QuarantineMetrics { quarantined_peers: self.get_peer_table().quarantined_peers.len() as u64 }
             .add_counters(&mut counters);
         VoteLogMetrics { vote_log_rolled_back: consensus.is_rolled_back().into() }
+            .add_counters(&mut counters);
+        RemovalMetrics { removal_pending: consensus.is_removal_pending(context).into() }
             .add_counters(&mut counters);
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {

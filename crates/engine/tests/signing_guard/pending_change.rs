@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{Event, Message, Refusal};
+use jonquil_types::metrics::RemovalMetrics;
 use jonquil_types::testing::{approve_change, build_added_validator, derive_validator_key, sign_transaction};
 use jonquil_types::{BlockId, ValidatorChange, ValidatorIndex};
 
@@ -11,9 +12,12 @@ use crate::node::{Disk, Node, OWN_INDEX};
 use crate::{build_prevote, finish_handshake};
 
 /// The change replaces validator 0, so the next quorum needs validators 1 and 3, or the added one.
+/// It also waits 500 ms for the last gossip of validator 0.
 #[test]
 fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
-    for (voters, delay_seconds, expected) in [([1, 3], 0, true), ([0, 1], 9, false), ([0, 1], 10, true)] {
+    for (voters, delay_ms, expected) in
+        [([1, 3], 0, false), ([1, 3], 500, true), ([0, 1], 9_000, false), ([0, 1], 10_000, true)]
+    {
         let mut node = Node::start_validator(Disk::for_new_key());
         let committee = node.genesis.to_committee();
         let removed = vec![committee.validators.as_slice()[0].public_key];
@@ -21,7 +25,7 @@ fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
             ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
         let signed = Arc::new(approve_change(0, &committee, change));
         node.handle_event(Event::SubmitChange(signed.clone()));
-        node.advance_time(Duration::from_secs(delay_seconds));
+        node.advance_time(Duration::from_millis(delay_ms));
         // A client repeats its submission.
         node.handle_event(Event::SubmitChange(signed));
         for voter in voters.map(ValidatorIndex) {
@@ -32,11 +36,7 @@ fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
         finish_handshake(&mut node, 0);
         node.advance_time(Duration::from_millis(200));
         let block = node.engine.find_block(node.sent_proposals[0].block_id).unwrap();
-        assert_eq!(
-            block.get_metadata().validator_change.is_some(),
-            expected,
-            "{voters:?}, {delay_seconds} s"
-        );
+        assert_eq!(block.get_metadata().validator_change.is_some(), expected, "{voters:?}, {delay_ms} ms");
     }
 }
 
@@ -50,9 +50,21 @@ fn validator_refuses_submissions_once_a_pending_change_removes_it() {
         let removed = vec![derive_validator_key(0, removed_index).get_public_key()];
         let change =
             ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
-        node.handle_event(Event::SubmitChange(Arc::new(approve_change(0, &committee, change))));
+        let signed = Arc::new(approve_change(0, &committee, change));
+        node.handle_event(Event::SubmitChange(signed.clone()));
         let transactions = vec![sign_transaction(node.get_chain_id(), 0, 0, node.now.wall, b"payment")];
         node.handle_event(Event::Submit { token: 0, submitter: Default::default(), transactions });
         assert_eq!(node.refusals, expected, "{removed_index:?} is removed");
+        let read_gauge = |node: &Node| {
+            RemovalMetrics::from_counters(&node.engine.get_status().counters).unwrap().removal_pending
+        };
+        assert_eq!(read_gauge(&node), u64::from(removed_index == OWN_INDEX));
+        node.advance_time(Duration::from_secs(12));
+        node.handle_event(Event::SubmitChange(signed));
+        assert_eq!(
+            read_gauge(&node),
+            0,
+            "the refusal must end 12 s after the first submission of the change"
+        );
     }
 }
