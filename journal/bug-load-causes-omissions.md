@@ -19,3 +19,19 @@ needs the state before the block, which is gone when a later block reveals the o
 `payments_that_are_unpaid_only_in_the_turns_of_one_proposer_draw_no_complaint` is expected to fail.
 
 **Cost:** While most proposers omit more than a twenty-fourth, a censor may omit three times as much.
+
+## A single burst
+
+**Found by:** A model tester of the fix above. One untimed burst of 100 such payments at each of four validators got the next proposer skipped, in 4 of 4 runs.
+
+**Cause:** A burst affects one block, so the median stays 0, and the ratio of a skipped proposer never decays.
+
+**Fix:** A complaint needs omissions in three blocks of the proposer, while its ratio stays above an eighth. A block without any gossiped transaction counts as three, since it has drained no balance itself.
+
+**Failed:** Without that exception, a censor kept a turn in seed 1 of `late_censor_that_fails_its_rounds_gets_no_turn_after_its_second_suspension`. An exception for late proposers did not help, with three turns or with two.
+
+**Test:** `omissions_draw_a_complaint_only_in_the_third_turn` and `checks/reproductions/unpaid-bursts-get-honest-proposer-skipped`, which passed 3 of 3 runs, and 3 of 3 without its other load.
+
+**Open:** By reading, bursts that meet three close turns of one proposer, by timing or by chance, still get it skipped. So does a burst that an empty block omits because an earlier block drained the balances.
+
+**Cost:** A censor that includes some gossip keeps two more turns with omissions in each epoch.

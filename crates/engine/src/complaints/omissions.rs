@@ -5,7 +5,8 @@
 //! gossip from a proposer, or pad an accomplice's blocks, so the `f` worst and the `f` best origins are ignored.
 //!
 //! The later block does not prove that the transaction could pay in the earlier one. Such a cause lies in the load and
-//! affects all proposers, so a proposer must also omit several times as much as the median one.
+//! affects all proposers, so a proposer must also omit several times as much as the median one. A burst affects only one
+//! block, so it must also omit in several turns.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,6 +31,8 @@ const INCLUSION_RATIO: i64 = 8;
 const MIN_OMITTED_COUNT: i64 = 8;
 /// It may also have this multiple of the median omission ratio.
 const MEDIAN_FACTOR: f64 = 3.0;
+/// A complaint needs omissions in this many blocks of the proposer, while its ratio stays above `1 / INCLUSION_RATIO`.
+pub(super) const MIN_TURN_COUNT: usize = 3;
 /// Above this many transactions, each block halves the counts of its proposer.
 const MAX_UNDECAYED_COUNT: u32 = 256;
 /// Later blocks reveal the omissions of this many blocks with room.
@@ -44,6 +47,8 @@ struct PartialBlock {
     cutoffs: Vec<MonotonicTime>,
     /// The proposer may never have received a transaction that arrived here before this time.
     min_arrival_time: MonotonicTime,
+    /// 1, or `MIN_TURN_COUNT` for a block without any gossip, which cannot have drained the balance of a payer.
+    turn_weight: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,6 +69,10 @@ pub(super) struct Omissions {
     counts: BTreeMap<ValidatorIndex, Vec<OriginCounts>>,
     /// The results of `compute_ratio`, by the index into `OriginCounts` and then by proposer.
     ratios: [Vec<f64>; 2],
+    /// By proposer, the `turn_weight` of up to `min_turn_count` blocks with omissions since a ratio rose above `1 / INCLUSION_RATIO`.
+    omission_turns: BTreeMap<ValidatorIndex, BTreeMap<Height, usize>>,
+    /// `MIN_TURN_COUNT`, except in the tests of what a single block omits.
+    pub min_turn_count: usize,
 }
 
 impl PartialBlock {
@@ -84,6 +93,8 @@ impl Omissions {
             partial_blocks: VecDeque::new(),
             counts: BTreeMap::new(),
             ratios: std::array::from_fn(|_| vec![0.0; validators.get_count()]),
+            omission_turns: BTreeMap::new(),
+            min_turn_count: MIN_TURN_COUNT,
         }
     }
 
@@ -106,10 +117,15 @@ impl Omissions {
                 counts.omitted = counts.omitted.saturating_add(added.omitted);
             }
         }
+        let mut max_ratio = 0.0;
         for class in 0..self.ratios.len() {
             let ratio = self.compute_ratio(&self.counts[&proposer], class);
+            max_ratio = ratio.max(max_ratio);
             // The proposer of a block from an earlier epoch can be outside the set.
             self.ratios[class].get_mut(proposer.to_usize()).into_iter().for_each(|it| *it = ratio);
+        }
+        if max_ratio <= 1.0 / INCLUSION_RATIO as f64 {
+            self.omission_turns.remove(&proposer);
         }
     }
 
@@ -128,10 +144,21 @@ impl Omissions {
         let suspects = Sample::apply_predecessors(&suspects, block, mempool);
         let omissions = earlier_blocks
             .clone()
-            .map(|partial| (partial.proposer, suspects.iter().filter(|it| partial.has_omitted(it)).collect()))
-            .chain([(block.get_header().proposer, sample.list_misordered(block, mempool))]);
+            .map(|partial| {
+                let omitted = suspects.iter().filter(|it| partial.has_omitted(it)).collect();
+                (partial.proposer, (partial.height, partial.turn_weight), omitted)
+            })
+            .chain([(
+                block.get_header().proposer,
+                (block.get_height(), 1),
+                sample.list_misordered(block, mempool),
+            )]);
         let mut proposers = BTreeSet::new();
-        for (proposer, transactions) in omissions.filter(|(_, transactions)| !transactions.is_empty()) {
+        for (proposer, (height, weight), transactions) in omissions.filter(|(.., it)| !it.is_empty()) {
+            let turns = self.omission_turns.entry(proposer).or_default();
+            if turns.len() < self.min_turn_count {
+                turns.insert(height, weight);
+            }
             self.add_counts(proposer, transactions, Counts { included: 0, omitted: sample.stride as u32 });
             proposers.insert(proposer);
         }
@@ -161,8 +188,16 @@ impl Omissions {
         }
         let (height, time, proposer) =
             (block.get_height(), block.get_header().time, block.get_header().proposer);
+        let turn_weight = if sample.transactions.is_empty() { MIN_TURN_COUNT } else { 1 };
         self.partial_blocks.truncate(PARTIAL_BLOCK_COUNT - 1);
-        self.partial_blocks.push_front(PartialBlock { height, time, proposer, cutoffs, min_arrival_time });
+        self.partial_blocks.push_front(PartialBlock {
+            height,
+            time,
+            proposer,
+            cutoffs,
+            min_arrival_time,
+            turn_weight,
+        });
         let counts = self.get_counts(proposer);
         if counts.iter().map(|[all, _]| all.included + all.omitted).sum::<u32>() > MAX_UNDECAYED_COUNT {
             for counts in counts.as_flattened_mut() {
@@ -196,6 +231,11 @@ impl Omissions {
             proposers
                 .extend((0..).map(ValidatorIndex).zip(ratios).filter(|it| *it.1 > max_ratio).map(|it| it.0));
         }
+        proposers.retain(|it| {
+            self.omission_turns
+                .get(it)
+                .is_some_and(|turns| turns.values().sum::<usize>() >= self.min_turn_count)
+        });
         proposers
     }
 }

@@ -45,6 +45,7 @@ fn sign_session() -> Vec<Transaction> {
 }
 
 impl Fixture {
+    /// The omissions of one block suffice for a complaint.
     fn new() -> Self {
         Self::with_rotated_keys(0)
     }
@@ -65,7 +66,8 @@ impl Fixture {
             derive_validator_key(0, ValidatorIndex(3)).get_public_key(),
             Height(0),
         );
-        let complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
+        let mut complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
+        complaints.omissions.min_turn_count = 1;
         let classify = |payload: &[u8]| {
             if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
         };
@@ -281,6 +283,7 @@ fn proposer_that_has_reconnected_is_excused_only_for_old_gossip() {
 /// Returns the validators with a complaint. No observer can tell whether those payments could pay their fees.
 fn list_accused(turns: &[(u16, usize)]) -> Vec<u16> {
     let mut fixture = Fixture::new();
+    fixture.complaints.omissions.min_turn_count = omissions::MIN_TURN_COUNT;
     for (index, &(proposer, omitted_count)) in (0..).zip(turns) {
         let payments = sign_transactions(120 * index..120 * (index + 1), b"payment");
         fixture.advance_time(BLOCK_INTERVAL);
@@ -295,16 +298,28 @@ fn list_accused(turns: &[(u16, usize)]) -> Vec<u16> {
 
 #[test]
 fn omissions_draw_a_complaint_only_far_above_those_of_the_median_proposer() {
-    assert_eq!(list_accused(&[(0, 60), (1, 0), (2, 0)]), [0]);
-    assert_eq!(list_accused(&[(0, 60), (1, 40), (2, 60)]), [0; 0]);
-    assert_eq!(list_accused(&[(0, 120), (1, 40), (2, 40)]), [0]);
+    assert_eq!(list_accused(&[(0, 60), (1, 0), (2, 0)].repeat(3)), [0]);
+    assert_eq!(list_accused(&[(0, 60), (1, 40), (2, 60)].repeat(3)), [0; 0]);
+    assert_eq!(list_accused(&[(0, 120), (1, 40), (2, 40)].repeat(3)), [0]);
+}
+
+#[test]
+fn omissions_draw_a_complaint_only_in_the_third_turn() {
+    assert_eq!(list_accused(&[(0, 110)]), [0; 0]);
+    assert_eq!(list_accused(&[(0, 110), (0, 110)]), [0; 0]);
+    assert_eq!(list_accused(&[(0, 110), (0, 110), (0, 110)]), [0]);
+    assert_eq!(list_accused(&[(0, 110), (0, 0), (0, 110), (0, 0), (0, 110)]), [0]);
+    assert_eq!(list_accused(&[(0, 4), (0, 4), (0, 110)]), [0; 0], "a low ratio counts no turn");
+    let separate_bursts = [&[(0, 110)][..], &[(0, 0); 8]].concat().repeat(3);
+    assert_eq!(list_accused(&separate_bursts), [0; 0], "a decayed ratio resets the turn count");
+    assert_eq!(list_accused(&[(0, 120)]), [0], "one block without gossip suffices");
 }
 
 /// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
 #[test]
 #[should_panic(expected = "one proposer is blamed")]
 fn payments_that_are_unpaid_only_in_the_turns_of_one_proposer_draw_no_complaint() {
-    assert!(list_accused(&[(0, 60), (1, 0), (2, 0)]).is_empty(), "one proposer is blamed");
+    assert!(list_accused(&[(0, 60), (1, 0), (2, 0)].repeat(3)).is_empty(), "one proposer is blamed");
 }
 
 #[test]
