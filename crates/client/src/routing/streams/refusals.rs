@@ -42,6 +42,7 @@ impl<C> Streams<C> {
         let (mut target, mut must_wait) = (None, false);
         let (mut final_decisions, mut is_run_untried) = (Vec::new(), false);
         let (mut follows_refused_removal, mut blocks_removal) = (false, false);
+        let mut blocked_ids = Vec::new();
         for id in Vec::from_iter(ids.take(stream.refused_count).copied()).into_iter().rev() {
             let entry = &self.entries[&id];
             let decision = match entry.state {
@@ -60,15 +61,24 @@ impl<C> Streams<C> {
                 Decision::Move(endpoint) => target = target.or(Some(endpoint)),
                 Decision::Wait => must_wait = true,
                 Decision::Refuse | Decision::Abandon => final_decisions.push((id, decision)),
+                Decision::SetState(State::Held) => blocked_ids.push(id),
                 Decision::SetState(state) => self.set_state(id, state),
             }
         }
+        blocked_ids.iter().for_each(|id| self.set_state(*id, State::Held));
         // Newest first, because a removal stays while it has a successor.
+        let mut retains_removal = false;
         for (id, decision) in final_decisions.into_iter().rev() {
-            must_wait |= !match decision {
+            retains_removal |= !match decision {
                 Decision::Refuse => self.refuse_entry(id, routes, now),
                 _ => self.try_abandon_invalid_entry(id, routes, now),
             };
+        }
+        if retains_removal {
+            must_wait = true;
+            // The timer of a held removal would resend the stream to the same endpoint, which cancels `resume_at`.
+            blocked_ids.retain(|id| self.entries.get(id).is_some_and(|entry| entry.state == State::Held));
+            blocked_ids.into_iter().for_each(|id| self.set_state(id, State::Blocked));
         }
         if let Some(stream) = self.streams.get(&key).filter(|_| must_wait && target.is_none()) {
             // A node includes an unpaid removal only if one call has its successor too.

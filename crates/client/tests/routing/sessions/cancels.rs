@@ -1,5 +1,7 @@
 //! A session passes a cancel only on the verdicts of several endpoints, and never repeats one.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 impl Fixture {
@@ -79,6 +81,34 @@ fn removal_is_passed_only_if_three_of_four_endpoints_call_it_blocking() {
             assert_eq!((sends == "skip(0) 1", fixture.list_refused()), expected, "{blocking_endpoints:?}");
             assert_eq!(fixture.transactions.len(), 2);
         }
+    }
+}
+
+#[test]
+fn endpoints_are_asked_again_while_an_accepted_cancel_lacks_a_blocking_verdict() {
+    for pending_endpoints in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        let (mut fixture, mut sends) = (Fixture::new(&[0, 1, 2, 3]), String::new());
+        fixture.submit_expiring((1..=2).map(|order_id| (build_cancel(order_id), 20_000)));
+        // Each of `pending_endpoints` reports both cancels as pending until its first call after 500 ms.
+        let (mut pending, mut blocking) = (BTreeSet::from(pending_endpoints), BTreeSet::new());
+        fixture.answer_until_skip(500, report_pending);
+        while !sends.contains("skip") {
+            assert!(fixture.time < 2000, "only the endpoints {blocking:?} have given a verdict after 2 s");
+            let Some((call, items)) = fixture.calls.first() else {
+                sends = fixture.advance_time(1);
+                continue;
+            };
+            let endpoint = fixture.call_endpoints[call];
+            let is_pending = pending.remove(&endpoint);
+            let build_reply = |item: &Transaction| match fixture.find_index(item.get_id()) {
+                index if is_pending => report_pending(index),
+                index => build_refusal([InvalidTransaction, PredecessorMissing][index]),
+            };
+            let replies = Vec::from_iter(items.iter().map(build_reply));
+            blocking.extend((!is_pending && replies.len() == 2).then_some(endpoint));
+            sends = fixture.answer_call(&replies);
+        }
+        assert_eq!((sends.as_str(), blocking.len()), ("skip(0) 1", 3), "{pending_endpoints:?}");
     }
 }
 
