@@ -354,7 +354,12 @@ impl Archiver {
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
         let history = HistoryReader { blocks: self.blocks.clone(), archive: Some(self.archive.clone()) };
         let mut result = Ok(());
-        for digest in id.list_manifests(location)? {
+        let digests = id.list_manifests(location)?;
+        if digests.is_empty() {
+            // The volume may have been unmounted since the listing.
+            self.archive.bind_locations()?;
+        }
+        for digest in digests {
             let known_heights =
                 &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
             if known_heights.get(&id.get_heights().start) == Some(&id.get_heights()) {

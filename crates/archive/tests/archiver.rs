@@ -920,6 +920,22 @@ fn refused_or_unreadable_manifest_fails_an_import() {
 }
 
 #[test]
+fn volume_that_is_unmounted_after_the_listing_fails_an_import() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
+    let mut node = chain.start_node(&chain.build_disk(LAST_HEIGHT as usize), &locations);
+    node.archiver.bind_locations().unwrap();
+    node.archiver.start_import().unwrap();
+    let objects = std::mem::take(&mut *locations[0].objects.lock());
+    assert!(node.archiver.import_next_bundle().is_err());
+    *locations[0].objects.lock() = objects;
+    // The first pass ends the failed search.
+    node.import_bundles();
+    node.import_bundles();
+    chain.assert_commits(&node, 1..=ARCHIVED_HEIGHT);
+}
+
+#[test]
 fn refused_object_is_replaced_from_another_copy() {
     let (chain, locations) = (Chain::new(1), create_locations());
     let node = chain.start_node(&chain.build_disk(1), &locations);

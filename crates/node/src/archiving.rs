@@ -128,11 +128,10 @@ fn run_archiver(
             if is_import_idle.replace(false) {
                 let number = import_progress.start_search();
                 // The import from the other archives proceeds, but a search counts only if it covers all.
-                let listing = it
-                    .list_unrecorded_heights()
-                    .map(|heights| import_progress.set_unrecorded_heights(heights));
-                it.start_import()?;
-                listing?;
+                let import = it.start_import();
+                // This is last, because its identity check must follow both listings.
+                import_progress.set_unrecorded_heights(it.list_unrecorded_heights()?);
+                import?;
                 search_number.set(Some(number));
             }
             Ok((started_at.elapsed() / 10).clamp(POLL_INTERVAL, MAX_IMPORT_INTERVAL))
