@@ -1,8 +1,8 @@
 //! The home directory of a node: `config.toml`, `genesis.json`, `validator.key` and `data/`.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -153,8 +153,10 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
     let write_file = || -> io::Result<()> {
         let old_metadata = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
         let path = if old_metadata.is_some() { fs::canonicalize(path)? } else { std::path::absolute(path)? };
-        let temporary_path = path.with_added_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
+        let (mut file, temporary_path) = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(path.with_file_name("."))?
+            .into_parts();
         if let Some(metadata) = old_metadata {
             file.set_permissions(metadata.permissions())?;
             // Only root may give a file away, and only root's file could lock the node's user out.
@@ -167,8 +169,23 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
         }
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&temporary_path, &path)?;
+        temporary_path.persist(&path)?;
         File::open(path.with_file_name("."))?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replacement_changes_no_other_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, other_path) = (directory.path().join("a"), directory.path().join("a.tmp"));
+        fs::write(&other_path, "other").unwrap();
+        replace_file(&path, "text").unwrap();
+        assert_eq!([&path, &other_path].map(|path| fs::read_to_string(path).unwrap()), ["text", "other"]);
+        assert_eq!(fs::metadata(path).unwrap().mode(), fs::metadata(other_path).unwrap().mode());
+    }
 }
