@@ -159,13 +159,13 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
             .into_parts();
         if let Some(metadata) = old_metadata {
             file.set_permissions(metadata.permissions())?;
-            // Only root may give a file away, and only root's file could lock the node's user out.
-            fchown(&file, Some(metadata.uid()), Some(metadata.gid())).or_else(|error| {
-                match error.kind() {
+            // Only root may set the owner, but any member may set the group.
+            for (owner, group) in [(None, Some(metadata.gid())), (Some(metadata.uid()), None)] {
+                fchown(&file, owner, group).or_else(|error| match error.kind() {
                     io::ErrorKind::PermissionDenied => Ok(()),
                     _ => Err(error),
-                }
-            })?;
+                })?;
+            }
         }
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
