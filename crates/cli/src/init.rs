@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jonquil_node::{
     CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, DEFAULT_MONITORING_PORT, DEFAULT_RPC_PORT, KEY_FILE_NAME,
@@ -124,7 +124,10 @@ fn create_configured_home(arguments: &InitArguments, peer_listen: Option<SocketA
         ensure!(!path.exists(), "{} exists; choose another --home", path.display());
     }
     create_directory(home)?;
-    replace_file(&home.join(CONFIG_FILE_NAME), &config)
+    // Of several concurrent commands, only the one that creates this file proceeds.
+    let config_path = home.join(CONFIG_FILE_NAME);
+    fs::File::create_new(&config_path).with_context(|| format!("cannot create {}", config_path.display()))?;
+    replace_file(&config_path, &config).inspect_err(|_| _ = fs::remove_file(&config_path))
 }
 
 /// Removes what a failed `init` has created, so that it can be repeated. The files of a concurrent `init` stay.

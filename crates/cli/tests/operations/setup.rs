@@ -292,6 +292,17 @@ fn genesis_with_symbols_requires_display_units() {
 }
 
 #[test]
+fn init_replaces_no_configuration_of_a_concurrent_one() {
+    let workspace = Workspace::new();
+    let config_path = workspace.get_path("home").join(jonquil_node::CONFIG_FILE_NAME);
+    fs::create_dir(workspace.get_path("home")).unwrap();
+    // A dangling link passes the first check, as a file that is created just after it does.
+    std::os::unix::fs::symlink("missing", &config_path).unwrap();
+    workspace.assert_failure(&format!("init --home home {RECORD_OPTIONS}"), "File exists");
+    assert!(config_path.is_symlink());
+}
+
+#[test]
 fn init_that_finds_a_concurrent_key_file_removes_nothing() {
     let workspace = Workspace::new();
     workspace.run_json("keys generate a.key");
