@@ -31,7 +31,7 @@ const INCLUSION_RATIO: i64 = 8;
 const MIN_OMITTED_COUNT: i64 = 8;
 /// It may also have this multiple of the median omission ratio.
 const MEDIAN_FACTOR: f64 = 3.0;
-/// A complaint needs omissions in this many blocks of the proposer, while its ratio stays above `1 / INCLUSION_RATIO`.
+/// A complaint needs omissions in this many blocks of the proposer, with a ratio above `1 / INCLUSION_RATIO` after each turn.
 pub(super) const MIN_TURN_COUNT: usize = 3;
 /// Above this many transactions, each block halves the counts of its proposer.
 const MAX_UNDECAYED_COUNT: u32 = 256;
@@ -117,15 +117,10 @@ impl Omissions {
                 counts.omitted = counts.omitted.saturating_add(added.omitted);
             }
         }
-        let mut max_ratio = 0.0;
         for class in 0..self.ratios.len() {
             let ratio = self.compute_ratio(&self.counts[&proposer], class);
-            max_ratio = ratio.max(max_ratio);
             // The proposer of a block from an earlier epoch can be outside the set.
             self.ratios[class].get_mut(proposer.to_usize()).into_iter().for_each(|it| *it = ratio);
-        }
-        if max_ratio <= 1.0 / INCLUSION_RATIO as f64 {
-            self.omission_turns.remove(&proposer);
         }
     }
 
@@ -198,6 +193,8 @@ impl Omissions {
             min_arrival_time,
             turn_weight,
         });
+        // This precedes the decay and the included counts, which lower the ratio until this block's omissions are revealed.
+        self.reset_turns_at_low_ratio(proposer);
         let counts = self.get_counts(proposer);
         if counts.iter().map(|[all, _]| all.included + all.omitted).sum::<u32>() > MAX_UNDECAYED_COUNT {
             for counts in counts.as_flattened_mut() {
@@ -209,6 +206,15 @@ impl Omissions {
             &sample.transactions,
             Counts { included: sample.stride as u32, omitted: 0 },
         );
+    }
+
+    fn reset_turns_at_low_ratio(&mut self, proposer: ValidatorIndex) {
+        let Some(counts) = self.counts.get(&proposer) else { return };
+        if (0..self.ratios.len())
+            .all(|class| self.compute_ratio(counts, class) <= 1.0 / INCLUSION_RATIO as f64)
+        {
+            self.omission_turns.remove(&proposer);
+        }
     }
 
     /// Returns the omitted transactions per included one, without the `f` worst and the `f` best origins. It exceeds

@@ -279,13 +279,17 @@ fn proposer_that_has_reconnected_is_excused_only_for_old_gossip() {
     }
 }
 
-/// In each of `turns`, the block lacks the given number of 120 payments, which the next block includes.
-/// Returns the validators with a complaint. No observer can tell whether those payments could pay their fees.
 fn list_accused(turns: &[(u16, usize)]) -> Vec<u16> {
+    list_accused_at_load(120, turns)
+}
+
+/// In each of `turns`, the block lacks the given number of `payment_count` payments, which the next block includes.
+/// Returns the validators with a complaint. No observer can tell whether those payments could pay their fees.
+fn list_accused_at_load(payment_count: u64, turns: &[(u16, usize)]) -> Vec<u16> {
     let mut fixture = Fixture::new();
     fixture.complaints.omissions.min_turn_count = omissions::MIN_TURN_COUNT;
     for (index, &(proposer, omitted_count)) in (0..).zip(turns) {
-        let payments = sign_transactions(120 * index..120 * (index + 1), b"payment");
+        let payments = sign_transactions(payment_count * index..payment_count * (index + 1), b"payment");
         fixture.advance_time(BLOCK_INTERVAL);
         fixture.insert_from_origins(&payments, &[0, 1, 2, 3]);
         fixture.advance_time(BLOCK_INTERVAL);
@@ -313,6 +317,14 @@ fn omissions_draw_a_complaint_only_in_the_third_turn() {
     let separate_bursts = [&[(0, 110)][..], &[(0, 0); 8]].concat().repeat(3);
     assert_eq!(list_accused(&separate_bursts), [0; 0], "a decayed ratio resets the turn count");
     assert_eq!(list_accused(&[(0, 120)]), [0], "one block without gossip suffices");
+}
+
+/// With 400 payments, each turn halves the counts, so the ratio is below an eighth until its omissions are revealed.
+#[test]
+fn steady_omissions_above_an_eighth_draw_a_complaint_although_the_counts_decay() {
+    assert_eq!(list_accused_at_load(400, &[(0, 64); 3]), [0]);
+    assert_eq!(list_accused_at_load(400, &[(0, 64); 6]), [0]);
+    assert_eq!(list_accused_at_load(400, &[(0, 40); 6]), [0; 0]);
 }
 
 /// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
