@@ -44,4 +44,4 @@ A minute after the pool had evicted those payments, 36% of a steady 1,000 tx/s w
 
 No small change excludes that. Without the rule that a congestion prolongs a backlog, it ends by a timer, which failed above. One client could still begin it, because the age of a transaction does not show whether the chain or its own session delays it.
 
-**Tests:** `chain_that_commits_less_than_estimated_expires_no_window_of_10_s` is an expected failure. `chain_that_commits_less_than_estimated_refuses_what_would_expire` passes on its one seed since [complaints need three turns](bug-load-causes-omissions.md#a-single-burst), although admission is unchanged. The script `backlog-window-sustains-itself` shows the attempt's regression.
+**Tests:** `chain_that_commits_less_than_estimated_expires_no_window_of_10_s` is an expected failure. `chain_that_commits_less_than_estimated_refuses_what_would_expire` is one too, over seeds 1 to 6: seed 1 alone began to pass when [complaints needed three turns](bug-load-causes-omissions.md#a-single-burst), although admission was unchanged. The script `backlog-window-sustains-itself` shows the attempt's regression.
