@@ -12,15 +12,19 @@ use crate::node::{Disk, Node, OWN_INDEX};
 use crate::{build_prevote, finish_handshake};
 
 /// The change replaces validator 0, so the next quorum needs validators 1 and 3, or the added one.
-/// It also waits 500 ms for the last gossip of validator 0.
+/// It also waits 500 ms for the last gossip of validator 0. A change that only adds a validator does not.
 #[test]
 fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
-    for (voters, delay_ms, expected) in
-        [([1, 3], 0, false), ([1, 3], 500, true), ([0, 1], 9_000, false), ([0, 1], 10_000, true)]
-    {
+    for (is_replacement, voters, delay_ms, expected) in [
+        (false, &[0, 1, 3][..], 0, true),
+        (true, &[1, 3], 0, false),
+        (true, &[1, 3], 500, true),
+        (true, &[0, 1], 9_000, false),
+        (true, &[0, 1], 10_000, true),
+    ] {
         let mut node = Node::start_validator(Disk::for_new_key());
         let committee = node.genesis.to_committee();
-        let removed = vec![committee.validators.as_slice()[0].public_key];
+        let removed = Vec::from_iter(is_replacement.then_some(committee.validators.as_slice()[0].public_key));
         let change =
             ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
         let signed = Arc::new(approve_change(0, &committee, change));
@@ -28,7 +32,7 @@ fn change_waits_up_to_ten_seconds_for_the_remaining_validators_to_vote() {
         node.advance_time(Duration::from_millis(delay_ms));
         // A client repeats its submission.
         node.handle_event(Event::SubmitChange(signed));
-        for voter in voters.map(ValidatorIndex) {
+        for voter in voters.iter().copied().map(ValidatorIndex) {
             let vote = build_prevote(3, 0, Some(BlockId::default()));
             let signed = vote.sign_as(voter, &derive_validator_key(0, voter), node.get_chain_id());
             node.deliver_message(voter, Message::Votes(vec![signed]));
