@@ -35,3 +35,14 @@ needs the state before the block, which is gone when a later block reveals the o
 **Open:** By reading, bursts that meet three close turns of one proposer, by timing or by chance, still get it skipped. So does a burst that an empty block omits because an earlier block drained the balances.
 
 **Cost:** A censor that includes some gossip keeps two more turns with omissions in each epoch.
+
+## A promise that became weaker
+
+**Found by:** A model reviewer of the tests. The last release promised a complaint about a proposer that omits over an eighth of the priority transactions. Both fixes above exempt some:
+
+| Censor, with 100 cancels and 400 orders a turn | Cause | Expected failure |
+|---|---|---|
+| Omits all cancels in two of five turns, which is 40% | The ratio decays below an eighth before the third omission | `censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns` |
+| Omits 28%, while two other proposers omit 12% | The limit is three times the median ratio | `censor_of_over_an_eighth_is_blamed_although_the_others_omit_some` |
+
+Both draw a complaint with a `MIN_TURN_COUNT` of 1 and a `MEDIAN_FACTOR` of 0, which bring back the bugs above. No other fix was tried, and neither case was run on real processes.

@@ -44,8 +44,13 @@ fn sign_session() -> Vec<Transaction> {
     (1..=200).flat_map(|valid_from| sign_at_position(valid_from, b"payment")).collect()
 }
 
+fn build_mempool() -> Mempool {
+    let classify =
+        |payload: &[u8]| if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal };
+    Mempool::new(MempoolConfig::default(), classify, 0)
+}
+
 impl Fixture {
-    /// The omissions of one block suffice for a complaint.
     fn new() -> Self {
         Self::with_rotated_keys(0)
     }
@@ -66,15 +71,9 @@ impl Fixture {
             derive_validator_key(0, ValidatorIndex(3)).get_public_key(),
             Height(0),
         );
-        let mut complaints = Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now));
-        complaints.omissions.min_turn_count = 1;
-        let classify = |payload: &[u8]| {
-            if matches!(payload, b"cancel" | b"") { Priority::High } else { Priority::Normal }
-        };
-        let mempool = Mempool::new(MempoolConfig::default(), classify, 0);
         Self {
-            complaints,
-            mempool,
+            complaints: Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now)),
+            mempool: build_mempool(),
             receipts: Receipts::default(),
             work_limit: u64::MAX,
             reachable_since: now.monotonic,
@@ -213,16 +212,32 @@ fn sign_transactions(accounts: std::ops::Range<u64>, payload: &[u8]) -> Vec<Tran
         .collect()
 }
 
+/// Returns whether `SUSPECT` has a complaint after the default number of turns, each with a new pool. That verdict must
+/// equal the one of a single turn with a `min_turn_count` of 1.
+fn is_repeated_turn_blamed(run_turn: impl Fn(&mut Fixture)) -> bool {
+    let verdicts = [omissions::MIN_TURN_COUNT, 1].map(|turn_count| {
+        let mut fixture = Fixture::new();
+        fixture.complaints.omissions.min_turn_count = turn_count;
+        for _ in 0..turn_count {
+            fixture.mempool = build_mempool();
+            fixture.advance_time(BLOCK_INTERVAL);
+            run_turn(&mut fixture);
+        }
+        fixture.complaints.has_complaint(SUSPECT, fixture.height)
+    });
+    assert_eq!(verdicts[0], verdicts[1], "the verdict depends on min_turn_count");
+    verdicts[0]
+}
+
 /// `origins` gossip `transactions`. `SUSPECT` proposes `included` 5 ms later, and the next block has the rest.
 fn is_proposal_blamed(transactions: &[Transaction], origins: &[u16], included: &[Transaction]) -> bool {
-    let mut fixture = Fixture::new();
-    fixture.advance_time(BLOCK_INTERVAL);
-    fixture.insert_from_origins(transactions, origins);
-    fixture.advance_time(Duration::from_millis(5));
-    fixture.commit_proposal(SUSPECT, included, Default::default());
     let rest: Vec<_> = transactions.iter().filter(|it| !included.contains(it)).cloned().collect();
-    fixture.commit_proposal(OTHER_PROPOSER, &rest, Default::default());
-    fixture.complaints.has_complaint(SUSPECT, fixture.height)
+    is_repeated_turn_blamed(|fixture| {
+        fixture.insert_from_origins(transactions, origins);
+        fixture.advance_time(Duration::from_millis(5));
+        fixture.commit_proposal(SUSPECT, included, Default::default());
+        fixture.commit_proposal(OTHER_PROPOSER, &rest, Default::default());
+    })
 }
 
 #[test]
@@ -248,15 +263,14 @@ fn block_that_omits_the_cancels_of_one_origin_is_blamed() {
 fn block_that_omits_cancels_is_blamed_although_it_is_a_third_full() {
     let (cancels, orders) = (sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order"));
     let is_blamed = |limit_factor| {
-        let mut fixture = Fixture::new();
-        let work: u64 = orders.iter().map(|order| fixture.mempool.compute_work(order)).sum();
-        fixture.work_limit = limit_factor * work;
-        fixture.advance_time(BLOCK_INTERVAL);
-        fixture.insert_from_origins(&[&cancels[..], &orders].concat(), &[0, 2, 3]);
-        fixture.advance_time(Duration::from_millis(5));
-        fixture.commit_proposal(SUSPECT, &orders, Default::default());
-        fixture.commit_proposal(OTHER_PROPOSER, &cancels, Default::default());
-        fixture.complaints.has_complaint(SUSPECT, fixture.height)
+        is_repeated_turn_blamed(|fixture| {
+            let work: u64 = orders.iter().map(|order| fixture.mempool.compute_work(order)).sum();
+            fixture.work_limit = limit_factor * work;
+            fixture.insert_from_origins(&[&cancels[..], &orders].concat(), &[0, 2, 3]);
+            fixture.advance_time(Duration::from_millis(5));
+            fixture.commit_proposal(SUSPECT, &orders, Default::default());
+            fixture.commit_proposal(OTHER_PROPOSER, &cancels, Default::default());
+        })
     };
     assert!(is_blamed(5));
     assert!(is_blamed(3), "a third of the work limit hides the omissions");
@@ -287,7 +301,6 @@ fn list_accused(turns: &[(u16, usize)]) -> Vec<u16> {
 /// Returns the validators with a complaint. No observer can tell whether those payments could pay their fees.
 fn list_accused_at_load(payment_count: u64, turns: &[(u16, usize)]) -> Vec<u16> {
     let mut fixture = Fixture::new();
-    fixture.complaints.omissions.min_turn_count = omissions::MIN_TURN_COUNT;
     for (index, &(proposer, omitted_count)) in (0..).zip(turns) {
         let payments = sign_transactions(payment_count * index..payment_count * (index + 1), b"payment");
         fixture.advance_time(BLOCK_INTERVAL);
@@ -325,6 +338,45 @@ fn steady_omissions_above_an_eighth_draw_a_complaint_although_the_counts_decay()
     assert_eq!(list_accused_at_load(400, &[(0, 64); 3]), [0]);
     assert_eq!(list_accused_at_load(400, &[(0, 64); 6]), [0]);
     assert_eq!(list_accused_at_load(400, &[(0, 40); 6]), [0; 0]);
+}
+
+/// In each of `turns`, the block lacks the given number of 100 cancels beside 400 orders, which the next block includes.
+/// Returns whether `SUSPECT` has a complaint after any turn.
+fn is_censor_ever_blamed(turns: &[(ValidatorIndex, usize)]) -> bool {
+    let transactions = [sign_transactions(0..100, b"cancel"), sign_transactions(100..500, b"order")].concat();
+    let mut fixture = Fixture::new();
+    turns.iter().any(|&(proposer, omitted_count)| {
+        fixture.mempool = build_mempool();
+        fixture.advance_time(BLOCK_INTERVAL);
+        fixture.insert_from_origins(&transactions, &[0, 1, 2, 3]);
+        fixture.advance_time(Duration::from_millis(5));
+        let (omitted, included) = transactions.split_at(omitted_count);
+        fixture.commit_proposal(proposer, included, Default::default());
+        fixture.commit_proposal(ValidatorIndex(3), omitted, Default::default());
+        fixture.complaints.has_complaint(SUSPECT, fixture.height)
+    })
+}
+
+/// Known issue: the ratio decays between the turns with omissions, which resets their count before it reaches three.
+#[test]
+#[should_panic(expected = "the censor of 2 in 5 turns draws no complaint")]
+fn censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns() {
+    let is_blamed = |counts: &[usize]| {
+        is_censor_ever_blamed(&Vec::from_iter(counts.repeat(4).into_iter().map(|count| (SUSPECT, count))))
+    };
+    assert!(is_blamed(&[40; 5]));
+    assert!(is_blamed(&[100, 100, 0, 0, 0]), "the censor of 2 in 5 turns draws no complaint");
+}
+
+/// Known issue: omissions that the load causes at every proposer raise the limit to three times their ratio.
+#[test]
+#[should_panic(expected = "the censor of 28% draws no complaint")]
+fn censor_of_over_an_eighth_is_blamed_although_the_others_omit_some() {
+    let is_blamed = |count| {
+        is_censor_ever_blamed(&[(ValidatorIndex(0), count), (OTHER_PROPOSER, count), (SUSPECT, 28)].repeat(8))
+    };
+    assert!(is_blamed(0));
+    assert!(is_blamed(12), "the censor of 28% draws no complaint");
 }
 
 /// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
@@ -431,17 +483,17 @@ fn predecessors_from_another_origin_frame_no_proposer() {
 
 #[test]
 fn early_copy_of_a_later_batch_frames_no_proposer() {
-    let (mut fixture, transactions) = (Fixture::new(), sign_transactions(0..102, b"cancel"));
+    let transactions = sign_transactions(0..102, b"cancel");
     let (earlier, copies) = transactions.split_at(100);
-    fixture.advance_time(BLOCK_INTERVAL);
-    let proposed_at = fixture.now;
-    fixture.insert_gossip(earlier);
-    fixture.advance_time(Duration::from_millis(40));
-    fixture.insert_gossip(copies);
-    fixture.now = proposed_at;
-    fixture.commit_proposal(SUSPECT, copies, Default::default());
-    fixture.commit_block(earlier, Duration::ZERO);
-    assert!(!fixture.complaints.has_complaint(SUSPECT, fixture.height));
+    assert!(!is_repeated_turn_blamed(|fixture| {
+        let proposed_at = fixture.now;
+        fixture.insert_gossip(earlier);
+        fixture.advance_time(Duration::from_millis(40));
+        fixture.insert_gossip(copies);
+        fixture.now = proposed_at;
+        fixture.commit_proposal(SUSPECT, copies, Default::default());
+        fixture.commit_block(earlier, Duration::ZERO);
+    }));
 }
 
 #[test]
