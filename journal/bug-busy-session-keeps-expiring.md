@@ -19,3 +19,6 @@ After a pause of 2.2 s, sessions with a lifetime of 1 s confirmed again in the n
 
 **Wrong guess:** At first the router still forgot a transaction when the local clock ended its window. With a fast clock, the oldest transactions of the session then had no entry that could carry a skip. It now keeps the entry while
 the block time advances, for at most `expiry_timeout`.
+
+**Open:** The Rust client of the last release passed a valid removal only with a reissue or a repetition. In `margin_passes_no_valid_removal`, an expected failure, the margin skips a revocation 2.4 s before
+its window ends. Exempting removals would keep a session of them expiring, which is this bug.

@@ -13,4 +13,4 @@ readers require it.
 `test_sponsored_cancel_states_the_refund_of_its_account` in `python/tests/test_charges.py`, and its counterpart in `typescript/test/nodes/exchange.test.js`.
 
 **Cost:** A sponsored account's history has the proof of one more topic per block. A new client rejects such a history from an older node. Stored blocks of
-version 5 lack the amount, so their entries keep `refund: 0`.
+version 5 lack the amount, so their entries keep `refund: 0`, as the expected failure `sponsored_transaction_of_rules_version_5_states_the_refund_of_its_account` shows.

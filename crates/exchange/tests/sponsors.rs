@@ -117,21 +117,33 @@ fn account_pays_the_fee_of_a_transfer_or_mint_to_its_sponsor() {
     assert_eq!(chain.run_query(AccountQuery { address: get_address(2) }).get_balance(0).free, 10 - 5 - 3);
 }
 
+fn assert_stated_refund(rules_version: RulesVersion, expected_refund: u128) {
+    let mut chain = build_chain(1000);
+    chain.rules_version = rules_version;
+    chain.commit_operations([(2, build_order(ORDER_COUNT, Side::Sell, 9, 1))]);
+    // The account has paid the deposit of the first order, and the sponsor that of the second.
+    let cancels = [ORDER_COUNT, 0, ORDER_COUNT].map(build_cancel);
+    let batches = [&cancels[..], &cancels[..2]].map(|items| build_batch(BatchMode::AllOrNothing, items));
+    let operations = batches.into_iter().chain([build_cancel(1)]);
+    chain.commit_operations(operations.map(|operation| (2, build_sponsored(operation))).collect::<Vec<_>>());
+    let list_refunds = |role| [0, 1, 2].map(|index| chain.get_role_charges(role, index).unwrap().refund);
+    assert_eq!(list_refunds(ChargeRole::Payer), [0, 800, 800]);
+    assert_eq!(
+        list_refunds(ChargeRole::SponsoredAccount),
+        [0, expected_refund, 0],
+        "the refunds of the account"
+    );
+}
+
 #[test]
 fn sponsored_transaction_states_the_refund_of_its_account_from_rules_version_6() {
-    for (rules_version, expected_refund) in [(RulesVersion::V5, 0), (RulesVersion::V6, 800)] {
-        let mut chain = build_chain(1000);
-        chain.rules_version = rules_version;
-        chain.commit_operations([(2, build_order(ORDER_COUNT, Side::Sell, 9, 1))]);
-        // The account has paid the deposit of the first order, and the sponsor that of the second.
-        let cancels = [ORDER_COUNT, 0, ORDER_COUNT].map(build_cancel);
-        let batches = [&cancels[..], &cancels[..2]].map(|items| build_batch(BatchMode::AllOrNothing, items));
-        let operations = batches.into_iter().chain([build_cancel(1)]);
-        chain.commit_operations(
-            operations.map(|operation| (2, build_sponsored(operation))).collect::<Vec<_>>(),
-        );
-        let list_refunds = |role| [0, 1, 2].map(|index| chain.get_role_charges(role, index).unwrap().refund);
-        assert_eq!(list_refunds(ChargeRole::Payer), [0, 800, 800]);
-        assert_eq!(list_refunds(ChargeRole::SponsoredAccount), [0, expected_refund, 0]);
-    }
+    assert_stated_refund(RulesVersion::V5, 0);
+    assert_stated_refund(RulesVersion::V6, 800);
+}
+
+/// Known issue: the certified events of such a block have only the charges of the payer.
+#[test]
+#[should_panic(expected = "the refunds of the account")]
+fn sponsored_transaction_of_rules_version_5_states_the_refund_of_its_account() {
+    assert_stated_refund(RulesVersion::V5, 800);
 }

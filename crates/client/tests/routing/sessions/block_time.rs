@@ -65,6 +65,26 @@ fn margin_doubles_with_each_expiry_until_a_confirmation() {
     assert!(measure_margin(&mut fixture) <= 25);
 }
 
+/// Known issue: the margin applies to removals too, or a busy session of them would expire without end.
+#[test]
+#[should_panic(expected = "the revocation is skipped")]
+fn margin_passes_no_valid_removal() {
+    let (mut fixture, revocation) = (Fixture::new(&[0]), Operation::RevokeKey { key: PublicKey([8; 32]) });
+    let build_operation = |index| if index == 200 { revocation.clone() } else { build_cancel(index) };
+    fixture.submit_expiring((0..400).map(|index| (build_operation(index), 5000 + 25 * index)));
+    let window = fixture.transactions[200].get_window();
+    let is_revocation_skipped = |fixture: &Fixture| {
+        let mut items = fixture.calls.iter().flat_map(|(_, items)| items);
+        items.any(|item| item.is_skip() && item.get_window().valid_from >= window.valid_from)
+    };
+    while !is_revocation_skipped(&fixture) {
+        assert!(fixture.time < 15_000);
+        fixture.answer_until_skip(15_000, report_pending);
+    }
+    let lifetime = window.expires_at - build_now(fixture.time).wall;
+    assert!(lifetime.is_zero(), "the revocation is skipped {lifetime:?} before its window ends");
+}
+
 #[test]
 fn margin_passes_nothing_while_the_node_has_no_capacity() {
     let mut fixture = Fixture::new(&[0]);
