@@ -94,6 +94,12 @@ Records are now judged after the last scenario, which lengthens the run by about
 - `simultaneous_dials_give_one_session_that_is_never_replaced` slept for 1 s, which could hide a late dial. It now waits until no dial runs and the kernel has only the connections of the sessions.
   Its first version also counted half-closed ones and timed out, because the unpaired connection of a cancelled dial stays until the handshake timeout. It passed 30 of 30 runs, and failed 6 of 6 once the selector followed newer sessions too.
 - The tests on emulated links printed a line and passed without root. `.ci/run` now fails at its start, unless `SKIP_LINK_TESTS` is set.
+- `two_shards_survive_a_node_restart` requires the restart in its report only if that ends before the load. `run_that_outlasts_a_node_restart_reports_it` always does: its trace is a pipe that the test closes
+  after the restart. It passed 30 of 30 runs on two busy cores, and once with a restart of 12 s.
+- The fixture of the complaints judged one block, although the default needs three. Its verdicts on blocks with gossip are now required both of three turns at the default and of one turn, where no excuse can rest on the turn count.
+- `rounds-fail-on-lossy-datagram-links` requires 0 failed rounds on emulated links, with four validators. At load averages of 100 to 210 it passed 3 of 3 runs, and 1 of 3 with UDP blocked.
+  With 16 validators that machine delivered 74% of the packets late, and two rounds failed. The verdict depends on speed, so CI does not run it.
+- The six ignored model checks and the long comparison with Malachite passed on 9c4415dc, in 11 and 5 minutes on a busy machine. CI has no time for them.
 
 ## Reruns
 

@@ -16,7 +16,7 @@ The model traced one validator and seven followers at 20 blocks a second, with t
 With all three, the followers were `active` after 5 s and one restore.
 
 **Tests:** `one_turn_answers_the_queued_requests_within_its_limits` in `crates/follower/src/feed/server.rs`, and
-`follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown` in `crates/workers/tests`. No test covers the priority.
+`follower_that_stays_two_blocks_behind_recovers_at_the_first_height_that_it_was_shown` in `crates/workers/tests`. `history_is_served_at_a_low_priority_and_blocks_execute_at_the_normal_one` in `crates/cli/tests` covers the priority.
 
 **Cost:** A follower's execution competes equally with its RPC threads.
 

@@ -3,6 +3,8 @@
 #[path = "../../cli/tests/support/ports.rs"]
 mod ports;
 
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +15,7 @@ use jonquil_storage::{BlockLog, ChangeProofStore, DEFAULT_SEGMENT_BYTES, FileSys
 use jonquil_types::testing::{
     build_added_validator, build_genesis, certify_empty_block, derive_validator_key,
 };
-use jonquil_types::{BlockRecord, ExecutionOutput, Genesis, Height, Timestamp, ValidatorChange};
+use jonquil_types::{BlockRecord, ExecutionOutput, Genesis, Height, NodePhase, Timestamp, ValidatorChange};
 use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_check, run_load};
 
 const NETWORK_SEED: u64 = 7;
@@ -51,6 +53,16 @@ async fn wait_for_transactions(genesis: &Genesis, endpoints: &[String], min_coun
         }
     };
     tokio::time::timeout(Duration::from_secs(60), poll_chain).await.expect("the load commits within 60 s");
+}
+
+async fn wait_for_active_node(genesis: &Genesis, endpoints: &[String]) {
+    let client = Client::new(genesis, endpoints, ClientConfig::default()).unwrap();
+    let poll_node = async {
+        while !client.get_status().await.is_ok_and(|status| status.engine.phase == NodePhase::Active) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll_node).await.expect("the node is active within 60 s");
 }
 
 #[test]
@@ -106,6 +118,42 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
         assert!(report.to_string().contains("with the client's receipt: 1600 transactions"), "{report}");
         assert!(report.to_string().contains("of their client session: 1600 transactions"), "{report}");
     }
+}
+
+/// The trace is a pipe that ends after the restart, so the run outlasts that on a machine of any speed.
+#[test]
+fn run_that_outlasts_a_node_restart_reports_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let homes = create_homes(directory.path(), NETWORK_SEED + 3);
+    let start_node = |home| Node::start_validator(home, |engine| engine).unwrap();
+    let mut nodes: Vec<_> = homes.iter().map(start_node).collect();
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
+    let (runtime, genesis) = (tokio::runtime::Runtime::new().unwrap(), &homes[0].genesis);
+    runtime.block_on(wait_for_active_node(genesis, &endpoints[3..]));
+
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let header = r#"{"version":1,"account_count":20,"asset_count":1,"market_count":0,"initial_balance":1}"#;
+    writeln!(writer, "{header}").unwrap();
+    // The driver polls every node at its start, and again within 1 s.
+    for (account, at_us) in (0..10).zip((1_000_000..).step_by(100_000)) {
+        let fields = r#""region":0,"endpoint":0,"op":"transfer","to":19,"asset":0,"amount":1"#;
+        writeln!(writer, r#"{{"at_us":{at_us},"account":{account},{fields}}}"#).unwrap();
+    }
+    let trace = Some(format!("/dev/fd/{}", reader.as_raw_fd()).into());
+    let options = LoadOptions { trace, duration: None, ..LoadOptions::default() };
+    let restart_node = async {
+        wait_for_transactions(genesis, &endpoints[..1], 1).await;
+        tokio::task::block_in_place(|| {
+            nodes.pop();
+            nodes.push(start_node(&homes[3]));
+        });
+        wait_for_active_node(genesis, &endpoints[3..]).await;
+        drop(writer);
+        Ok(())
+    };
+    let run = async { tokio::try_join!(run_load(&options, genesis, &endpoints), restart_node) };
+    let (report, ()) = runtime.block_on(run).unwrap();
+    assert_eq!((report.nodes.observed_nodes, report.nodes.node_restarts), (4, 1), "{report}");
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Health checks and the exit, with a stuck thread or a blocked log.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
-use rustix::process::Signal;
+use rustix::process::{Signal, getpriority_process};
 
-use crate::network::{Network, Operator, VALIDATOR_COUNT};
+use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
 use crate::support::wait_until;
 
 /// Keeps one thread of a node stopped, as a debugger does, until it is dropped.
@@ -19,14 +20,17 @@ impl Drop for StoppedThread {
     }
 }
 
-/// Each thread with `thread_name` is stopped when the iterator yields it.
-fn stop_threads(operator: &Operator, thread_name: &str) -> impl Iterator<Item = StoppedThread> {
+fn list_threads(operator: &Operator, thread_name: &str) -> impl Iterator<Item = i32> {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", operator.get_process_id())).unwrap();
     let is_match = move |task: &std::fs::DirEntry| {
         std::fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.trim_end() == thread_name)
     };
-    tasks.flatten().filter(is_match).map(|task| {
-        let thread_id = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
+    tasks.flatten().filter(is_match).map(|task| task.file_name().to_str().unwrap().parse().unwrap())
+}
+
+/// Each thread with `thread_name` is stopped when the iterator yields it.
+fn stop_threads(operator: &Operator, thread_name: &str) -> impl Iterator<Item = StoppedThread> {
+    list_threads(operator, thread_name).map(Pid::from_raw).map(|thread_id| {
         ptrace::attach(thread_id).unwrap();
         waitpid(thread_id, Some(WaitPidFlag::__WALL)).unwrap();
         StoppedThread(thread_id)
@@ -67,6 +71,32 @@ fn readiness_fails_while_a_thread_that_no_vote_needs_is_stuck() {
     let _stopped =
         Vec::from_iter(cases.flat_map(|(operator, thread_name)| stop_threads(operator, thread_name)));
     operators().for_each(|operator| operator.wait_for_readiness("blocked: the "));
+}
+
+/// The tests of `jonquil-rpc` run all threads at one priority.
+#[test]
+fn history_is_served_at_a_low_priority_and_blocks_execute_at_the_normal_one() {
+    let (network, follower) = start_network_with_follower();
+    network.wait_for_readiness("ok");
+    let payment = network.send_payment();
+    let normal_niceness = getpriority_process(None).unwrap();
+    for operator in [&network.operators[0], &follower] {
+        wait_until("the history has the payment", || {
+            let command =
+                format!("query history {} --endpoints 127.0.0.1:{}", network.alice, operator.rpc_port);
+            let output = network.workspace.run_command(&format!("{command} --json"));
+            output.status.success()
+                && String::from_utf8_lossy(&output.stdout).contains(&get_text(&payment["id"]))
+        });
+        let list_niceness = |thread_name| {
+            let thread_ids = list_threads(operator, thread_name).map(rustix::process::Pid::from_raw);
+            BTreeSet::from_iter(thread_ids.filter_map(|thread_id| getpriority_process(thread_id).ok()))
+        };
+        assert!(list_niceness("rpc-index").iter().any(|niceness| *niceness >= 10));
+        for thread_name in ["engine", "execution", "block-log", "checkpoint"] {
+            assert_eq!(list_niceness(thread_name), [normal_niceness].into(), "{thread_name}");
+        }
+    }
 }
 
 fn start_network_with_follower() -> (Network, Operator) {
