@@ -3,6 +3,7 @@
 //! Every step can be repeated. The data objects are read back before the manifest is written, and the manifest before the
 //! catalog records it. A deletion reads every copy again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -330,10 +331,9 @@ impl Archiver {
         }
         let mut result = Ok(());
         for (index, location) in self.archive.locations.iter().enumerate() {
-            match list_bundles(&**location, &missing_heights) {
-                Ok(ids) => self.import_queue.extend(ids.into_iter().map(|id| (id, index))),
-                Err(error) => result = Err(error),
-            }
+            let mut ids = BTreeSet::new();
+            result = self.archive.collect_bundles(&**location, &missing_heights, &mut ids).and(result);
+            self.import_queue.extend(ids.into_iter().map(|id| (id, index)));
         }
         self.import_queue.sort_unstable();
         result
@@ -352,18 +352,20 @@ impl Archiver {
     }
 
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
+        self.archive.search_location(location, || self.import_manifests(id, location))
+    }
+
+    /// Returns whether the bundle may be incomplete because `location` lacks an object.
+    fn import_manifests(&self, id: BundleId, location: &dyn Location) -> io::Result<bool> {
         let history = HistoryReader { blocks: self.blocks.clone(), archive: Some(self.archive.clone()) };
         let mut result = Ok(());
         let digests = id.list_manifests(location)?;
-        if digests.is_empty() {
-            // The volume may have been unmounted since the listing.
-            self.archive.bind_locations()?;
-        }
+        let mut lacks_object = digests.is_empty();
         for digest in digests {
             let known_heights =
                 &self.archive.catalog.get_heights() & &RangeSet::from_iter([id.get_heights()]);
             if known_heights.get(&id.get_heights().start) == Some(&id.get_heights()) {
-                return Ok(());
+                return Ok(false);
             }
             let verify_manifest = |manifest: Manifest| {
                 let heights = manifest.get_heights();
@@ -389,9 +391,12 @@ impl Archiver {
                 Err(error) if is_unreachable(&error) => return Err(error),
                 // The search must not count as complete.
                 Err(error) if is_refused(&error) => result = Err(error),
-                Err(error) => tracing::warn!("skipping a manifest of the archive {location}: {error}"),
+                Err(error) => {
+                    lacks_object |= error.kind() == io::ErrorKind::NotFound;
+                    tracing::warn!("skipping a manifest of the archive {location}: {error}")
+                }
             }
         }
-        result
+        result.map(|()| lacks_object)
     }
 }

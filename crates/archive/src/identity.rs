@@ -5,12 +5,15 @@
 //! number that rises with each uploaded bundle, which reveals an old copy. The node records that number only once each
 //! archive has listed the bundle after the write, so a marker that an unmount has diverted identifies nothing.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use jonquil_types::{Hash, Height};
+use rangemap::RangeSet;
 
+use crate::bundle::list_bundles;
 use crate::location::{build_unreachable_error, is_refused};
 use crate::verification::read_listed_manifest;
 use crate::{Archive, BundleId, Location, is_unreachable};
@@ -124,6 +127,35 @@ impl Archive {
              archive by writing the empty object CHAIN_ID/{} to it",
             self.format_marker_path()
         )))
+    }
+
+    /// Runs `search`, which returns whether it may have missed an object, as it would in an empty mount point. It is then
+    /// repeated after an identity check, because the volume may have returned before that check.
+    pub(crate) fn search_location(
+        &self,
+        location: &dyn Location,
+        mut search: impl FnMut() -> io::Result<bool>,
+    ) -> io::Result<()> {
+        if search()? {
+            let guard = self.marker_lock.lock();
+            self.verify_identity(location)?;
+            drop(guard);
+            search()?;
+        }
+        Ok(())
+    }
+
+    /// Adds the bundles of `location` that overlap `heights` to `ids`. After an error, some may be absent.
+    pub(crate) fn collect_bundles(
+        &self,
+        location: &dyn Location,
+        heights: &RangeSet<Height>,
+        ids: &mut BTreeSet<BundleId>,
+    ) -> io::Result<()> {
+        self.search_location(location, || {
+            ids.extend(list_bundles(location, heights)?);
+            Ok(true)
+        })
     }
 
     /// Makes every earlier copy of an archive outdated. Each location must have the manifest `digest` of bundle `id`.

@@ -5,6 +5,7 @@
 //! location has this node's own marker, a sample of the bundles passes, and no loss has been found since the last probe
 //! of all bundles.
 
+use std::collections::BTreeSet;
 use std::{io, thread};
 
 use jonquil_types::Height;
@@ -66,11 +67,10 @@ impl Archiver {
     pub fn list_unrecorded_heights(&self) -> io::Result<RangeSet<Height>> {
         let held_heights = &self.blocks.get_available_heights() | &self.archive.catalog.get_heights();
         let heights = RangeSet::from_iter(held_heights.gaps(&(Height(1)..Height(u64::MAX))));
-        let mut ids = Vec::new();
+        let mut ids = BTreeSet::new();
         for location in &self.archive.locations {
-            ids.extend(list_bundles(&**location, &heights)?);
+            self.archive.collect_bundles(&**location, &heights, &mut ids)?;
         }
-        // An empty mount point lists nothing.
         self.archive.bind_locations()?;
         ids.retain(|id| !matches!(self.archive.catalog.read_digest(id.0), Ok(Some(_))));
         Ok(&heights & &ids.into_iter().map(BundleId::get_heights).collect())

@@ -705,7 +705,8 @@ fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
 struct UnmountedLocation {
     volume: MemoryLocation,
     mount_point: MemoryLocation,
-    unmount_index: usize,
+    /// The indexes of the requests that reach `mount_point`.
+    unmounted_indexes: Range<usize>,
     request_count: Arc<Mutex<usize>>,
 }
 
@@ -713,7 +714,7 @@ impl UnmountedLocation {
     fn select_location(&self) -> &MemoryLocation {
         let mut request_count = self.request_count.lock();
         *request_count += 1;
-        if *request_count > self.unmount_index { &self.mount_point } else { &self.volume }
+        if self.unmounted_indexes.contains(&(*request_count - 1)) { &self.mount_point } else { &self.volume }
     }
 }
 
@@ -752,7 +753,7 @@ fn unmount_at_any_request_makes_no_archive_of_the_mount_point() {
         let location = UnmountedLocation {
             volume: volume.clone(),
             mount_point: mount_point.clone(),
-            unmount_index,
+            unmounted_indexes: unmount_index..usize::MAX,
             request_count: Arc::clone(&request_count),
         };
         _ = chain.start_with_locations(&disk, vec![Box::new(location)]).upload_bundles();
@@ -933,6 +934,50 @@ fn volume_that_is_unmounted_after_the_listing_fails_an_import() {
     node.import_bundles();
     node.import_bundles();
     chain.assert_commits(&node, 1..=ARCHIVED_HEIGHT);
+}
+
+#[test]
+fn search_without_an_error_is_complete_despite_an_unmount_at_any_request() {
+    let (chain, volume) = (Chain::new(1), MemoryLocation::default());
+    chain.start_node(&chain.build_disk(1), std::slice::from_ref(&volume)).upload_bundles().unwrap();
+    let initial_disk = chain.build_disk(LAST_HEIGHT as usize);
+    chain.start_node(&initial_disk, std::slice::from_ref(&volume)).archiver.bind_locations().unwrap();
+    let (expected_heights, mut failures) =
+        (RangeSet::from_iter([Height(1)..Height(ARCHIVED_HEIGHT + 1)]), Vec::new());
+    for unmount_index in 0.. {
+        let request_count = Arc::new(Mutex::new(0));
+        for unmounted_count in [1, 2, 3, 5, 1000] {
+            *request_count.lock() = 0;
+            let location = UnmountedLocation {
+                volume: volume.clone(),
+                mount_point: MemoryLocation::default(),
+                unmounted_indexes: unmount_index..unmount_index + unmounted_count,
+                request_count: request_count.clone(),
+            };
+            let mut node =
+                chain.start_with_locations(&initial_disk.take_snapshot(), vec![Box::new(location)]);
+            let mut run_search = || {
+                node.archiver.start_import()?;
+                let unrecorded_heights = node.archiver.list_unrecorded_heights()?;
+                while node.archiver.import_next_bundle()? {}
+                io::Result::Ok([
+                    unrecorded_heights,
+                    node.history.archive.as_ref().unwrap().get_readable_heights(),
+                ])
+            };
+            match run_search() {
+                Ok(heights) if heights.iter().all(|it| *it == expected_heights) => {}
+                Err(_) if *request_count.lock() > unmount_index => {}
+                result => failures.push((unmount_index, unmounted_count, result)),
+            }
+        }
+        if *request_count.lock() <= unmount_index {
+            return assert!(
+                failures.is_empty() && unmount_index > 8,
+                "{unmount_index} requests: {failures:?}"
+            );
+        }
+    }
 }
 
 #[test]

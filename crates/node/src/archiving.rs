@@ -129,7 +129,6 @@ fn run_archiver(
                 let number = import_progress.start_search();
                 // The import from the other archives proceeds, but a search counts only if it covers all.
                 let import = it.start_import();
-                // This is last, because its identity check must follow both listings.
                 import_progress.set_unrecorded_heights(it.list_unrecorded_heights()?);
                 import?;
                 search_number.set(Some(number));
