@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use jonquil_archive::{Archive, Archiver, HistoryReader, LocationRuntime, ObjectLocation};
+use jonquil_archive::{Archive, Archiver, BundleId, HistoryReader, LocationRuntime, ObjectLocation};
 use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
@@ -83,6 +83,7 @@ impl ArchiveService {
         let archive = self.archive.clone();
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         import_progress.set_catalog_unconfirmed(true);
+        import_progress.set_upload_wait(Some(get_bundle_heights));
         import_progress.attach_removal_check(is_former_validator);
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
@@ -98,6 +99,10 @@ impl Drop for ArchiveService {
     }
 }
 
+fn get_bundle_heights(height: Height) -> Range<Height> {
+    BundleId::for_height(height).get_heights()
+}
+
 /// The tasks take turns, and each has its own delay, so that a failing one holds up no other.
 fn run_archiver(
     mut archiver: Archiver,
@@ -111,6 +116,7 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
+    let is_new_node = archive.get_readable_heights().is_empty();
     let tasks: [(&str, Task); 8] = [
         // First, because the inventory probes every bundle of an archive that has no marker yet.
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
@@ -119,7 +125,12 @@ fn run_archiver(
             // Each failure of another task repeats the listing, which may have thousands of requests.
             Ok(select_delay(result?, POLL_INTERVAL + step_started_at.elapsed()))
         }),
-        ("upload blocks", &|it| Ok(select_delay(it.upload_next_bundle()?, POLL_INTERVAL))),
+        ("upload blocks", &|it| {
+            let result = it.upload_next_bundle();
+            // An outage of the archives must not keep a node unready that has only restored or repaired blocks.
+            import_progress.set_upload_wait((is_new_node || result.is_ok()).then_some(get_bundle_heights));
+            Ok(select_delay(result?, POLL_INTERVAL))
+        }),
         ("delete archived blocks", &|it| {
             let first_kept_height = *deletion_height.lock();
             Ok(select_delay(it.delete_next_segment(first_kept_height)?, POLL_INTERVAL))

@@ -2,6 +2,7 @@
 //!
 //! They are those of `retained_blocks`, those that a start from a checkpoint reads, and every one that the archive lacks.
 
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -14,6 +15,9 @@ use rangemap::RangeSet;
 /// The fetch of the archive's gaps pauses at this many unarchived or fetched blocks below the retention, or at
 /// `retained_blocks` if that is more. They would otherwise fill the disk while uploads or deletions fail.
 const MIN_UPLOAD_BACKLOG: u64 = 1 << 14;
+
+/// Returns the heights of the bundle that contains a height.
+type BundleLayout = fn(Height) -> Range<Height>;
 
 /// Whether the archiver has searched the archives for bundles to import since the node could last verify more of them.
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub struct ImportProgress {
     has_finished_search: AtomicBool,
     /// Returns whether the node has left the validator set.
     removal_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    /// Set while the backfill must wait for its uploads.
+    bundle_layout: Mutex<Option<BundleLayout>>,
 }
 
 impl ImportProgress {
@@ -82,6 +88,12 @@ impl ImportProgress {
         self.is_catalog_unconfirmed.store(is_unconfirmed, SeqCst);
     }
 
+    /// With a `layout`, the backfill is pending until the archive has each complete bundle with a fetched block. `None`
+    /// ends that wait for the blocks that have been fetched so far.
+    pub fn set_upload_wait(&self, layout: Option<BundleLayout>) {
+        *self.bundle_layout.lock() = layout;
+    }
+
     pub(crate) fn request_search(&self) {
         self.requested_search.fetch_add(1, SeqCst);
     }
@@ -120,6 +132,9 @@ pub(crate) struct HeightPolicy {
     lowest_height: Height,
     /// Whether the running import began with no archived height below the stored ones, as after a lost disk.
     is_first_import: bool,
+    /// The fetched heights that the archive lacked at the last `compute_heights`.
+    unarchived_heights: RangeSet<Height>,
+    awaits_uploads: bool,
     /// The heights of the checkpoints, and the first height that each needs. Both are newest first.
     required_heights: (Vec<Height>, Vec<Height>),
 }
@@ -134,7 +149,8 @@ pub(crate) struct KeptHeights {
     pub(crate) missing: RangeSet<Height>,
     /// The missing heights that the archive has and that no start reads. They are not lost if no peer has them.
     pub(crate) optional: RangeSet<Height>,
-    /// Whether an import or a listing may still supply or reveal a missing height, or the archiver must make room for one.
+    /// Whether an import or a listing may still supply or reveal a missing height, or the archiver must make room for one
+    /// or upload a fetched one.
     pub(crate) awaits_archive: bool,
 }
 
@@ -181,6 +197,8 @@ impl HeightPolicy {
             import_progress: Arc::default(),
             lowest_height: Height(u64::MAX),
             is_first_import: false,
+            unarchived_heights: RangeSet::new(),
+            awaits_uploads: false,
             required_heights: Default::default(),
         }
     }
@@ -213,7 +231,9 @@ impl HeightPolicy {
         let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
         let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);
         let max_backlog = compute_max_backlog(self.retained_blocks);
-        let fetched = &self.blocks.get_backfilled_heights() & &build_range(Height(1), first_height - 1);
+        let backfilled = self.blocks.get_backfilled_heights();
+        self.update_upload_wait(&(&backfilled & &available), &available, &archived);
+        let fetched = &backfilled & &build_range(Height(1), first_height - 1);
         let backlog = &(&gaps & &available) | &fetched;
         let is_paused =
             self.limits_upload_backlog && (self.is_fetching_tiles || count_heights(&backlog) >= max_backlog);
@@ -226,11 +246,37 @@ impl HeightPolicy {
         self.is_first_import = !is_imported && (self.is_first_import || !has_older_bundle);
         // Only that import tells where the archive starts, and so which heights are gaps.
         let awaits_archive = is_catalog_unconfirmed
+            || self.awaits_uploads
             || self.is_first_import && archive_start > Height(1)
             || !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
         let optional =
             &(&missing & &archived) & &build_range(Height(1), self.find_required_height(earliest_height) - 1);
         KeptHeights { local, fetchable, missing, optional, awaits_archive }
+    }
+
+    /// A partial bundle is not awaited, because only its deletion uploads it. Only a newly fetched height begins the
+    /// wait, so that the commit that completes such a bundle does not.
+    fn update_upload_wait(
+        &mut self,
+        fetched: &RangeSet<Height>,
+        available: &RangeSet<Height>,
+        archived: &RangeSet<Height>,
+    ) {
+        let (heights, held) = (subtract_heights(fetched, archived), available | archived);
+        let has_new_height = !subtract_heights(&heights, &self.unarchived_heights).is_empty();
+        let has_complete_bundle = |get_bundle_heights: BundleLayout| {
+            heights.iter().any(|range| {
+                successors(Some(get_bundle_heights(range.start)), |bundle| {
+                    Some(get_bundle_heights(bundle.end))
+                })
+                .take_while(|bundle| bundle.start < range.end)
+                .any(|bundle| held.gaps(&bundle).next().is_none())
+            })
+        };
+        let layout = *self.import_progress.bundle_layout.lock();
+        self.awaits_uploads =
+            (self.awaits_uploads || has_new_height) && layout.is_some_and(has_complete_bundle);
+        self.unarchived_heights = heights;
     }
 
     /// Returns the lowest height that a start may read. `earliest_height` begins the newest run of stored blocks, and

@@ -599,6 +599,47 @@ fn follower_with_a_new_disk_awaits_its_whole_first_import() {
 }
 
 #[test]
+fn backfill_awaits_the_upload_of_each_complete_bundle_with_a_fetched_block() {
+    let get_bundle_heights = |height: Height| {
+        let first_height = Height((height.0 - 1) / 16 * 16 + 1);
+        first_height..first_height + 16
+    };
+    let chain = Chain::new(LAST_HEIGHT + 5, 10);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let (disk, archived) = (build_restored_disk(&chain, &mut peer, 0), Arc::new(Mutex::new(RangeSet::new())));
+    let start_node = || {
+        let (node, archived) = (chain.boot_node(&disk), archived.clone());
+        let progress = node.workers.backfill.attach_archive(move || archived.lock().clone());
+        progress.set_upload_wait(Some(get_bundle_heights));
+        node
+    };
+    let is_awaiting = |node: &mut Node, last_archived_height| {
+        *archived.lock() = build_heights(&[(1, last_archived_height)]);
+        let progress = node.workers.backfill.get_import_progress();
+        progress.finish_search(progress.start_search());
+        let report = node.workers.backfill.handle_job(BackfillJob::Seek(Height(0))).unwrap();
+        assert_eq!(report.missing_count, 0);
+        report.awaits_archive
+    };
+    let mut node = start_node();
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!(node.workers.block_reader.get_backfilled_heights().contains(&Height(33)));
+    assert!(is_awaiting(&mut node, 1) && is_awaiting(&mut node, 16));
+    // The wait outlasts a restart, and does not resume once it has been ended.
+    let mut node = start_node();
+    assert!(is_awaiting(&mut node, 16));
+    for layout in [None, Some(get_bundle_heights as _)] {
+        node.workers.backfill.get_import_progress().set_upload_wait(layout);
+        assert!(!is_awaiting(&mut node, 16));
+    }
+    // The bundle of the heights 33 to 48 is awaited neither while it is partial nor once a commit completes it.
+    let mut node = start_node();
+    assert!(is_awaiting(&mut node, 16) && !is_awaiting(&mut node, 32));
+    node.advance_to(LAST_HEIGHT + 5).unwrap();
+    assert!(node.workers.block_reader.is_available(Height(48)) && !is_awaiting(&mut node, 32));
+}
+
+#[test]
 fn gap_of_the_archive_waits_while_the_upload_backlog_is_full() {
     const LAST_HEIGHT: u64 = 17_000;
     let mut chain = Chain::new(LAST_HEIGHT, 10);
