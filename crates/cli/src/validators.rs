@@ -1,7 +1,8 @@
 //! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -118,17 +119,39 @@ async fn read_history(session: &Session) -> Result<(Arc<ValidatorHistory>, bool)
     }
 }
 
-/// Replaces an existing checkpoint atomically, because a client that loses it must trust the genesis again.
+/// Returns whether a new file at `path` would have the owner, the group, the ACL and the links of `file`.
+fn is_access_kept_by_rename(path: &Path, file: &File) -> io::Result<bool> {
+    let has_acl = |file| rustix::fs::fgetxattr(file, "system.posix_acl_access", &mut [0_u8; 0][..]).is_ok();
+    let (metadata, new_file) =
+        (file.metadata()?, tempfile::tempfile_in(path.canonicalize()?.with_file_name("."))?);
+    Ok(metadata.nlink() == 1
+        && !has_acl(file)
+        && !has_acl(&new_file)
+        && fchown(&new_file, Some(metadata.uid()), Some(metadata.gid())).is_ok())
+}
+
+/// Replaces an existing checkpoint atomically, because a client that loses it must trust the genesis again. If a reader
+/// could lose its access that way, the file is overwritten, and truncated only afterwards.
 fn save_checkpoint(path: &Path, committee: &Committee) -> Result<()> {
-    let is_replaceable =
-        path.is_file() && !is_key_file(path) && File::options().write(true).open(path).is_ok();
-    if !is_replaceable {
+    let open_file = || File::options().write(true).open(path).ok();
+    let Some(mut file) = (path.is_file() && !is_key_file(path)).then(open_file).flatten() else {
         return write_json_file(path, committee);
+    };
+    let is_replaceable = is_access_kept_by_rename(path, &file).unwrap_or(false);
+    let mut overwrite_file = || {
+        let text = serde_json::to_string_pretty(committee)? + "\n";
+        file.write_all(text.as_bytes())
+            .and_then(|()| file.set_len(text.len() as u64))
+            .and_then(|()| file.sync_all())
+            .with_context(|| format!("cannot write {}", path.display()))
+    };
+    if !is_replaceable {
+        return overwrite_file();
     }
     replace_json_file(path, committee).or_else(|error| match error.downcast_ref().map(io::Error::kind) {
-        // The directory is not writable, or the file is a mount point.
+        // The directory cannot be read for its fsync, or the file is a mount point.
         Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::ResourceBusy) => {
-            write_json_file(path, committee)
+            overwrite_file()
         }
         _ => Err(error),
     })

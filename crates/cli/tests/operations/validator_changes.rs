@@ -88,6 +88,14 @@ fn set_changes_under_load_without_a_halt() {
     workspace.assert_write_failure("validators list --save-checkpoint checkpoint.json");
     assert_eq!(std::fs::read(workspace.get_path("checkpoint.json")).unwrap(), checkpoint);
     workspace.run_json("validators list --save-checkpoint checkpoint.json");
+    // A file that a rename cannot replace for all its readers is overwritten, and outlasts a failed write too.
+    let (link_path, longer_content) = (workspace.get_path("link.json"), checkpoint.repeat(2));
+    std::fs::hard_link(workspace.get_path("checkpoint.json"), &link_path).unwrap();
+    std::fs::write(&link_path, &longer_content).unwrap();
+    workspace.assert_write_failure("validators list --save-checkpoint checkpoint.json");
+    assert!(std::fs::read(&link_path).unwrap() == longer_content);
+    workspace.run_json("validators list --save-checkpoint checkpoint.json");
+    assert!(std::fs::read(&link_path).unwrap() == checkpoint);
     listed.as_object_mut().unwrap().remove("activity").unwrap();
     assert_eq!(listed, set);
     assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
