@@ -4,11 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use jonquil_node::{
     CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, DEFAULT_MONITORING_PORT, DEFAULT_RPC_PORT, KEY_FILE_NAME,
-    NodeConfig, RECORD_FILE_NAME, create_identity, read_private_key_file, replace_file, replace_json_file,
+    NodeConfig, RECORD_FILE_NAME, create_file, create_identity, read_private_key_file, replace_json_file,
     write_key_file,
 };
 use jonquil_types::{PublicKey, SigningKey, ValidatorRecord};
@@ -125,9 +125,7 @@ fn create_configured_home(arguments: &InitArguments, peer_listen: Option<SocketA
     }
     create_directory(home)?;
     // Of several concurrent commands, only the one that creates this file proceeds.
-    let config_path = home.join(CONFIG_FILE_NAME);
-    fs::File::create_new(&config_path).with_context(|| format!("cannot create {}", config_path.display()))?;
-    replace_file(&config_path, &config).inspect_err(|_| _ = fs::remove_file(&config_path))
+    create_file(&home.join(CONFIG_FILE_NAME), &config)
 }
 
 /// Removes what a failed `init` has created, so that it can be repeated. The files of a concurrent `init` stay.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use jonquil_engine::BootState;
 use jonquil_storage::{Disk, FileSystemDisk, VoteLog};
 use jonquil_types::{Genesis, PublicKey, SigningKey, SigningState, ValidatorHistory, ValidatorRecord};
+use tempfile::NamedTempFile;
 
 use crate::{NodeConfig, read_key_file, write_key_file};
 
@@ -147,16 +148,33 @@ pub fn replace_json_file(path: &Path, value: &impl serde::Serialize) -> Result<(
     replace_file(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 
+/// `path` must be absolute.
+fn create_temporary_file(path: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(path.with_file_name("."))
+}
+
+/// As [`replace_file`], but fails if `path` exists. A failure leaves no file.
+pub fn create_file(path: &Path, text: &str) -> Result<()> {
+    let write_file = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let (mut file, temporary_path) = create_temporary_file(&path)?.into_parts();
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        temporary_path.persist_noclobber(&path)?;
+        File::open(path.with_file_name("."))
+            .and_then(|directory| directory.sync_all())
+            .inspect_err(|_| _ = fs::remove_file(&path))
+    };
+    write_file().with_context(|| format!("cannot create {}", path.display()))
+}
+
 /// Atomically and durably writes a file that a start reads. An existing file keeps its mode and its owner, and a
 /// symbolic link its target.
 pub fn replace_file(path: &Path, text: &str) -> Result<()> {
     let write_file = || -> io::Result<()> {
         let old_metadata = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
         let path = if old_metadata.is_some() { fs::canonicalize(path)? } else { std::path::absolute(path)? };
-        let (mut file, temporary_path) = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(path.with_file_name("."))?
-            .into_parts();
+        let (mut file, temporary_path) = create_temporary_file(&path)?.into_parts();
         if let Some(metadata) = old_metadata {
             file.set_permissions(metadata.permissions())?;
             // Only root may set the owner, but any member may set the group.

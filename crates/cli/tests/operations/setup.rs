@@ -303,6 +303,21 @@ fn init_replaces_no_configuration_of_a_concurrent_one() {
 }
 
 #[test]
+fn init_that_is_killed_at_its_first_write_can_be_repeated() {
+    let workspace = Workspace::new();
+    let arguments = "init --home home --follower --upstreams 127.0.0.1:26602";
+    let status = std::process::Command::new("sh")
+        .args(["-c", r#"ulimit -c 0; ulimit -f 0; exec "$@""#, "sh", env!("CARGO_BIN_EXE_jonquil")])
+        .args(arguments.split(' '))
+        .current_dir(workspace.get_path(""))
+        .output()
+        .unwrap()
+        .status;
+    assert_eq!(status.code(), None, "SIGXFSZ has not ended the command");
+    workspace.run_json(arguments);
+}
+
+#[test]
 fn init_that_finds_a_concurrent_key_file_removes_nothing() {
     let workspace = Workspace::new();
     workspace.run_json("keys generate a.key");
