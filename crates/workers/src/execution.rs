@@ -272,12 +272,7 @@ impl<A: Application> ExecutionWorker<A> {
         })?;
         drop(overlays);
         let entry_count = self.committed.read_committed().state.get_entry_count() as u64;
-        self.replay_work.record_block(
-            &certified.header,
-            &output.receipts,
-            self.checkpoint_interval,
-            entry_count,
-        );
+        self.replay_work.record_block(&block, &output.receipts, self.checkpoint_interval, entry_count);
         if self.accumulator.is_memory_full() {
             self.accumulator.write_tiles()?;
         }

@@ -4,7 +4,7 @@
 
 use std::num::NonZeroU64;
 
-use jonquil_types::{Header, Receipts};
+use jonquil_types::{Block, Receipts};
 
 /// An empty block takes as long to replay as transactions and receipts of this size.
 const BLOCK_OVERHEAD_BYTES: u64 = 8 << 10;
@@ -35,11 +35,18 @@ impl ReplayWork {
     /// Call it for each committed block, also in a replay. `entry_count` is that of the state after the block.
     pub(crate) fn record_block(
         &mut self,
-        header: &Header,
+        block: &Block,
         receipts: &Receipts,
         interval: NonZeroU64,
         entry_count: u64,
     ) {
+        if block.get_metadata().validator_change.is_some() {
+            // Selects the first multiple of the new epoch, because a follower that trusts that epoch restores no earlier
+            // state. This block is never selected, so a node that starts from a checkpoint cannot miss the rule.
+            self.byte_count = MAX_REPLAY_BYTES;
+            return;
+        }
+        let header = block.get_header();
         let byte_count = u64::from(header.body_bytes) + receipts.get_size() as u64;
         self.record_bytes(header.height.0, byte_count, interval, entry_count);
     }
@@ -60,6 +67,12 @@ impl ReplayWork {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use jonquil_types::testing::{approve_change, build_genesis};
+    use jonquil_types::{BlockMetadata, BlockPosition, Height, ValidatorChange};
+
     use super::*;
 
     fn list_selected_heights(first_height: u64, block_bytes: u64, entry_count: u64) -> Vec<u64> {
@@ -82,6 +95,23 @@ mod tests {
                 distance
             );
         }
+    }
+
+    #[test]
+    fn first_multiple_of_each_epoch_is_selected() {
+        let committee = build_genesis(0, 1, Duration::from_millis(200), Default::default()).to_committee();
+        let change = ValidatorChange::new(&committee, Vec::new(), Vec::new());
+        let change = Arc::new(approve_change(0, &committee, change));
+        let (mut work, interval) = (ReplayWork::default(), NonZeroU64::new(128).unwrap());
+        let is_selected = |height: &u64| {
+            let validator_change = [200, 512, 767, 8192].contains(height).then(|| change.clone());
+            let position = BlockPosition { height: Height(*height), ..Default::default() };
+            let block =
+                Block::new(position, BlockMetadata { validator_change, ..Default::default() }, Vec::new());
+            work.record_block(&block, &Receipts::default(), interval, 2_400_000);
+            work.is_checkpoint_due()
+        };
+        assert_eq!(Vec::from_iter((1..=17_000).filter(is_selected)), [256, 640, 768, 8320, 16_384]);
     }
 
     #[test]
