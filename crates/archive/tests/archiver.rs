@@ -1223,7 +1223,9 @@ fn search_for_lost_heights_reads_the_archive_and_fails_without_an_answer() {
     assert_eq!(find_lost_heights(&node), (heights.clone(), true));
 
     locations[1].unreadable_paths.lock().clear();
-    locations.iter().for_each(|location| _ = location.refused_paths.lock().insert(data_paths[0].clone()));
+    locations[1].refused_paths.lock().insert(data_paths[0].clone());
+    assert_eq!(find_lost_heights(&node), (heights.clone(), true), "one lost copy and no other suffice");
+    locations[0].refused_paths.lock().insert(data_paths[0].clone());
     assert_eq!(find_lost_heights(&node), ([BundleId(1).get_heights()].into_iter().collect(), false));
     let mount_points = create_locations();
     assert_eq!(find_lost_heights(&chain.start_node(&disk, &mount_points)), (RangeSet::new(), false));
