@@ -12,6 +12,8 @@ use serde_json::json;
 use super::StoppedNode;
 use crate::output::print_output;
 
+const MAX_READ_COUNT: usize = 200;
+
 /// The log of another key counts as missing.
 pub fn open_own_log(home: &Path, node: &StoppedNode) -> Result<(VoteLog, VoteLogContent, SigningKey)> {
     let key = read_key_file(&home.join(KEY_FILE_NAME))?;
@@ -37,8 +39,9 @@ pub fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
 
 /// Whether `home` has a vote log of `public_key` that needs no recovery. It changes no file, so the node may run.
 pub fn has_complete_log(home: &Path, public_key: PublicKey) -> bool {
-    let log = VoteLog::read_log(Arc::new(FileSystemDisk::new(home.join(DATA_DIRECTORY_NAME))));
-    let state = log.ok().and_then(|(_, content)| get_complete_state(content));
+    let disk = Arc::new(FileSystemDisk::new(home.join(DATA_DIRECTORY_NAME)));
+    // A vote during a read can make a complete log appear rolled back, but never the reverse.
+    let state = (0..MAX_READ_COUNT).find_map(|_| get_complete_state(VoteLog::read_log(disk.clone()).ok()?.1));
     // A log of version 1 or 2 names no key.
     state.is_some_and(|state| state.public_key.is_none_or(|owner| owner == public_key))
 }
