@@ -1,5 +1,6 @@
 //! An authorized change that awaits an own block.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +16,13 @@ const REMOVAL_DELAY: Duration = Duration::from_millis(500);
 /// A removed validator refuses submissions for at most this long, because no proposer may hold the change.
 const MAX_REFUSAL_DURATION: Duration = MAX_CHANGE_DELAY.saturating_add(Duration::from_secs(2));
 
-/// The change, and when the first one of this epoch was received.
 #[derive(Default)]
-pub(super) struct PendingChange(Option<(Arc<SignedChange>, MonotonicTime)>);
+pub(super) struct PendingChange {
+    /// The latest change, and when the first one of this epoch was received.
+    change: Option<(Arc<SignedChange>, MonotonicTime)>,
+    /// When the first change of this epoch that removes each key was received.
+    removal_times: BTreeMap<PublicKey, MonotonicTime>,
+}
 
 /// Whether the validators that `signed` keeps all vote, or enough of them for a quorum of the next set.
 fn keeps_enough_voters(signed: &SignedChange, context: &Context) -> bool {
@@ -38,35 +43,37 @@ fn removes_key(signed: &SignedChange, key: &PublicKey) -> bool {
     signed.change.removed.contains(key) && signed.change.added.iter().all(|added| added.public_key != *key)
 }
 
-fn removes_reachable_validator(signed: &SignedChange, context: &Context) -> bool {
-    let mut validators =
-        context.get_committee().validators.as_slice().iter().zip(context.peers.get_reachable());
-    validators.any(|(validator, is_reachable)| *is_reachable && removes_key(signed, &validator.public_key))
-}
-
 impl PendingChange {
-    /// A repeated or a competing submission extends neither the delays nor the refusal.
+    /// A repeated or a competing submission extends neither the delays nor the refusal, unless it removes a further key.
     pub(super) fn set_change(&mut self, signed: Arc<SignedChange>, now: MonotonicTime) {
-        self.0 = Some((signed, self.0.as_ref().map_or(now, |(_, received_at)| *received_at)));
+        for key in signed.change.removed.iter().filter(|key| removes_key(&signed, key)) {
+            self.removal_times.entry(*key).or_insert(now);
+        }
+        self.change = Some((signed, self.change.as_ref().map_or(now, |(_, received_at)| *received_at)));
     }
 
-    /// Whether the change removes `key`, and is younger than `MAX_REFUSAL_DURATION`.
+    /// Whether the first change that removes `key` is younger than `MAX_REFUSAL_DURATION`. A competing change does not
+    /// end the refusal, because a proposer may still hold that removal.
     pub(super) fn is_removal_imminent(&self, key: &PublicKey, now: MonotonicTime) -> bool {
-        self.0.as_ref().is_some_and(|(signed, received_at)| {
-            now < *received_at + MAX_REFUSAL_DURATION && removes_key(signed, key)
+        self.removal_times.get(key).is_some_and(|received_at| now < *received_at + MAX_REFUSAL_DURATION)
+    }
+
+    /// Whether `signed` removes a reachable validator whose first removal is younger than `REMOVAL_DELAY`.
+    fn awaits_last_gossip(&self, signed: &SignedChange, context: &Context) -> bool {
+        let mut validators =
+            context.get_committee().validators.as_slice().iter().zip(context.peers.get_reachable());
+        validators.any(|(validator, is_reachable)| {
+            *is_reachable
+                && removes_key(signed, &validator.public_key)
+                && context.now.monotonic < self.removal_times[&validator.public_key] + REMOVAL_DELAY
         })
     }
 
     /// Returns the change unless it is delayed, because it may stall the chain or drop gossip in transit.
     pub(super) fn get_due_change(&self, context: &Context) -> Option<Arc<SignedChange>> {
-        let (signed, received_at) = self.0.as_ref()?;
-        let delay = if !keeps_enough_voters(signed, context) {
-            MAX_CHANGE_DELAY
-        } else if removes_reachable_validator(signed, context) {
-            REMOVAL_DELAY
-        } else {
-            Duration::ZERO
-        };
-        (*received_at + delay <= context.now.monotonic).then(|| signed.clone())
+        let (signed, received_at) = self.change.as_ref()?;
+        let awaits_voters =
+            context.now.monotonic < *received_at + MAX_CHANGE_DELAY && !keeps_enough_voters(signed, context);
+        (!awaits_voters && !self.awaits_last_gossip(signed, context)).then(|| signed.clone())
     }
 }

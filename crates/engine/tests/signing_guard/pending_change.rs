@@ -6,7 +6,7 @@ use std::time::Duration;
 use jonquil_engine::{Event, Message, Refusal};
 use jonquil_types::metrics::RemovalMetrics;
 use jonquil_types::testing::{approve_change, build_added_validator, derive_validator_key, sign_transaction};
-use jonquil_types::{BlockId, ValidatorChange, ValidatorIndex};
+use jonquil_types::{BlockId, SignedChange, ValidatorChange, ValidatorIndex};
 
 use crate::node::{Disk, Node, OWN_INDEX};
 use crate::{build_prevote, finish_handshake};
@@ -70,5 +70,51 @@ fn validator_refuses_submissions_once_a_pending_change_removes_it() {
             0,
             "the refusal must end 12 s after the first submission of the change"
         );
+    }
+}
+
+/// Returns an authorized change that adds a validator, and removes `removed_index`.
+fn build_change(node: &Node, removed_index: Option<ValidatorIndex>) -> Arc<SignedChange> {
+    let committee = node.genesis.to_committee();
+    let removed = Vec::from_iter(removed_index.map(|index| derive_validator_key(0, index).get_public_key()));
+    let change =
+        ValidatorChange::new(&committee, removed, vec![build_added_validator(0, 4, "host:1".into())]);
+    Arc::new(approve_change(0, &committee, change))
+}
+
+#[test]
+fn removal_after_a_competing_change_waits_for_the_last_gossip() {
+    for (delay_ms, expected) in [(0, false), (500, true)] {
+        let mut node = Node::start_validator(Disk::for_new_key());
+        node.handle_event(Event::SubmitChange(build_change(&node, None)));
+        node.advance_time(Duration::from_secs(10));
+        node.handle_event(Event::SubmitChange(build_change(&node, Some(ValidatorIndex(0)))));
+        node.advance_time(Duration::from_millis(delay_ms));
+        // Alternating submissions do not extend the delay.
+        node.handle_event(Event::SubmitChange(build_change(&node, None)));
+        node.handle_event(Event::SubmitChange(build_change(&node, Some(ValidatorIndex(0)))));
+        finish_handshake(&mut node, 0);
+        node.advance_time(Duration::from_millis(200));
+        let block = node.engine.find_block(node.sent_proposals[0].block_id).unwrap();
+        assert_eq!(block.get_metadata().validator_change.is_some(), expected, "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn competing_change_neither_prevents_nor_ends_nor_extends_the_refusal() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    finish_handshake(&mut node, 0);
+    node.sync_chain(1);
+    for (delay_seconds, removed_index, expected) in [
+        (0, None, false),
+        (12, Some(OWN_INDEX), true),
+        // Another proposer may still hold the removal.
+        (1, None, true),
+        (11, Some(OWN_INDEX), false),
+    ] {
+        node.advance_time(Duration::from_secs(delay_seconds));
+        node.handle_event(Event::SubmitChange(build_change(&node, removed_index)));
+        let metrics = RemovalMetrics::from_counters(&node.engine.get_status().counters).unwrap();
+        assert_eq!(metrics.removal_pending > 0, expected, "{removed_index:?} after {delay_seconds} s");
     }
 }
