@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::metrics::RemovalMetrics;
 use crate::{CertifiedBlock, Counters, Height, Round, Timestamp, ValidatorIndex};
 
 #[derive(
@@ -58,6 +59,13 @@ pub struct EngineStatus {
     #[serde(skip)]
     pub disk_delay_ms: u32,
     pub counters: Counters,
+}
+
+impl EngineStatus {
+    /// Whether the validator refuses submissions in any phase, because a pending change removes it.
+    pub fn is_removal_pending(&self) -> bool {
+        RemovalMetrics::from_counters(&self.counters).is_some_and(|metrics| metrics.removal_pending > 0)
+    }
 }
 
 /// What a validator knows about another one from their connection.

@@ -2,7 +2,7 @@
 
 use jonquil_client::{Client, ClientConfig};
 use jonquil_node::create_identity;
-use jonquil_types::testing::derive_validator_key;
+use jonquil_types::testing::{approve_change, derive_validator_key};
 use jonquil_types::{AddedValidator, Committee, SignedChange, SigningKey, ValidatorChange, ValidatorIndex};
 use tokio::runtime::Runtime;
 
@@ -81,4 +81,23 @@ fn follower_becomes_a_validator_and_others_follow_the_change() {
     );
     cluster.wait_for_counter(misled, "upstream_invalid_messages", 1);
     assert_eq!(cluster.get_height(misled), 0);
+}
+
+/// Validator 3 never starts, so the removal of validator 0 waits 10 s.
+#[test]
+fn follower_is_stalled_while_its_only_upstream_is_leaving() {
+    let (runtime, mut cluster, follower) = (Runtime::new().unwrap(), Cluster::new(4, 1), 4);
+    cluster.set_upstreams(follower, &[cluster.get_feed_address(0)], true);
+    [0, 1, 2, follower].into_iter().for_each(|index| cluster.localnet.start_node(index).unwrap());
+    cluster.wait_for_phase(follower, "active");
+    let genesis = cluster.localnet.get_genesis();
+    let committee = genesis.to_committee();
+    let removed = vec![derive_validator_key(0, ValidatorIndex(0)).get_public_key()];
+    let signed = approve_change(0, &committee, ValidatorChange::new(&committee, removed, Vec::new()));
+    let client =
+        Client::new(genesis, &cluster.localnet.get_endpoints()[..1], ClientConfig::default()).unwrap();
+    runtime.spawn(async move { client.submit_validator_change(&signed).await });
+    cluster.wait_for_counter(0, "removal_pending", 1);
+    cluster.wait_for_phase(follower, "stalled");
+    assert_eq!(cluster.get_counter(0, "removal_pending"), 1, "the follower was active until the change");
 }

@@ -311,7 +311,8 @@ impl FeedServer {
                 }
                 _ = heartbeats.tick() => {
                     last_heartbeat_at = Instant::now();
-                    writer.write_message(&Reply::DiskDelay(backend.get_status().disk_delay_ms)).await?;
+                    let status = backend.get_status();
+                    writer.write_message(&Reply::DiskDelay(status.disk_delay_ms)).await?;
                     let mut phase = backend.get_phase();
                     match self.upstreams.get().map(|upstreams| upstreams.list_routes()) {
                         // The phase of a follower trails that of its upstreams.
@@ -322,6 +323,9 @@ impl FeedServer {
                             }
                             sent_routes = routes;
                         }
+                        // `Active` would claim that it accepts submissions, and `Stalled` would cancel the disk delay
+                        // that the follower's other upstreams report.
+                        None if phase == NodePhase::Active && status.is_removal_pending() => phase = NodePhase::Syncing,
                         _ => {}
                     }
                     encode_value(&Reply::Heartbeat(phase)).into()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_api::{ActivityReport, NodeStatus, ValidatorActivity, ValidatorState};
-use jonquil_types::metrics::{BackfillMetrics, RemovalMetrics, UpstreamMetrics};
+use jonquil_types::metrics::{BackfillMetrics, UpstreamMetrics};
 use jonquil_types::{EngineStatus, Height, NodePhase, ValidatorContact};
 
 /// Far above the longest job of a thread that keeps up with the chain.
@@ -133,11 +133,9 @@ impl Health {
         if let Some(halt_height) = status.halt_height.filter(|halt_height| height >= *halt_height) {
             return Err(format!("halted: height {height}, engine.halt_height {halt_height}"));
         }
-        let is_removal_pending =
-            RemovalMetrics::from_counters(&status.counters).is_some_and(|it| it.removal_pending > 0);
         let phase = match status.phase {
             NodePhase::Active | NodePhase::Syncing if self.lacks_recent_index => "indexing",
-            NodePhase::Active if is_removal_pending => "leaving",
+            NodePhase::Active if status.is_removal_pending() => "leaving",
             NodePhase::Active => return Ok(status),
             NodePhase::Recovering => "recovering",
             NodePhase::Syncing => "behind",
@@ -235,7 +233,7 @@ mod tests {
             assert!(health.check_serving().is_err());
             health.lacks_recent_index = false;
             health.status.as_mut().unwrap().validator_index = Some(jonquil_types::ValidatorIndex(0));
-            RemovalMetrics { removal_pending: 1 }
+            jonquil_types::metrics::RemovalMetrics { removal_pending: 1 }
                 .add_counters(&mut health.status.as_mut().unwrap().engine.counters);
             for verdict in [health.check_serving(), health.check_readiness()] {
                 assert!(verdict.unwrap_err().starts_with("leaving"));
