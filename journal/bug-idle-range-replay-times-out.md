@@ -20,4 +20,14 @@ subscriptions; `rpc.account_index` avoids that.
 
 It failed 1 of 300 runs on busy cores. The first stream reads on after its entry, and its search of a later gap replaces the one position that the node keeps per account, so the second subscription searched again.
 With a pause of 300 ms between the subscriptions, 20 of 20 runs failed. The first stream now stops at a damaged block after its entry, and none of 20 does. The limits are the same.
-Waiting for the index rebuild, a first guess, changed nothing. Two concurrent streams of one account can still replace each other's progress, which costs a repeated search. `search_of_a_later_gap_keeps_the_progress_of_an_earlier_one` is the expected failure for that.
+Waiting for the index rebuild, a first guess, changed nothing.
+
+## Searches of one account in different gaps
+
+**Symptom:** That race was also a bug. After a search of a later gap, a repeated subscription read 84 idle blocks again, against a limit of 20.
+
+**Fix:** The table is ordered by account and height. A search takes the lowest link at or above its own height, and replaces only the link that it has added in its present gap.
+
+**Test:** `search_of_a_later_gap_keeps_the_progress_of_an_earlier_one`, which was an expected failure.
+
+**Cost:** The 4,096 entries are per gap instead of per account. A full table first drops the links of finished searches.

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::{AccountList, Link, Position};
 use jonquil_types::{Address, Height};
@@ -18,7 +17,7 @@ use super::{BlockStore, report_disk_error, wait_for_block_log};
 const MAX_FOUND_HEIGHTS: usize = 4096;
 /// A search that has taken this many steps also probes, and shares its progress.
 const LONG_SEARCH_STEP_COUNT: u32 = 16;
-/// Past this, all are forgotten.
+/// Past this, the finished ones are forgotten, or else all.
 const MAX_SHARED_SEARCHES: usize = 4096;
 /// The stream of an account with more active blocks after a pruned height ends, so that its client soon asks another node.
 const MAX_LINKS_TO_PRUNED_HEIGHT: usize = 256;
@@ -42,11 +41,19 @@ pub struct ActivitySearch {
     missed_height: Height,
     /// The last result of the index.
     candidate_height: Option<Height>,
+    /// The height of the link that this search has added to [`SearchProgress`] in the present gap.
+    shared_height: Option<Height>,
+}
+
+struct SharedLink {
+    previous_height: Height,
+    /// Whether it has ended the gap of its search.
+    is_final: bool,
 }
 
 /// The lowest link of each long search, from which a subscription that is repeated after a timeout continues.
 #[derive(Default)]
-pub struct SearchProgress(Mutex<HashMap<(Address, bool), (Height, Height)>>);
+pub struct SearchProgress(Mutex<BTreeMap<(Address, bool, Height), SharedLink>>);
 
 impl ActivitySearch {
     pub fn new(address: Address, list: AccountList) -> Self {
@@ -57,6 +64,7 @@ impl ActivitySearch {
             step_count: 0,
             missed_height: Height(0),
             candidate_height: None,
+            shared_height: None,
         }
     }
 
@@ -97,7 +105,7 @@ impl ActivitySearch {
         if previous >= height {
             return Ok(height);
         }
-        self.step_count = 0;
+        (self.step_count, self.shared_height) = (0, None);
         Ok(found)
     }
 
@@ -127,13 +135,25 @@ impl ActivitySearch {
         }
     }
 
+    /// Takes the lowest shared link from `height` on. It replaces only its own link, because another search of the
+    /// account may be in another gap.
     fn share_progress(&mut self, progress: &SearchProgress, height: Height) {
-        let (key, mut links) = ((self.address, self.list == AccountList::Fills), progress.0.lock());
-        self.links.extend(links.remove(&key).filter(|(found, _)| *found >= height));
+        let (address, is_fills) = (self.address, self.list == AccountList::Fills);
+        let (build_key, mut links) = (|height| (address, is_fills, height), progress.0.lock());
+        let lowest = links.range(build_key(height)..=build_key(Height(u64::MAX))).next();
+        self.links.extend(lowest.map(|((.., found), link)| (*found, link.previous_height)));
+        if let Some(shared_height) = self.shared_height.take() {
+            links.remove(&build_key(shared_height));
+        }
+        if links.len() >= MAX_SHARED_SEARCHES {
+            links.retain(|_, link| !link.is_final);
+        }
         if links.len() >= MAX_SHARED_SEARCHES {
             links.clear();
         }
-        links.insert(key, self.get_lowest_link());
+        let (found, previous_height) = self.get_lowest_link();
+        let link = SharedLink { previous_height, is_final: previous_height < height };
+        self.shared_height = links.insert(build_key(found), link).is_none().then_some(found);
     }
 }
 

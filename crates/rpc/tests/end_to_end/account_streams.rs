@@ -196,9 +196,7 @@ async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_re
     repeat_search_of_idle_range(false).await;
 }
 
-/// Known issue: a node keeps the progress of one search per account.
 #[tokio::test]
-#[should_panic(expected = "idle blocks were read from height 1000")]
 async fn search_of_a_later_gap_keeps_the_progress_of_an_earlier_one() {
     repeat_search_of_idle_range(true).await;
 }
@@ -214,7 +212,7 @@ async fn repeat_search_of_idle_range(searches_later_gaps: bool) {
             next_idle_height.get_or_insert(Height(height));
         }
     }
-    // The first stream stops there. Otherwise its search of a later gap could replace the progress that the second needs.
+    // The first stream stops there, and so searches no later gap.
     chain.set_damaged_height(next_idle_height.filter(|_| !searches_later_gaps));
     chain.has_account_index.store(false, Ordering::Relaxed);
     let node = chain.start_node().await;
