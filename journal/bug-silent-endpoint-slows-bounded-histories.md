@@ -33,3 +33,6 @@ The case of a million is the expected failure `range_with_a_far_future_end_waits
 
 No rule without a clock ends that wait and keeps the promise that a page reaches `to_height` if any endpoint has it. In one execution, the first endpoint is current at height 100 and the second is frozen.
 In another, the first replays old blocks at their original pace, and the second has `to_height` and answers just before its timeout. Until then the client receives the same messages in both, and in the second it must wait.
+
+**Tried:** No wait if `to_height` is 100,000 above a block that the local clock shows to be recent. The read then returned at once, but the test still failed, because the page's block was older than the call.
+It was not kept: by reasoning, a slow clock and an equally lagging node would shorten a page again.

@@ -20,5 +20,7 @@ Let the memory have room for one result, which a reader takes at the minimum rat
 or faulty, the server sees the same bytes at the same times. It can exceed its memory limit, close the first, or let the second wait. If it closes the first, an honest slow reader never finishes beside a steady demand. So
 `reader_at_the_minimum_rate_blocks_no_other_exempt_value` cannot pass within the limit, short of keeping results on disk, which has a limit of its own.
 
+Closing the holder after 30 s passes that test, and was not kept: it only doubles the minimum rate, and a reader at that rate blocks the others as before.
+
 By reading, two things could be better, and neither was built. One address can hold the exempt buffer and the whole share for further large results. And refused callers form no queue, so that address can take the room again before they retry.
 Blocks, history pages and notifications are not affected, and `getOpenOrders` has pages.
