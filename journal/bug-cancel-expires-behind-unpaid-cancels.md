@@ -22,10 +22,7 @@ The expiry depends on timing: on busier cores, none of 32 expired before the fix
 
 ## What remains
 
-**The delay in Rust and Python**, which is a regression against e1ff64c6. Nodes evict all but the last 16 unpaid cancels, which stay pending as dependents of the payable one. The client skips the evicted ones. That skip would be the 17th dependent, so nodes refuse it, but answer `pending` for the rest.
-The router ignores the reply to a skip, and gets its verdicts only from overdue checks, after nodes have dropped the run. With 8 unpaid cancels, the latency is 40 ms.
-
-No fix was tried. A refused skip cannot simply count as a blocking verdict, because `InvalidTransaction` for a skip does not say that the next removal is unpaid. A pool could instead evict a run of dependents whose first has lost its predecessor. The expected failure is `cancel-waits-behind-consecutive-unpaid-cancels`.
+**The delay in Rust and Python** had [another cause](bug-pending-run-hides-blocking-cancels.md), in the pool.
 
 **TypeScript** does not have this bug, because each invalid verdict moves its queue to the next endpoint. In the same scenario none of 96 cancels expired: they took 2.5 to 2.8 s, and up to 8.4 s on busy cores.
 It is slow behind pairs of a bid and its cancel, though: 3.2 to 3.8 s behind 20, and behind 400, 21 s, 22 s and an expiry. The tester measured 1.8 to 2.4 s and 12 to 19 s with e1ff64c6.

@@ -22,8 +22,8 @@
 | Resends the waiting removals | 1.3 to 1.5 s in 22 of 24, and 2.1 and 3.1 s |
 | Resends the whole stream; not adopted, because it uses up the sends of payments | 1.3 to 1.4 s in 11 of 12, and 3.0 s |
 
-**What remains:** The first wait, which is within the range of the previous release. It needs a pool that rechecks a pending run when a client resends it. Skipping at the first refusal would restore the older bug.
-Each outlier was the first maker after the start of the nodes, and none was traced. [Consecutive unpaid cancels and TypeScript](bug-cancel-expires-behind-unpaid-cancels.md#what-remains) are slower.
+**The first wait** ended with a [later fix](bug-pending-run-hides-blocking-cancels.md), in which the pool rechecks a pending run when a client resends it. Skipping at the first refusal would restore the older bug.
+Each outlier was the first maker after the start of the nodes, and none was traced.
 
 **Cost:** One more send of each waiting removal of the session for each reply that causes such a skip.
 

@@ -19,6 +19,9 @@ So no fix exists under this rule of validity. A skip that is valid only at `floo
 On four validators with development builds, a maker then sent a bid that held its whole balance, 20 pairs of a bid and its cancel, and the cancel of a resting order. That cancel expired after 25.3 s in 3 of 3 runs. Without the change it
 was confirmed, after 2.5 to 6.0 s. So the change leaves an order open in plain use, to protect one that needs funds and a late proposer. It was reverted.
 
+**Tried again** after nodes began to [refuse a pending run at once](bug-pending-run-hides-blocking-cancels.md), with the same condition and scenario. The cancel again expired after 25.3 s in 3 of 3 runs, so it was reverted.
+That fix changes when nodes give their verdicts, and not what they include. It shortens the time from the refusal of the order to the skip of its cancel, so more pools may still have the order then.
+
 ## One of two endpoints is down
 
 The only node that answers calls a cancel blocking. The client gets the same messages if that node is honest, and if it lies while the honest one is slow. In the second case a skip would let one node suppress a valid

@@ -60,7 +60,7 @@ impl Ingress {
                 follows_dependent: std::mem::take(&mut follows_dependent),
             };
             let known_result = self.mempool.find_known_result(&transaction).filter(|result| {
-                skip.is_none() && !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id()))
+                !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id())) && skip.is_none()
             });
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = known_result.filter(|result| result.is_err() || !ticket.follows_dependent) {

@@ -6,9 +6,9 @@ use std::iter;
 
 use jonquil_types::{MAX_DEPENDENT_COUNT, Transaction, TransactionId, is_within_dependent_limits};
 
-use super::Mempool;
 use super::entry::{Entry, Location};
 use super::insertion::POST_DATING_MARGIN;
+use super::{Inserted, Mempool};
 
 impl Mempool {
     pub fn can_be_dependent(&self, transaction: &Transaction) -> bool {
@@ -31,6 +31,25 @@ impl Mempool {
             })
         };
         iter::successors(find_dependent(transaction), move |entry| find_dependent(&entry.transaction))
+    }
+
+    /// Returns the earliest of up to `MAX_DEPENDENT_COUNT` consecutive dependents before `entry`, or else `entry`.
+    pub(super) fn find_first_dependent<'a>(&'a self, entry: &'a Entry) -> &'a Entry {
+        self.iter_earlier_dependents(&entry.transaction).take(MAX_DEPENDENT_COUNT).last().unwrap_or(entry)
+    }
+
+    /// Takes a client's verified `transaction` and `skip` before their admission. Evicts `transaction` if it is pending and
+    /// unpaid, and has a gap before it or its dependents, or is a removal behind a new `skip`. The call then changes a run
+    /// of dependents, and only a new admission reports that the run exceeds its limits or has no paying successor.
+    pub(super) fn evict_unpaid_successor(&mut self, transaction: &Transaction, skip: Option<&Transaction>) {
+        let Some(slot) = self.find_by_id(&transaction.get_id()) else { return };
+        let entry @ &Entry { location, .. } = &self.queues.entries[slot];
+        let is_new = |skip| self.check_replay(skip).and(self.check_novelty(skip, false)) == Ok(Inserted::New);
+        if location.is_unpaid() && self.has_gap(&self.find_first_dependent(entry).transaction)
+            || location.is_dependent() && skip.is_some_and(is_new)
+        {
+            self.remove_slot(slot);
+        }
     }
 
     /// Whether `entry` is a dependent that the fee of a pending successor covers. For a removal, that successor must be

@@ -94,6 +94,11 @@ impl Location {
         matches!(self, Self::Dependent { .. })
     }
 
+    /// Whether the entry is a skip, or has failed a check of its fee.
+    pub fn is_unpaid(self) -> bool {
+        matches!(self, Self::Suspended | Self::Dependent { .. })
+    }
+
     /// Whether the entry counts toward the capacity for post-dated transactions.
     pub fn is_post_dated(self) -> bool {
         matches!(self, Self::PostDated | Self::Dependent { is_post_dated: true })

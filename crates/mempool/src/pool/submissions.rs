@@ -62,7 +62,11 @@ impl Mempool {
                 .flatten()
                 .filter(|_| mempool.get_post_dated_weight(&transaction, now).is_none())
                 .unwrap_or_default();
-            if let Some(skip) = skip.take().filter(|skip| skip.is_skip_for(&transaction))
+            let skip = skip.take().filter(|skip| skip.is_skip_for(&transaction));
+            if funding.is_some() && transaction.is_in_session() {
+                mempool.evict_unpaid_successor(&transaction, skip.as_deref());
+            }
+            if let Some(skip) = skip
                 && let Err(error) =
                     mempool.push_dependent(&mut dependents, (index - 1, skip), None, origin, now)
             {

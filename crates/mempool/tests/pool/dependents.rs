@@ -119,3 +119,77 @@ fn resend_evicts_a_dependent_whose_successor_has_expired() {
     assert_eq!(fixture.pool.commit_next_block(9), []);
     assert!(fixture.pool.mempool.review_resent_fee(&call[0].get_id()));
 }
+
+/// Returns a pool that has received `transactions` as gossip, and has audited them for `duration_ms`.
+fn audit_gossip(transactions: &[VerifiedTransaction], duration_ms: u64) -> FeeFixture {
+    let mut fixture = FeeFixture::new(&[]);
+    transactions.iter().for_each(|transaction| fixture.pool.insert_new(transaction));
+    transactions.iter().for_each(|it| assert!(!fixture.pool.mempool.review_resent_fee(&it.get_id())));
+    fixture.run_audits_until(duration_ms);
+    fixture
+}
+
+#[test]
+fn resend_of_a_run_above_the_limit_is_refused_including_its_pending_end() {
+    let call = sign_session(&[&[UNPAID_REMOVAL; 40][..], &[PREPAID_REMOVAL]].concat());
+    let mut fixture = audit_gossip(&call, 1500);
+    assert_eq!(fixture.pool.mempool.get_transaction_count(), MAX_DEPENDENT_COUNT + 1);
+    assert_eq!(fixture.submit_call(call.clone()), [&[REFUSED; 40][..], &[Ok(AlreadyPending)]].concat());
+    fixture.pool.mempool.assert_invariants();
+    let remainder = vec![sign_at_position(None, 39, SKIP), call[40].clone()];
+    assert_eq!(fixture.submit_call(remainder.clone()), [ACCEPTED, Ok(AlreadyPending)]);
+    assert_eq!(fixture.pool.commit_next_block(99), strip_verification(&remainder));
+}
+
+#[test]
+fn pending_removals_behind_a_new_skip_are_refused_only_above_the_limit() {
+    for (count, expected) in [(MAX_DEPENDENT_COUNT - 1, ACCEPTED), (MAX_DEPENDENT_COUNT, REFUSED)] {
+        let mut call =
+            sign_session(&[&[NORMAL][..], &vec![UNPAID_REMOVAL; count], &[PREPAID_REMOVAL]].concat());
+        let mut fixture = audit_gossip(&call, 100);
+        call[0] = sign_at_position(None, 0, SKIP);
+        assert_eq!(fixture.submit_call(call.clone())[1..=count], vec![expected; count]);
+        fixture.pool.mempool.assert_invariants();
+        assert_eq!(fixture.pool.commit_next_block(99).len(), if expected.is_ok() { call.len() } else { 0 });
+    }
+}
+
+#[test]
+fn resend_evicts_an_unpaid_removal_behind_a_skip_only_if_their_run_exceeds_the_limit() {
+    for (count, is_evicted) in [(MAX_DEPENDENT_COUNT - 1, false), (MAX_DEPENDENT_COUNT, true)] {
+        let call = sign_session(&[&[SKIP][..], &vec![UNPAID_REMOVAL; count], &[PREPAID_REMOVAL]].concat());
+        let mut fixture = audit_gossip(&call, 100);
+        assert_eq!(fixture.pool.mempool.review_resent_fee(&call[1].get_id()), is_evicted);
+    }
+}
+
+#[test]
+fn pending_unpaid_payment_covers_no_resent_removal() {
+    let call = sign_session(&[UNPAID_REMOVAL, NORMAL]);
+    let mut fixture = audit_gossip(&call, 100);
+    assert!(fixture.pool.mempool.review_resent_fee(&call[0].get_id()));
+    assert_eq!(fixture.submit_call(call), [REFUSED; 2]);
+}
+
+#[test]
+fn resend_evicts_an_unpaid_payment_only_if_no_pending_predecessor_can_pay() {
+    for (first_payload, is_evicted) in [(NORMAL, true), (PREPAID_REMOVAL, false)] {
+        let call = sign_session(&[first_payload, UNPAID_REMOVAL, NORMAL]);
+        let mut fixture = audit_gossip(&call, 100);
+        assert_eq!(fixture.pool.mempool.review_resent_fee(&call[2].get_id()), is_evicted);
+    }
+}
+
+#[test]
+fn replay_of_an_outranked_skip_evicts_no_removal() {
+    let call = vec![
+        sign_at_position(None, 1, SKIP),
+        sign_at_position(Some(1), 2, UNPAID_REMOVAL),
+        sign_at_position(Some(2), 3, PREPAID_REMOVAL),
+    ];
+    let mut fixture = FeeFixture::new(&[]);
+    assert_eq!(fixture.submit_call(call.clone()), [ACCEPTED; 3]);
+    let replay = vec![sign_at_position(Some(0), 1, SKIP), call[1].clone()];
+    assert_eq!(fixture.submit_call(replay)[1], Ok(AlreadyPending));
+    assert_eq!(fixture.pool.commit_next_block(9), strip_verification(&call));
+}

@@ -71,7 +71,7 @@ pub(super) struct SendHistory {
     pub send_count: usize,
     /// Sends for overdue checks.
     pub copy_count: u32,
-    /// Sends for fee checks, which `max_send_count` does not limit.
+    /// Sends for fee checks and behind an invalid removal, which `max_send_count` does not limit.
     pub fee_check_count: usize,
     /// Unanswered calls that carry the transaction, those of superseded attempts included.
     pub open_call_count: u32,
@@ -95,6 +95,10 @@ impl State {
 
     pub fn can_fail_over(self) -> bool {
         matches!(self, Self::Refused(Refusal { can_fail_over: true, .. }))
+    }
+
+    pub fn is_invalid(self) -> bool {
+        matches!(self, Self::Refused(Refusal { cause: Cause::Invalid, .. }))
     }
 
     pub fn lacks_predecessor(self) -> bool {

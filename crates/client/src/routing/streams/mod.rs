@@ -458,11 +458,17 @@ impl<C> Streams<C> {
         let ids = Vec::from_iter(stream.ids.values().copied());
         // A predecessor that is out of sends would block its session until its window ends.
         let missing_count = ids.iter().rposition(|id| self.entries[id].state.lacks_predecessor());
+        let mut follows_invalid_removal = false;
         for (index, id) in ids.into_iter().enumerate() {
-            let entry = &self.entries[&id];
+            let entry = self.get_entry(id);
             if entry.state == State::Abandoned {
                 continue;
             }
+            // A node includes an unpaid removal, or calls it blocking, only if the call has its successors too.
+            entry.history.fee_check_count +=
+                usize::from(follows_invalid_removal && entry.state == State::Pending);
+            follows_invalid_removal |= entry.is_removal && entry.state.is_invalid();
+            let entry = &self.entries[&id];
             if self.can_send(entry) || Some(index) < missing_count {
                 self.queue_entry(id, now);
             } else if entry.state.is_refused() {

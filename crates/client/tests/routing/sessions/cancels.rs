@@ -113,6 +113,26 @@ fn endpoints_are_asked_again_while_an_accepted_cancel_lacks_a_blocking_verdict()
 }
 
 #[test]
+fn resends_behind_an_invalid_cancel_do_not_count_toward_max_send_count() {
+    let mut fixture = Fixture::new(&[0, 1, 2, 3]);
+    fixture.submit_expiring([build_cancel(1), build_cancel(2), PAYMENT].map(|operation| (operation, 20_000)));
+    // The second cancel gets no verdict, so the first is not blocking.
+    let kinds = [InvalidTransaction, RateLimited];
+    let build_reply = |index| kinds.get(index).map_or(report_pending(index), |kind| build_refusal(*kind));
+    let mut send_count = 0;
+    while send_count <= ClientConfig::default().max_send_count {
+        assert!(fixture.time < 10_000, "the payment was sent only {send_count} times");
+        let Some((_, items)) = fixture.calls.first() else {
+            fixture.advance_time(1);
+            continue;
+        };
+        let indexes = Vec::from_iter(items.iter().map(|item| fixture.find_index(item.get_id())));
+        send_count += usize::from(indexes == [0, 1, 2]);
+        fixture.answer_call(&Vec::from_iter(indexes.into_iter().map(build_reply)));
+    }
+}
+
+#[test]
 fn skip_of_a_blocking_cancel_is_sent_with_all_pending_cancels() {
     let mut fixture = Fixture::new(&[0]);
     fixture.submit_expiring((1..=4).map(|order_id| (build_cancel(order_id), 20_000)));

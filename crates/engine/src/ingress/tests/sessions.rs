@@ -270,6 +270,16 @@ fn unpaid_cancels_are_admitted_before_a_pending_successor_and_gossiped_with_it()
 }
 
 #[test]
+fn cancel_that_is_resent_behind_a_new_skip_is_audited() {
+    let (mut fixture, call) = build_unpaid_run(100);
+    fixture.deliver_transactions(1, &call[2..]);
+    fixture.run_jobs();
+    // The audit ends before the admission, which then finds a dependent without its successor.
+    let results = fixture.submit_call(&[sign_at_position(None, 2, SKIP_PAYLOAD), call[2].clone()]);
+    assert_eq!(results, [LONE_SKIP, Err(AdmissionError::InsufficientFee.into())]);
+}
+
+#[test]
 fn unpaid_cancels_are_refused_if_their_successor_is_forged() {
     let (mut fixture, mut call) = build_unpaid_run(1);
     call[3] = corrupt_signature(&call[3]);

@@ -8,6 +8,7 @@ mod draft;
 mod height_times;
 mod reservations;
 
+use std::iter;
 use std::sync::Arc;
 
 use jonquil_types::{
@@ -22,6 +23,9 @@ use self::reservations::Reservations;
 use super::Mempool;
 use super::containers::Slot;
 use super::entry::{Entry, Location};
+
+/// Limit on the unpaid predecessors that the review of one resend visits.
+const MAX_VISITED_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
@@ -207,19 +211,29 @@ impl Mempool {
         }
     }
 
+    /// Returns false if only dependents and suspended entries are between `entry` and the floor or a gap of its session.
+    fn may_have_paying_predecessor(&self, entry: &Entry) -> bool {
+        let time = self.replay_set.get_committed_time();
+        let find_predecessor = |Entry { transaction, .. }: &Entry| {
+            self.find_predecessor(transaction).filter(|_| !self.is_released(transaction, time))
+        };
+        iter::successors(find_predecessor(entry), |it| find_predecessor(it))
+            .enumerate()
+            .any(|(index, it)| index == MAX_VISITED_COUNT || !it.location.is_unpaid())
+    }
+
     /// Takes a client's resend of the pending transaction `id`. In a session it blocks the later ones, so its client
     /// must learn before `AUDIT_AGE` that it cannot pay: it is audited, or evicted if it has failed an audit and has no
-    /// pending predecessor. Returns whether it was evicted, and so needs a new admission.
+    /// pending predecessor that can pay. Returns whether it was evicted, and so needs a new admission.
     pub fn review_resent_fee(&mut self, id: &TransactionId) -> bool {
         let Some(slot) = self.find_by_id(id).filter(|_| self.has_fee()) else { return false };
         let entry = &self.queues.entries[slot];
-        let is_first = self.is_released(&entry.transaction, self.replay_set.get_committed_time())
-            || self.find_predecessor(&entry.transaction).is_none();
-        let is_unpaid = is_first
-            && match entry.location {
-                Location::Dependent { .. } => !entry.transaction.is_skip() && !self.is_covered(entry),
-                location => location == Location::Suspended,
-            };
+        let is_unpaid = match entry.location {
+            Location::Dependent { .. } => {
+                !entry.transaction.is_skip() && !self.is_covered(self.find_first_dependent(entry))
+            }
+            location => location == Location::Suspended,
+        } && !self.may_have_paying_predecessor(entry);
         let Some(fees) = self.fees.as_mut().filter(|_| entry.transaction.is_in_session()) else {
             return false;
         };
