@@ -20,10 +20,5 @@ The expiry depends on timing: on busier cores, none of 32 expired before the fix
 
 **Test:** `endpoints_are_asked_again_while_an_accepted_cancel_lacks_a_blocking_verdict`, and `checks/reproductions/cancel-expires-behind-unpaid-cancels`. The verdict of the script depends on timing, so CI does not run it.
 
-## What remains
-
-**The delay in Rust and Python** had [another cause](bug-pending-run-hides-blocking-cancels.md), in the pool.
-
-**TypeScript** does not have this bug, because each invalid verdict moves its queue to the next endpoint. In the same scenario none of 96 cancels expired: they took 2.5 to 2.8 s, and up to 8.4 s on busy cores.
-It is slow behind pairs of a bid and its cancel, though: 3.2 to 3.8 s behind 20, and behind 400, 21 s, 22 s and an expiry. The tester measured 1.8 to 2.4 s and 12 to 19 s with e1ff64c6.
-By the code, and without a trace: `#checkFees` resends 64 transactions at a growing interval, each invalid verdict resends all retained ones, and `extendRun` lacks Rust's rule for over 32 invalid removals. No fix was tried. The expected failure is `typescript-cancel-waits-behind-long-unpaid-run`.
+The remaining delay had other causes, [in the pool](bug-pending-run-hides-blocking-cancels.md) and [in TypeScript](bug-typescript-waits-behind-unpaid-run.md).
+TypeScript did not have this expiry, because each invalid verdict moves its queue to the next endpoint.

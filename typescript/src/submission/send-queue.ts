@@ -33,7 +33,11 @@ export interface Send {
 /** The first retained transactions, as far as one endpoint has answered that they are invalid removals. */
 interface InvalidRun {
   floor: number;
-  deliveries: Delivery[];
+  length: number;
+  /** This many of them have their blocking verdict. */
+  blockingCount: number;
+  /** By index among the retained transactions. The replies to the calls of a long run arrive in any order. */
+  answers: Map<number, Delivery | "payable">;
 }
 
 const MAX_UNCONFIRMED_COUNT = 4096;
@@ -43,6 +47,8 @@ const MAX_TIMEOUT_FACTOR = 8;
 const OVERDUE_AGE_MS = 1000;
 const MIN_FEE_CHECK_INTERVAL_MS = 100;
 const MAX_FEE_CHECK_COUNT = 64;
+/** No successor can follow a longer run of invalid removals, so it blocks without one. It may not fit in one call either. */
+const MAX_INVALID_RUN_LENGTH = 32;
 /** The same node accepts the transaction after a pause. */
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
 
@@ -120,20 +126,27 @@ export class SendQueue {
 
     const sends: Send[] = [];
     const retained = this.order.listRetainedSlots();
-    const run: InvalidRun = { floor: this.order.floor, deliveries: [] };
+    const run: InvalidRun = { floor: this.order.floor, length: 0, blockingCount: 0, answers: new Map() };
+    let awaitsSkip = false;
     this.#checkFees(retained, now);
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
       if (delivery && index === 0) this.#checkTimeout(delivery, now);
       if (!delivery || now < this.#pausedUntil) break;
+      // This also starts the signing of the later skips, which would otherwise take one call each.
       const skips = this.order.getSkips(slot, this.scheduleSends);
-      if (!skips) break;
+      awaitsSkip ||= !skips;
+      if (!skips || awaitsSkip) continue;
       // A node may have accepted the transaction before its predecessor was abandoned.
       delivery.needsResend ||= skips.some((skip) => skip !== delivery.sentSkip);
       if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;
       sends.push(
         this.#beginSend(delivery, skips, now, (endpoint, error) => {
-          if (index === run.deliveries.length) extendRun(run, slot.isRemoval, delivery, endpoint, error);
+          // A node checks the fee before it looks for the predecessor.
+          if (!error || (error instanceof RpcError && error.kind === "PredecessorMissing"))
+            run.answers.set(index, "payable");
+          else if (slot.isRemoval && isInvalidVerdict(error)) run.answers.set(index, delivery);
+          extendRun(run, endpoint);
         }),
       );
     }
@@ -151,7 +164,7 @@ export class SendQueue {
     delivery: Delivery,
     skips: Transaction[],
     now: number,
-    onError: (endpoint: Endpoint, error: JonquilError) => void,
+    onAnswer: (endpoint: Endpoint, error?: JonquilError) => void,
   ): Send {
     this.#attempt ??= { endpoint: this.reader.pool.selectEndpoint(this.#tried) };
     const [attempt, blockTime] = [this.#attempt, this.reader.verifier.latestTime];
@@ -167,12 +180,13 @@ export class SendQueue {
         delivery.mayHaveSpread = true;
         delivery.recordAcceptance(attempt, blockTime);
         this.#working.add(attempt.endpoint);
+        onAnswer(attempt.endpoint);
       },
       onError: (error, isRefusal) => {
         delivery.unansweredCount--;
         delivery.mayHaveSpread ||= !isRefusal;
         this.#handleError(delivery, attempt, error);
-        onError(attempt.endpoint, error);
+        onAnswer(attempt.endpoint, error);
         this.scheduleSends();
       },
     };
@@ -302,16 +316,12 @@ export class SendQueue {
   }
 }
 
-/** Takes the answer to the transaction after `run`. A node checks its fee before it looks for its predecessor. */
-function extendRun(
-  run: InvalidRun,
-  isRemoval: boolean,
-  delivery: Delivery,
-  endpoint: Endpoint,
-  error: JonquilError,
-): void {
-  if (isRemoval && isInvalidVerdict(error)) run.deliveries.push(delivery);
-  if (!(error instanceof RpcError && error.kind === "PredecessorMissing")) return;
-  for (const blocker of run.deliveries)
+/** Records the blocking verdicts of `endpoint` that follow from `run.answers`. */
+function extendRun(run: InvalidRun, endpoint: Endpoint): void {
+  while (run.answers.get(run.length) instanceof Delivery) run.length++;
+  if (run.length <= MAX_INVALID_RUN_LENGTH && run.answers.get(run.length) !== "payable") return;
+  while (run.blockingCount < run.length) {
+    const blocker = run.answers.get(run.blockingCount++) as Delivery;
     blocker.blockingFloors = (blocker.blockingFloors ?? new Map()).set(endpoint, run.floor);
+  }
 }

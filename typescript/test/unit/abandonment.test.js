@@ -1,6 +1,6 @@
 /** When a session stops waiting for one of its transactions, and when it must not. */
 
-import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { Transaction } from "../../dist/index.js";
 import { advanceClock, mockMonotonicClock } from "../support/clock.js";
 import { waitUntil } from "../support/helpers.js";
@@ -15,6 +15,7 @@ import {
   PENDING,
   PREDECESSOR_MISSING,
   place,
+  RATE_LIMITED,
   submitOperations,
   transfer,
 } from "../support/sessions.js";
@@ -90,6 +91,64 @@ test("cancels that no node takes are all refused", async () => {
   expect(await listStatuses(await submitOperations(client, [place, cancel, cancel]))).toEqual(
     Array(3).fill("refused"),
   );
+});
+
+describe("a run of unpaid cancels", () => {
+  const payableCancel = { ...cancel, orderId: 2n };
+  const isUnpaid = ({ payload }) => payload?.operation.orderId === 1n;
+
+  /** The node refuses each unpaid transaction, and answers the payable cancel with `answer` until a skip releases it. */
+  function startRefusingNode(answer) {
+    return startNode(chain, {
+      sendTransactions(params, context) {
+        const transactions = params.transactions.map(Transaction.fromBase64);
+        if (transactions.some(isUnpaid)) return transactions.map((it) => (isUnpaid(it) ? INVALID : answer));
+        return this.sendTransactions(params, context);
+      },
+    });
+  }
+
+  test.each([
+    { name: "a successor that is pending", count: 20, answer: PENDING },
+    { name: "over 32 invalid ones", count: 33, answer: RATE_LIMITED },
+  ])("is passed after the verdicts of three nodes on $name", async ({ count, answer }) => {
+    const nodes = await Promise.all([answer, answer, answer].map(startRefusingNode));
+    const outcomes = await submitOperations(createClient(nodes), [
+      ...Array(count).fill(cancel),
+      payableCancel,
+    ]);
+    await waitUntil(
+      () => nodes[0].countCalls("sendTransactions") >= 5 || chain.listTransactions().length > 0,
+    );
+    expect(chain.listTransactions()).toHaveLength(2);
+    expect(await listStatuses(outcomes)).toEqual([...Array(count).fill("refused"), "confirmed"]);
+  });
+
+  test.each([20, 33])("is not passed if two of three nodes call %i valid ones invalid", async (count) => {
+    const honest = await startNode(chain, {
+      sendTransactions(params, context) {
+        if (this.countCalls("sendTransactions") < 3) throw buildRpcError("NodeBehind");
+        return this.sendTransactions(params, context);
+      },
+    });
+    const client = createClient([await startRefusingNode(PENDING), await startRefusingNode(PENDING), honest]);
+    const outcomes = await submitOperations(client, [...Array(count).fill(cancel), payableCancel]);
+    expect(await listStatuses(outcomes)).toEqual(Array(count + 1).fill("confirmed"));
+  });
+
+  test("between refused orders gets its skips signed concurrently", async () => {
+    const node = await startRefusingNode(PREDECESSOR_MISSING);
+    const client = createClient([node]);
+    let skipCount = 0;
+    const session = client.openSession(key);
+    const operations = [...Array(5).fill([place, cancel]).flat(), payableCancel];
+    const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation)));
+    const spy = vi.spyOn(key, "signBytes").mockImplementation(() => new Promise(() => skipCount++));
+    onTestFinished(() => spy.mockRestore());
+    for (const transaction of transactions) void client.submitTransaction(transaction);
+    await waitUntil(() => skipCount > 0);
+    expect(skipCount).toBe(5);
+  });
 });
 
 // Known issue: the verdict of one of two endpoints could be false.
