@@ -20,7 +20,8 @@ pub struct ClientConfig {
     /// Time from its acceptance after which a transaction is overdue, and another node is asked whether it has
     /// spread. A block interval above 200 ms lengthens it in proportion.
     pub resend_timeout: Duration,
-    /// Sends of one transaction, the first included, not counting those that are refused.
+    /// Sends of one transaction, the first included, not counting those that are refused or get `retry: otherNode`. The
+    /// count restarts when a resend finds that a node has lost a transaction of the session.
     pub max_send_count: usize,
     /// Nodes that must refuse a transaction before it is reported as refused, if there are that many.
     pub max_refusal_count: usize,

@@ -107,8 +107,10 @@ impl OverdueChecks {
             record.negative_count = 0;
         }
         record.is_checking = true;
+        let position = record.negative_count;
+        let get_loss_count = |index: EndpointIndex| self.records[index].loss_score.div_ceil(LOSS_WEIGHT);
         // A suspension can outlast the window, so a node that only waits for its end is better than `endpoint`.
-        let target = (routes.select_alternative(route, endpoint, record.negative_count))
+        let target = (routes.select_alternative(route, endpoint, position, get_loss_count))
             .or_else(|| routes.select_successor(route, |index| index == endpoint))
             .unwrap_or(endpoint);
         Some(Call { endpoint: target, purpose: CallPurpose::OverdueCheck(endpoint), ..call })

@@ -2,6 +2,7 @@
 
 mod chain;
 mod large_regions;
+mod light_load;
 mod network;
 mod random_faults;
 mod random_order;

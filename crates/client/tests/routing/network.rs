@@ -38,6 +38,8 @@ pub enum Behavior {
     Refusing,
     /// Answers every submission with `InvalidTransaction`.
     Invalidating,
+    /// Answers every submission with this error.
+    Failing(ErrorKind),
     /// Delays all that it sends by this time.
     Slow(u64),
     /// Answers at once, but executes each block this much later.
@@ -70,6 +72,8 @@ pub struct Network {
     routes: Vec<RouteId>,
     /// Maps an account to its route, modulo the number of routes.
     pub select_route: fn(u64) -> u64,
+    /// Maps the sequence of a transaction to its account.
+    pub select_account: fn(u64) -> u64,
     region_size: usize,
     block_interval: u64,
     pub time: u64,
@@ -121,6 +125,7 @@ impl Network {
         Self {
             routes: orders.iter().map(|order| router.add_route(order)).collect(),
             select_route: |account| account,
+            select_account: |sequence| if sequence % 2 == 0 { sequence % 3 } else { sequence },
             region_size: endpoint_count / ROUND_TRIPS.len(),
             block_interval,
             router,
@@ -184,7 +189,7 @@ impl Network {
 
     fn submit_transaction(&mut self) {
         let (sequence, now, mut signer) = (self.records.len() as u64, self.get_now(), PublicKey([7; 32]));
-        let account = if sequence % 2 == 0 { sequence % 3 } else { sequence };
+        let account = (self.select_account)(sequence);
         signer.0[..8].copy_from_slice(&account.to_le_bytes());
         let window = build_default_window(now.wall + Duration::from_micros(sequence));
         let (route, payload) = (
@@ -350,6 +355,7 @@ impl Network {
         match (self.behaviors[endpoint], record.height) {
             (Behavior::Stalled, _) => return build_refusal(ErrorKind::ChainStalled),
             (Behavior::Invalidating, _) => return build_refusal(ErrorKind::InvalidTransaction),
+            (Behavior::Failing(kind), _) => return build_refusal(kind),
             (Behavior::Refusing, _) => return build_refusal(ErrorKind::RateLimited),
             (Behavior::Partitioned | Behavior::Dropping, _) => {
                 return Ok(Reply::Pending { was_pending: false });

@@ -219,16 +219,20 @@ impl Routes {
         self.iter_available(route).filter(move |&index| index != excluded)
     }
 
-    /// Returns the alternative to `excluded` at `position`, modulo their number, counting from the best.
+    /// Returns the alternative to `excluded` at `position`, modulo their number, counting from the best of those with the
+    /// lowest `get_loss_count`.
     pub fn select_alternative(
         &self,
         id: RouteId,
         excluded: EndpointIndex,
         position: usize,
+        get_loss_count: impl Fn(EndpointIndex) -> usize,
     ) -> Option<EndpointIndex> {
         let (route, mut alternatives) =
             (&self.routes[id.0], Vec::from_iter(self.iter_alternatives(id, excluded)));
-        alternatives.sort_by_cached_key(|&index| (index != route.active, self.rank_endpoint(route, index)));
+        alternatives.sort_by_cached_key(|&index| {
+            (get_loss_count(index), index != route.active, self.rank_endpoint(route, index))
+        });
         Some(alternatives[position.checked_rem(alternatives.len())?])
     }
 

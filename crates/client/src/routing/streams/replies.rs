@@ -4,7 +4,7 @@ use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_types::{MonotonicTime, Timestamp, Transaction, TransactionId};
 
 use super::entry::{Cause, Entry, Refusal, State};
-use super::{Attempt, CallItem, Streams};
+use super::{Attempt, CallItem, StreamKey, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, CallPurpose, EndpointIndex, Fault, Reply, RouteId};
@@ -36,9 +36,13 @@ fn is_refusal(error: &ClientError) -> bool {
         )
 }
 
-/// Nodes that are down or stalled do not count, however many of them come first.
+fn requires_other_node(error: &ClientError) -> bool {
+    get_kind(error).is_some_and(|kind| kind.get_retry_hint() == RetryHint::OtherNode)
+}
+
+/// Nodes that are down, stalled or unable to answer do not count, however many of them come first.
 fn is_verdict(error: &ClientError) -> bool {
-    Fault::from_error(error).is_none() && get_kind(error) != Some(ErrorKind::HistoryPruned)
+    Fault::from_error(error).is_none() && !requires_other_node(error)
 }
 
 pub(super) fn get_cause(error: &ClientError) -> Cause {
@@ -123,7 +127,10 @@ impl<C> Streams<C> {
                     let was_lost = is_current && !was_pending && entry.history.accepted_at.is_some();
                     self.handle_acceptance(id, is_current, now);
                     if was_lost && is_copy {
+                        self.reset_send_counts(key);
                         self.move_stream(key, call.endpoint, now);
+                        // This endpoint may drop the stream too, so its overdue check must precede the return.
+                        self.get_stream(key).moved_at = now + self.config.resend_timeout;
                     } else if was_lost {
                         self.resend_successors(id, now);
                     }
@@ -160,6 +167,16 @@ impl<C> Streams<C> {
                 self.timers.set_timer(id, now);
             }
             self.set_state(id, State::Pending);
+        }
+    }
+
+    /// Call it when a copy has found a loss in the stream `key`. Endpoints that drop its transactions could otherwise use up
+    /// `max_send_count` before an honest one gets them. The intervals of the checks limit the rate of these resends.
+    fn reset_send_counts(&mut self, key: StreamKey) {
+        for id in self.streams[&key].ids.values() {
+            let history = &mut self.entries.get_mut(id).expect("the transaction is unresolved").history;
+            // The refusal of an open call subtracts its send.
+            (history.send_count, history.fee_check_count) = (history.open_call_count as usize, 0);
         }
     }
 
@@ -216,7 +233,7 @@ impl<C> Streams<C> {
         let (id, cause) = (attempt.id, get_cause(&error));
         let history = &mut self.get_entry(id).history;
         history.may_be_pending |= !is_refusal(&error);
-        history.send_count -= usize::from(is_refusal(&error));
+        history.send_count -= usize::from(is_refusal(&error) || requires_other_node(&error));
         if is_decisive {
             let state = if cause == Cause::MissingPredecessor && attempt.is_pipelined {
                 State::Blocked
@@ -275,8 +292,10 @@ impl<C> Streams<C> {
         let is_shed = is_capacity_refusal(error)
             && routes.is_overloaded(entry.route, now)
             && !entry.is_priority_removal();
+        // The first endpoint that lacks a predecessor gets a second send, so two of the refusals are its own.
+        let repeat_count = usize::from(cause == Cause::MissingPredecessor);
         let can_fail_over = !is_shed
-            && entry.history.refusal_count < self.config.max_refusal_count
+            && entry.history.refusal_count.saturating_sub(repeat_count) < self.config.max_refusal_count
             && self.can_send(entry)
             && self.select_failover_endpoint(entry, routes).is_some();
         Refusal {

@@ -1,0 +1,65 @@
+//! One session whose load is too light to get a faulty endpoint suspended at the first check.
+
+use jonquil_client::ErrorKind;
+
+use crate::finish_run;
+use crate::network::{Behavior, Network};
+
+fn create_network(behavior: Behavior, faulty_count: usize, block_interval: u64) -> Network {
+    let mut network = Network::from_orders(&[Vec::from_iter(0..15)], block_interval);
+    network.select_account = |_| 0;
+    network.behaviors[..faulty_count].fill(behavior);
+    network
+}
+
+/// Submits one transaction every 250 ms, and returns the highest latency. Each must be confirmed.
+fn measure_max_latency(network: &mut Network, transaction_count: usize) -> u64 {
+    for _ in 0..transaction_count {
+        network.run_load(1, 1);
+        network.run_load(249, 0);
+    }
+    network.run_load(15_000, 0);
+    let summary = finish_run(network, 0);
+    assert_eq!(summary.refused_count, 0);
+    summary.max_latency
+}
+
+#[test]
+fn each_dropping_endpoint_costs_one_resend_timeout() {
+    for (block_interval, resend_timeout, max_faulty_count) in [(135, 1000, 12), (600, 3000, 4)] {
+        for (faulty_count, transaction_count) in (1..=max_faulty_count).flat_map(|it| [(it, 1), (it, 200)]) {
+            let mut network = create_network(Behavior::Dropping, faulty_count, block_interval);
+            let latency = measure_max_latency(&mut network, transaction_count);
+            assert!(
+                latency <= (faulty_count as u64 + 1) * (resend_timeout + 400),
+                "block_interval {block_interval}, faulty_count {faulty_count}, latency {latency}"
+            );
+        }
+    }
+}
+
+#[test]
+fn internal_errors_do_not_end_the_failover() {
+    for (faulty_count, transaction_count) in [3, 14].into_iter().flat_map(|it| [(it, 1), (it, 40)]) {
+        let mut network = create_network(Behavior::Failing(ErrorKind::InternalError), faulty_count, 135);
+        assert!(measure_max_latency(&mut network, transaction_count) <= 2500, "faulty_count {faulty_count}");
+    }
+}
+
+#[test]
+fn internal_errors_of_all_endpoints_do_not_use_up_the_sends() {
+    let mut network = create_network(Behavior::Failing(ErrorKind::InternalError), 15, 135);
+    network.run_load(1, 1);
+    network.run_load(10_000, 0);
+    assert!(network.send_count <= 15 * 6, "send_count {}", network.send_count);
+    network.behaviors.fill(Behavior::Healthy);
+    assert!(measure_max_latency(&mut network, 0) <= 13_000);
+}
+
+#[test]
+fn two_endpoints_that_claim_a_missing_predecessor_cause_no_refusal() {
+    for transaction_count in [1, 40] {
+        let mut network = create_network(Behavior::Failing(ErrorKind::PredecessorMissing), 2, 135);
+        assert!(measure_max_latency(&mut network, transaction_count) <= 1000);
+    }
+}
