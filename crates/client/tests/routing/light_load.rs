@@ -63,3 +63,13 @@ fn two_endpoints_that_claim_a_missing_predecessor_cause_no_refusal() {
         assert!(measure_max_latency(&mut network, transaction_count) <= 1000);
     }
 }
+
+#[test]
+fn fee_checks_do_not_delay_the_failover_from_a_dropping_endpoint() {
+    for transaction_count in [2, 120] {
+        let mut network = create_network(Behavior::Dropping, 1, 135);
+        network.is_cancel = |sequence| sequence % 2 == 1;
+        assert!(measure_max_latency(&mut network, transaction_count) <= 2000);
+        assert!(transaction_count == 2 || matches!(network.activations[..], [(_, 1), ..]));
+    }
+}

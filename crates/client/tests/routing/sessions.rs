@@ -572,6 +572,17 @@ fn accepted_cancel_passes_a_run_of_unpaid_predecessors_after_two_resends() {
 }
 
 #[test]
+fn loss_in_a_fee_check_resends_only_the_unchecked_successors() {
+    let mut fixture = Fixture::new(&[0]);
+    for operation in [PAYMENT, PAYMENT, CANCEL, PAYMENT] {
+        fixture.submit_operation(operation);
+        fixture.accept_call();
+    }
+    assert_eq!(fixture.advance_time(400), "0 1");
+    assert_eq!(fixture.accept_call(), "2 3");
+}
+
+#[test]
 fn other_route_sends_a_missing_predecessor_which_is_then_never_refused() {
     let mut fixture = Fixture::new(&[0]);
     fixture.submit_operation(PAYMENT);

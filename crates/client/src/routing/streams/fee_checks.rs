@@ -101,6 +101,20 @@ impl<C> Streams<C> {
         self.fee_checks.insert(endpoint, Call { purpose: CallPurpose::FeeCheck, ..call });
     }
 
+    /// Call it when a fee check finds that the endpoint has lost `id`. The transactions of that check keep their attempts, because
+    /// a new attempt restarts the overdue timeout, which alone leaves an endpoint that drops them.
+    pub(super) fn resend_unchecked_successors(&mut self, id: TransactionId, now: MonotonicTime) {
+        let (key, position) = (self.entries[&id].get_stream_key(), self.entries[&id].get_position());
+        let later_ids = self.streams[&key].ids.range(position..).skip(1).map(|(_, id)| *id);
+        let is_unchecked = |id: &TransactionId| {
+            self.entries[id].state == State::Pending && self.entries[id].history.open_call_count == 0
+        };
+        for id in Vec::from_iter(later_ids.filter(is_unchecked)) {
+            self.queue_entry(id, now);
+        }
+        self.prioritize_stream(key, now);
+    }
+
     pub fn take_fee_checks(&mut self) -> impl Iterator<Item = Call> + use<C> {
         std::mem::take(&mut self.fee_checks).into_values()
     }

@@ -126,7 +126,10 @@ impl<C> Streams<C> {
                 Reply::Pending { was_pending } => {
                     let was_lost = is_current && !was_pending && entry.history.accepted_at.is_some();
                     self.handle_acceptance(id, is_current, now);
-                    if was_lost && is_copy {
+                    if was_lost && call.purpose == CallPurpose::FeeCheck {
+                        self.reset_send_counts(key);
+                        self.resend_unchecked_successors(id, now);
+                    } else if was_lost && is_copy {
                         self.reset_send_counts(key);
                         self.move_stream(key, call.endpoint, now);
                         // This endpoint may drop the stream too, so its overdue check must precede the return.
