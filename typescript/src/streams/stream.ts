@@ -3,6 +3,7 @@
 import { isFatalError, NoResponseError, RpcError, UnprovableBlockError } from "../errors.js";
 import type { BlockHeader } from "../formats/consensus.js";
 import type { Reader } from "../reader.js";
+import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { RETRY_DELAY_MS } from "../transport/pool.js";
 import { sleepFor } from "../utilities.js";
@@ -69,11 +70,14 @@ export async function* iterateTopic<T>(
   };
   while (!signal?.aborted) {
     const endpoint = pool.selectEndpoint(tried);
+    let connection: Connection | undefined;
     try {
+      connection = endpoint.getConnection();
       for await (const update of iterateSubscription(
         reader,
         topic,
         endpoint,
+        connection,
         nextHeight,
         monitor,
         getTimeoutMs,
@@ -90,7 +94,7 @@ export async function* iterateTopic<T>(
       }
     } catch (cause) {
       if (isFatalError(cause)) throw cause;
-      const error = endpoint.reportError(cause);
+      const error = endpoint.reportError(cause, connection);
       if (error instanceof UnprovableBlockError || (error instanceof RpcError && error.retry !== "later"))
         lackingHeight.add(endpoint);
       if (error instanceof NotificationTimeoutError) timeoutFactor *= 2;
@@ -129,13 +133,14 @@ async function* iterateSubscription<T>(
   reader: Reader,
   topic: Topic<T>,
   endpoint: Endpoint,
+  connection: Connection,
   fromHeight: number,
   monitor: CatchUpMonitor,
   getTimeoutMs: () => number,
   signal?: AbortSignal,
 ): Stream<T> {
   const { requestTimeoutMs } = reader.settings;
-  const subscription = new Subscription(endpoint.getConnection(), topic, fromHeight, requestTimeoutMs);
+  const subscription = new Subscription(connection, topic, fromHeight, requestTimeoutMs);
   const closeSubscription = () => subscription.close();
   signal?.addEventListener("abort", closeSubscription);
   try {

@@ -9,6 +9,7 @@ export class NotificationTimeoutError extends NoResponseError {}
 
 /** The bounded queue of one subscription. When it is full, it unsubscribes, and ends after what it holds. */
 export class Subscription implements Subscriber<Notification> {
+  awaitsFirstNotification = true;
   readonly #queue: { notification: Notification; byteCount: number }[] = [];
   readonly #opening: Promise<() => void>;
   #queuedBytes = 0;
@@ -22,6 +23,7 @@ export class Subscription implements Subscriber<Notification> {
   }
 
   onNotification(notification: Notification, byteCount: number): void {
+    this.awaitsFirstNotification = false;
     if (this.#isClosed) return;
     this.#queue.push({ notification: { ...notification }, byteCount });
     this.#queuedBytes += byteCount;
@@ -54,6 +56,7 @@ export class Subscription implements Subscriber<Notification> {
 
   close(): void {
     this.#isClosed = true;
+    this.awaitsFirstNotification = false;
     this.#opening.then(
       (unsubscribe) => unsubscribe(),
       () => {},

@@ -5,6 +5,8 @@ import { MAX_MESSAGE_BYTES, measureMessage } from "./message-size.js";
 import type { Socket } from "./socket.js";
 
 export interface Subscriber<T> {
+  /** While it is true, `closeWhenIdle` keeps the subscription, which must have its own timeout. */
+  readonly awaitsFirstNotification?: boolean;
   onNotification(notification: T, byteCount: number): void;
   onClose(error: JonquilError): void;
 }
@@ -105,11 +107,20 @@ export class Connection {
     };
   }
 
-  /** Closes the connection once its calls are answered. */
+  /**
+   * Ends the subscriptions once the calls are answered, and closes the connection with the last one. A stream first gets one
+   * notification, because replacements can be more frequent than the `idle` notifications of an account.
+   */
   closeWhenIdle(): void {
     this.#isDraining = true;
-    if (this.#calls.size === 0)
-      this.#failConnection("the connection was replaced after a failure of its node");
+    if (this.#calls.size > 0) return;
+    const reason = "the connection was replaced after a failure of its node";
+    for (const [id, subscriber] of this.#subscribers) {
+      if (subscriber.awaitsFirstNotification) continue;
+      this.#subscribers.delete(id);
+      subscriber.onClose(new NoResponseError(reason));
+    }
+    if (this.#subscribers.size === 0) this.#failConnection(reason);
   }
 
   close(error: JonquilError): void {
@@ -141,11 +152,12 @@ export class Connection {
     const { id, result, error, params } = JSON.parse(text);
     if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, byteCount);
     const call = this.#calls.get(id);
-    if (!call) return;
-    if (error) call.onError(Object.assign(new RpcError(error), { requiredHeight: call.requiredHeight }));
-    else call.onResult(result);
-    clearTimeout(call.timer);
-    this.#calls.delete(id);
+    if (call) {
+      if (error) call.onError(Object.assign(new RpcError(error), { requiredHeight: call.requiredHeight }));
+      else call.onResult(result);
+      clearTimeout(call.timer);
+      this.#calls.delete(id);
+    }
     if (this.#isDraining) this.closeWhenIdle();
   }
 }

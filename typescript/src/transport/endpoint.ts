@@ -5,6 +5,7 @@ import {
   ClientClosedError,
   isFatalError,
   type JonquilError,
+  NoResponseError,
   RpcError,
   toJonquilError,
   UnprovableBlockError,
@@ -91,13 +92,17 @@ export class Endpoint {
     }
   }
 
-  /** Attributes `cause` to this node, and suspends it unless a healthy node gives the same error. */
-  reportError(cause: unknown): JonquilError {
+  /**
+   * Attributes `cause` to this node, and suspends it unless a healthy node gives the same error. The silence or end of a
+   * `connection` that has been replaced says nothing about the backend of the current one.
+   */
+  reportError(cause: unknown, connection = this.#connection): JonquilError {
     const error = toJonquilError(cause);
     if (!error.endpoint && !isFatalError(error)) {
       error.endpoint = this.name;
       error.message += ` (${this.name})`;
     }
+    if (error instanceof NoResponseError && connection !== this.#connection) return error;
     const isFaulty =
       error instanceof RpcError
         ? isUnavailability(error) && !this.lacksFutureHeight(error)

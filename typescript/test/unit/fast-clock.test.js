@@ -60,3 +60,37 @@ test("a suspension is short again after a long time without one", async () => {
     advanceMonotonicClock(100_000);
   }
 });
+
+test("a replaced connection stays open until the first notification of a stream", async () => {
+  let subscription, readSocket;
+  const node = await startNode(chain, {
+    subscribeBlocks(_, context) {
+      subscription = context;
+    },
+    getAccount(_, { socket }) {
+      readSocket = socket;
+      return chain.proveState();
+    },
+  });
+  const client = createClient([node]);
+  const stream = await client.subscribeBlocks({ fromHeight: chain.tip.height });
+  const update = stream.next();
+  await vi.waitFor(() => expect(subscription).toBeDefined(), 30_000);
+  const { socket, sendNotification } = subscription;
+  advanceClock(7000);
+  advanceMonotonicClock(1500);
+  // The first read replaces the connection, and the second one uses its successor.
+  for (let index = 0; index < 2; index++) await client.getBalances(key.address);
+  expect(socket.readyState).toBe(socket.OPEN);
+  sendNotification({ block: chain.tip.answer });
+  expect((await update).value.header.height).toBe(chain.tip.height);
+  await vi.waitFor(() => expect(socket.readyState).toBe(socket.CLOSED), 30_000);
+  // The late end of that subscription is no fault of the successor, which is old enough to be replaced.
+  advanceClock(-7000);
+  advanceMonotonicClock(1500);
+  const nextUpdate = stream.next();
+  await vi.waitFor(() => expect(node.countCalls("subscribeBlocks")).toBe(2), 30_000);
+  expect(subscription.socket === readSocket).toBe(true);
+  subscription.sendNotification({ block: chain.commitBlock().answer });
+  expect((await nextUpdate).value.header.height).toBe(chain.tip.height);
+});
