@@ -12,13 +12,18 @@ fn create_network(behavior: Behavior, faulty_count: usize, block_interval: u64) 
     network
 }
 
-/// Submits one transaction every 250 ms, and returns the highest latency. Each must be confirmed.
-fn measure_max_latency(network: &mut Network, transaction_count: usize) -> u64 {
+/// Submits one transaction every 250 ms.
+fn submit_transactions(network: &mut Network, transaction_count: usize) {
     for _ in 0..transaction_count {
         network.run_load(1, 1);
         network.run_load(249, 0);
     }
     network.run_load(15_000, 0);
+}
+
+/// Each transaction must be confirmed.
+fn measure_max_latency(network: &mut Network, transaction_count: usize) -> u64 {
+    submit_transactions(network, transaction_count);
     let summary = finish_run(network, 0);
     assert_eq!(summary.refused_count, 0);
     summary.max_latency
@@ -72,4 +77,57 @@ fn fee_checks_do_not_delay_the_failover_from_a_dropping_endpoint() {
         assert!(measure_max_latency(&mut network, transaction_count) <= 2000);
         assert!(transaction_count == 2 || matches!(network.activations[..], [(_, 1), ..]));
     }
+}
+
+/// Endpoint 0 is healthy, and the others have `behavior`.
+fn create_network_with_faulty_standbys(behavior: Behavior) -> Network {
+    let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+    network.select_account = |_| 0;
+    network.behaviors[1..].fill(behavior);
+    network
+}
+
+#[test]
+fn faulty_standbys_cost_a_fast_clock_no_transaction() {
+    for (behavior, has_cancels) in
+        [Behavior::Invalidating, Behavior::Dropping].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut network = create_network_with_faulty_standbys(behavior);
+        network.clock_lead = 9000;
+        network.is_cancel = if has_cancels { |sequence| sequence % 2 == 1 } else { |_| false };
+        assert!(measure_max_latency(&mut network, 80) <= 4500, "{behavior:?}");
+        assert_eq!(network.activations, []);
+    }
+}
+
+#[test]
+fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_stall() {
+    let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
+    network.run_load(1000, 0);
+    network.next_block_at += 3000;
+    assert!(measure_max_latency(&mut network, 40) <= 3500);
+}
+
+#[test]
+fn later_transaction_returns_to_an_endpoint_that_its_stream_has_left() {
+    let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+    (network.select_account, network.commit_delay) = (|_| 0, 900);
+    network.behaviors[..2].fill(Behavior::Refusing);
+    network.run_load(1, 1);
+    network.run_load(500, 0);
+    assert_eq!(network.send_endpoints, [0, 1, 2]);
+    network.behaviors = vec![Behavior::Healthy, Behavior::Healthy, Behavior::Invalidating];
+    measure_max_latency(&mut network, 1);
+}
+
+#[test]
+#[should_panic(expected = "a faulty standby has revoked an acceptance")]
+fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_backlog() {
+    let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
+    network.commit_delay = 3000;
+    submit_transactions(&mut network, 40);
+    assert!(
+        network.records.values().all(|it| it.height.is_some()),
+        "a faulty standby has revoked an acceptance"
+    );
 }

@@ -77,6 +77,8 @@ pub struct Network {
     region_size: usize,
     block_interval: u64,
     pub time: u64,
+    /// How far the clock of the client is ahead of the block time.
+    pub clock_lead: u64,
     pub behaviors: Vec<Behavior>,
     /// From the gossip of a transaction to the earliest block that includes it.
     pub commit_delay: u64,
@@ -130,6 +132,7 @@ impl Network {
             block_interval,
             router,
             time: 0,
+            clock_lead: 0,
             behaviors: vec![Behavior::Healthy; endpoint_count],
             commit_delay: 350,
             next_block_at: 0,
@@ -222,7 +225,7 @@ impl Network {
 
     fn commit_block(&mut self) {
         (self.height, self.next_block_at) = (self.height + 1, self.time + self.block_interval);
-        self.chain.time = self.get_now().wall;
+        self.chain.time = self.get_now().wall - Duration::from_millis(self.clock_lead);
         self.router.record_block_time(self.chain.time);
         let mut batches = vec![Vec::new(); self.behaviors.len()];
         for transaction in self.pool.take_transactions() {
