@@ -55,7 +55,7 @@ export class Reader {
     this.chainId = computeChainId(genesis);
     this.pool = new EndpointPool(
       settings,
-      async (endpoint) => !this.#isBehind(await this.#fetchTip(endpoint)),
+      async (endpoint) => !this.isBehind(await this.#fetchTip(endpoint)),
       (endpoint) => this.#isStuck(endpoint),
       () => this.verifier.highestHeight,
     );
@@ -74,7 +74,7 @@ export class Reader {
   }
 
   /** Whether the node of `tip` must be suspended. That only replaces the connection of a single endpoint, so it needs no proof. */
-  #isBehind(tip: BlockHeader): boolean {
+  isBehind(tip: BlockHeader): boolean {
     if (this.pool.endpoints.length === 1) return this.isOutdated(tip);
     const ageMs = (this.verifier.estimateChainTime() - tip.time) / 1000;
     return ageMs > this.settings.maxBlockAgeMs + this.blockIntervalMs;
@@ -88,21 +88,27 @@ export class Reader {
     let source: Endpoint | undefined;
     const readFromEndpoint = async (endpoint: Endpoint) => {
       const answer = await read(endpoint, this.verifier.highestHeight);
-      if (this.#isBehind(answer.header)) endpoint.beginSuspension();
+      if (this.isBehind(answer.header)) endpoint.beginSuspension();
       source = endpoint;
       return answer;
     };
     const answer = await this.pool.tryEndpoints(readFromEndpoint, firstEndpoint);
     if (!this.isOutdated(answer.header)) return answer;
-    this.#tipPoll ??= this.#pollTips().finally(() => {
-      this.#tipPoll = undefined;
-    });
-    const wasBehind = this.#isBehind(answer.header);
-    await this.#tipPoll;
-    if (!wasBehind && this.#isBehind(answer.header)) source?.beginSuspension();
+    const tipPoll = this.startTipPoll();
+    const wasBehind = this.isBehind(answer.header);
+    await tipPoll;
+    if (!wasBehind && this.isBehind(answer.header)) source?.beginSuspension();
     return this.verifier.highestHeight > answer.header.height
       ? this.pool.tryEndpoints(readFromEndpoint)
       : answer;
+  }
+
+  /** Returns the poll in progress, or starts one. */
+  startTipPoll(): Promise<void> {
+    this.#tipPoll ??= this.#pollTips().finally(() => {
+      this.#tipPoll = undefined;
+    });
+    return this.#tipPoll;
   }
 
   /** Raises `highestHeight`. It waits until an endpoint proves a recent block, or all have answered or failed. */
@@ -120,11 +126,11 @@ export class Reader {
   /** If only the local clock calls the tip outdated, another backend of a load balancer may prove that it is. */
   async #fetchTipOfAnyBackend(endpoint: Endpoint): Promise<BlockHeader> {
     const tip = await this.#fetchTip(endpoint);
-    if (!this.isOutdated(tip) || this.#isBehind(tip)) return tip;
+    if (!this.isOutdated(tip) || this.isBehind(tip)) return tip;
     let trialTip = tip;
     await endpoint.tryOtherBackend(async (trial) => {
       trialTip = await this.#fetchTrialTip(endpoint, trial);
-      return !this.isOutdated(trialTip) && this.#isBehind(tip);
+      return !this.isOutdated(trialTip) && this.isBehind(tip);
     });
     return trialTip;
   }
@@ -140,7 +146,7 @@ export class Reader {
   /** The local clock may be ahead by `maxBlockAgeMs`, so a younger block counts only if no further one follows. */
   async #isStuck(endpoint: Endpoint): Promise<boolean> {
     const tip = await this.#fetchTip(endpoint);
-    if (this.#isBehind(tip)) return true;
+    if (this.isBehind(tip)) return true;
     if (!this.isOutdated(tip, MAX_TIP_AGE_MS) || (await this.#leaveLaggingBackend(endpoint))) return false;
     if (2 * this.blockIntervalMs > NODE_HEIGHT_WAIT_MS) return false;
     try {

@@ -41,10 +41,17 @@ class CatchUpMonitor {
     throw new NoResponseError("the stream is outdated, and does not catch up");
   }
 
-  recordUpdate({ time }: BlockHeader, waitMs: number, isOutdated: boolean): void {
-    const allowedMs = (time - this.#blockTime) / 1000 / MIN_CATCH_UP_RATE;
-    this.#deficitMs = isOutdated ? Math.max(0, this.#deficitMs + waitMs - allowedMs) : 0;
-    this.#blockTime = time;
+  /** By a fast clock every update is outdated. So a deficit needs the proof of a lag, for which it starts a poll halfway. */
+  recordUpdate(reader: Reader, header: BlockHeader, waitMs: number): void {
+    const allowedMs = (header.time - this.#blockTime) / 1000 / MIN_CATCH_UP_RATE;
+    const [previousMs, pollThresholdMs] = [this.#deficitMs, MAX_CATCH_UP_DEFICIT_MS / 2];
+    this.#deficitMs = reader.isOutdated(header) ? Math.max(0, previousMs + waitMs - allowedMs) : 0;
+    this.#blockTime = header.time;
+    if (reader.isBehind(header)) return;
+    // The stream gets a fatal error from its own connection.
+    if (previousMs <= pollThresholdMs && this.#deficitMs > pollThresholdMs)
+      reader.startTipPoll().catch(() => {});
+    if (this.#deficitMs > MAX_CATCH_UP_DEFICIT_MS) this.#deficitMs = 0;
   }
 }
 
@@ -152,7 +159,7 @@ async function* iterateSubscription<T>(
       if (!notification) return;
       if (notification.error) throw new RpcError(notification.error);
       const update = await topic.verifyNotification(reader, notification, endpoint, nextHeight);
-      monitor.recordUpdate(update.header, waitMs, reader.isOutdated(update.header));
+      monitor.recordUpdate(reader, update.header, waitMs);
       nextHeight = update.header.height + 1;
       yield update;
     }

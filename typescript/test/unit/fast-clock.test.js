@@ -94,3 +94,33 @@ test("a replaced connection stays open until the first notification of a stream"
   subscription.sendNotification({ block: chain.commitBlock().answer });
   expect((await nextUpdate).value.header.height).toBe(chain.tip.height);
 });
+
+test.each([
+  ["stays at a current node", 0, 0],
+  ["leaves a node with a constant lag that another one proves", 30_000, 1],
+])("a stream %s", async (_, lagMs, expectedCount) => {
+  let sendNotification;
+  const subscribeBlocks = (_, context) => {
+    ({ sendNotification } = context);
+    sendNotification({ block: chain.tip.answer });
+  };
+  const currentChain = lagMs > 0 ? chain.createFork() : chain;
+  if (lagMs > 0)
+    for (let index = 0; index < 100; index++)
+      currentChain.commitBlock([], { time: (Date.now() + lagMs) * 1000 + index });
+  const nodes = [
+    await startNode(chain, { subscribeBlocks }),
+    await startNode(currentChain, { subscribeBlocks }),
+  ];
+  const stream = await createClient(nodes).subscribeBlocks({ fromHeight: chain.tip.height });
+  advanceClock(lagMs + (lagMs > 0 ? 0 : 7000));
+  await stream.next();
+  for (let index = 0; index < 40 && nodes[1].countCalls("subscribeBlocks") === 0; index++) {
+    const update = stream.next();
+    advanceClock(1000);
+    advanceMonotonicClock(1000);
+    sendNotification({ block: chain.commitBlock([], { time: chain.tip.time + 1_000_000 }).answer });
+    await update;
+  }
+  expect(nodes[1].countCalls("subscribeBlocks")).toBe(expectedCount);
+});
