@@ -72,7 +72,7 @@ def record_run(options: argparse.Namespace) -> None:
         proxies += [start_client(cluster, "proxy", 0)] if options.falsification_rate else []
         cluster.start_processes(range(len(cluster.homes)))
         cluster.wait_until_ready()
-        if options.fee:
+        if options.fee is not None:
             submit_change(cluster, "parameters", "--fee", options.fee)
         clients += [start_client(cluster, *item) for item in clock_offsets.items()]
         inject_faults(cluster)

@@ -251,7 +251,7 @@ class State:
     def get_budget(self, payer: str) -> int:
         """Returns what `payer` can spend on fees and deposits for the account of the current transaction."""
         free, allowance = self.get_balance(payer, 0)[0], self.allowances.get((payer, self.origin.account))
-        return min(free, allowance.limit - allowance.fees - allowance.deposits) if allowance else free
+        return min(free, max(allowance.limit - allowance.fees - allowance.deposits, 0)) if allowance else free
 
     def record_spending(self, payer: str, account: str, fee: int = 0, deposit: int = 0) -> None:
         """A negative `deposit` is a refund."""
@@ -264,13 +264,13 @@ class State:
         """Does nothing if the entry exists."""
         if (owner, kind, name) not in self.entries:
             deposit = self.deposit * DEPOSIT_COUNTS[kind]
+            require_condition(self.get_budget(self.payer) >= deposit, "insufficient_deposit")
             self.entries[owner, kind, name] = self.payer, deposit
             if owner != self.origin.account or (kind, name) in (("balance", 0), ("grant counter", 0)):
                 self.record_spending(self.payer, self.origin.account, fee=deposit)
             else:
                 self.record_spending(self.payer, owner, deposit=deposit)
                 self.refundable_entries.add((owner, kind, name))
-            require_condition(self.get_budget(self.payer) >= 0, "insufficient_deposit")
 
     def delete_entry(self, owner: str, kind: str, name: int | str = 0) -> None:
         payer, deposit = self.entries.pop((owner, kind, name), (owner, 0))
@@ -465,6 +465,10 @@ class State:
         new_order_id, valid_from = item.get("newOrderId", item["orderId"]), self.origin.valid_from
         remaining = self.find_aliased_orders(owner, item) if item["op"] == "replace" else []
         named = self.find_named_order(owner, item["market"], item["orderId"])
+        is_voided = any(matches_order(later, item["market"], new_order_id) for later in self.later_items)
+        keeps_id = item["op"] == "replace" and new_order_id == item["orderId"]
+        if keeps_id and has_failed and not named and not is_voided:
+            return
         if item["op"] == "replace" and has_failed and not inherited and named:
             is_spared = named.order_id == new_order_id and self.is_voided(named)
             remaining += [] if is_spared or named.origin.is_later_than(self.origin) else [named]

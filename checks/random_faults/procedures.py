@@ -78,7 +78,7 @@ def change_parameters(cluster: Cluster) -> None:
     fees = f"maker_fee_ppm={random.choice([-1000, 0, 20000])},taker_fee_ppm={random.choice([1000, 50000])}"
     status = random.choices(["active", "post_only", "cancel_only"], [5, 1, 1])[0]
     options = [
-        f"--fee={random.choice([1, 3, 10, 50])}",
+        f"--fee={random.choice([0, 1, 3, 10, 50])}",
         f"--block-interval={random.choice([25, 40, 40, 200])}ms",
         f"--deposit={random.choice([0, 5, 20])}",
         f"--fee-account={derive_address(random.choice([*FEE_ACCOUNTS, 20]))}",
