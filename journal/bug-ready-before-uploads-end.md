@@ -18,4 +18,4 @@
 
 **Cost:** A new node is ready later, and not while its uploads fail. An old node that gets its first archive is unready until it has uploaded all blocks up to the last that it once backfilled.
 
-**Limit:** A new node that is restarted after its first upload, and whose upload then fails, is ready early. Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.
+**Limit:** A new node that is restarted after its first upload, and whose upload then fails, is ready early: in the script `ready-after-restart-with-failing-uploads`, its archive lacked 512 of the first 1,024 heights, and none without the restart. No fix was tried. One would need a durable record that the first fill has not ended. Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.

@@ -12,4 +12,6 @@
 
 **Test:** `search_without_an_error_is_complete_despite_an_unmount_at_any_request`, in which 22 of the 45 unmounts gave an incomplete result before.
 
-**Cost:** A search lists each archive twice as often, with a read of the marker in between, and logs a manifest without its data twice. Two unmounts within three requests can still hide a bundle until the next search.
+**Cost:** A search lists each archive twice as often, with a read of the marker in between, and logs a manifest without its data twice.
+
+**Limit:** Two unmounts within three requests can still hide a bundle until the next search, as the expected failure `search_is_complete_despite_two_unmounts` shows. No fix was tried. One would need the identity check and the request to use one open directory.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io};
+use std::{fmt, io, iter};
 
 use bytes::Bytes;
 use jonquil_archive::*;
@@ -701,12 +701,12 @@ fn outdated_copy_is_not_used_until_it_has_the_newest_bundle_or_is_confirmed() {
     }
 }
 
-/// Forwards the first `unmount_index` requests to `volume`, and all later ones to `mount_point`.
+/// Forwards each request to `volume` or to `mount_point`.
 struct UnmountedLocation {
     volume: MemoryLocation,
     mount_point: MemoryLocation,
     /// The indexes of the requests that reach `mount_point`.
-    unmounted_indexes: Range<usize>,
+    unmounted_indexes: RangeSet<usize>,
     request_count: Arc<Mutex<usize>>,
 }
 
@@ -753,7 +753,7 @@ fn unmount_at_any_request_makes_no_archive_of_the_mount_point() {
         let location = UnmountedLocation {
             volume: volume.clone(),
             mount_point: mount_point.clone(),
-            unmounted_indexes: unmount_index..usize::MAX,
+            unmounted_indexes: iter::once(unmount_index..usize::MAX).collect(),
             request_count: Arc::clone(&request_count),
         };
         _ = chain.start_with_locations(&disk, vec![Box::new(location)]).upload_bundles();
@@ -951,7 +951,7 @@ fn search_without_an_error_is_complete_despite_an_unmount_at_any_request() {
             let location = UnmountedLocation {
                 volume: volume.clone(),
                 mount_point: MemoryLocation::default(),
-                unmounted_indexes: unmount_index..unmount_index + unmounted_count,
+                unmounted_indexes: iter::once(unmount_index..unmount_index + unmounted_count).collect(),
                 request_count: request_count.clone(),
             };
             let mut node =
@@ -977,6 +977,38 @@ fn search_without_an_error_is_complete_despite_an_unmount_at_any_request() {
                 "{unmount_index} requests: {failures:?}"
             );
         }
+    }
+}
+
+/// Known issue: the unmounts cover both attempts of a request, and not the identity check between them.
+#[test]
+#[should_panic(expected = "a search without an error missed a bundle")]
+fn search_is_complete_despite_two_unmounts() {
+    let (chain, volume) = (Chain::new(1), MemoryLocation::default());
+    chain.start_node(&chain.build_disk(1), std::slice::from_ref(&volume)).upload_bundles().unwrap();
+    let initial_disk = chain.build_disk(LAST_HEIGHT as usize);
+    chain.start_node(&initial_disk, std::slice::from_ref(&volume)).archiver.bind_locations().unwrap();
+    for index in 0.. {
+        let request_count = Arc::new(Mutex::new(0));
+        let location = UnmountedLocation {
+            volume: volume.clone(),
+            mount_point: MemoryLocation::default(),
+            unmounted_indexes: RangeSet::from_iter([index..index + 1, index + 2..index + 3]),
+            request_count: request_count.clone(),
+        };
+        let mut node = chain.start_with_locations(&initial_disk.take_snapshot(), vec![Box::new(location)]);
+        let mut run_search = || {
+            node.archiver.start_import()?;
+            node.archiver.list_unrecorded_heights()?;
+            while node.archiver.import_next_bundle()? {}
+            io::Result::Ok(node.history.archive.as_ref().unwrap().get_readable_heights())
+        };
+        let is_complete =
+            run_search().map(|it| it == RangeSet::from_iter([Height(1)..Height(ARCHIVED_HEIGHT + 1)]));
+        if *request_count.lock() <= index {
+            return assert!(is_complete.unwrap());
+        }
+        assert!(is_complete.unwrap_or(true), "a search without an error missed a bundle at request {index}");
     }
 }
 
