@@ -6,7 +6,7 @@
 
 **Cause:** A default `valid_from` is 5 s old, so a transaction that is signed after a receipt can be earlier than the transaction of that receipt. The order then gets no alias, and no former ID names it.
 
-**Open.** Two fixes were implemented, and both are reverted. Model testers of cancels found the bugs below. The scripts of regressions are in `checks/reproductions`, and pass without either fix.
+**Open.** Three fixes were implemented. Two are reverted, and the third was rejected before its merge. Model testers of cancels found the bugs below. The scripts of regressions are in `checks/reproductions`, and pass without these fixes.
 
 ## First attempt: a bound in the future
 
@@ -32,11 +32,43 @@ But the chain, the sessions and the key's other processes all take `valid_from` 
 
 These affect programs that give no order a new ID, so they are worse than the original bug. Advancing only the transactions that name the order does not suffice, because their successors in the session must follow them.
 
-## Not tried
+## Third attempt: exact former IDs
 
-A fix must change no window, and name no later order.
+A fix must change no window, and name no later order. For this attempt, the model of the renamings got programs with post-dated transactions and a clock that is up to 2 s slow. Of 15,000 programs of its first version:
 
-- A former ID that names one exact `valid_from`, taken from a verified receipt, instead of all below a bound. That changes the payload and the execution rules, and a repricing changes the value.
-- An alias for any order that rests when its replacement fails, whatever its `valid_from`. That changes the execution rules, does not cover a refused replacement, and lets a delayed replacement alias a later order.
+| Candidate | An order stays open | A kept order is removed | Verdict |
+|---|---|---|---|
+| No change | 576 | 8 | |
+| An alias for any order that rests when its replacement fails | 414 | 9 | It misses refused and post-dated replacements, and removes a further order |
+| The chain stores at most the block time less 5 s in an order | Not run | | It cannot tell a post-dated order from one with a fast clock, which the bound of an earlier renaming would then name. A slow clock still misses |
+| A former ID that names one exact `valid_from` | 16 | 8, each also without it | Implemented |
 
-**Test:** `cancel_by_the_new_id_of_a_post_dated_order_removes_it` is an expected failure. So are `scheduled-order-survives-cancel-of-new-id` and the two scripts marked "Not fixed", in `checks/known_issues`. `confirmed_post_dated_order_does_not_advance_the_default_window` and `former-ids.test.js` check that a receipt does not advance the default window.
+The signer recorded up to 131,072 IDs of transactions whose `valid_from` was above the default. A verified receipt then showed that an order, or the alias of a failed replacement, had exactly that value.
+A cancel stated it beside the usual former ID, with a flag in bit 63 of `signed_before`. A failed renaming with an exact ID outlasted its receipt, because the chain may have stored no alias.
+The chain could not end an exact ID, so the library dropped it when it signed another order with the new ID. The model passed 40,000 programs, and all eight scripts above passed.
+
+A model tester then ran random programs on a network with the fix, without it, and with default windows as the reference. Of 29,000, the fix repaired 1,476 and made 312 worse.
+The cause was the renaming that outlasted its receipt: it had no time limit, and did not follow the chain's rules for the end of an alias.
+
+| Script | Regression |
+|---|---|
+| `exact-id-outlasts-reuse-of-new-id` | Another process, or an order that was scheduled earlier, took the new ID. Its cancel removed both orders, even 15 s later |
+| `exact-id-outlasts-ended-alias` | A second failed renaming or a failed place had ended the alias. The cancel of the first new ID still removed the order |
+| `confirmed-renamings-are-never-forgotten` | Renamings of ended orders accumulated. At 8,192 they evicted a refused one, whose order stayed open. After 6,000, a cancel-all from an ID cost 55 fees instead of 1 |
+| None, measured once | With 131,072 orders presigned for later, TypeScript signed 1,000 batches of 200 earlier ones in 71.7 s instead of 2.1 s. It inserted each into a sorted array |
+
+The removal of an order that the program keeps is worse than the original bug, so neither the code nor the extended model was merged.
+
+## Reuse of an alias
+
+The extended model also found two wrong results that occur without any of the fixes. Order 1 has the alias 2 from a failed replacement, another order takes ID 2, and the cancel of 2 removes both.
+An alias begins and ends at a `valid_from`, and these are not in the order of signing. No fix was attempted.
+
+| Post-dated | Why | Expected failure |
+|---|---|---|
+| The other order | The alias ends only at its `valid_from`, and a default cancel is below that for 5 s | `reuse_of_an_alias_by_a_post_dated_order_ends_it` |
+| The replacement | An order of the next 5 s is below the start of the alias, and so does not end it. Any cancel after those 5 s removes both | `reuse_of_an_alias_of_a_post_dated_renaming_ends_it` |
+
+## Tests
+
+`cancel_by_the_new_id_of_a_post_dated_order_removes_it` is an expected failure. So are `scheduled-order-survives-cancel-of-new-id` and the two scripts marked "Not fixed", in `checks/known_issues`. `confirmed_post_dated_order_does_not_advance_the_default_window` and `former-ids.test.js` check that a receipt does not advance the default window.

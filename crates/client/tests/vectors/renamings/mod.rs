@@ -480,20 +480,75 @@ fn failed_renaming_trails_only_a_place_that_is_ahead() {
     }
 }
 
+/// Executes `operation` with a window that starts 2 s after its signing, and delivers the receipt.
+fn confirm_post_dated_operation(run: &mut Run, operation: Operation) {
+    let (now, valid_from) = (run.now, run.now + Duration::from_secs(2));
+    let mut payload = Payload::from(operation.clone()).to_bytes();
+    let signing = Signing {
+        operation: &operation,
+        valid_from,
+        now,
+        ahead_orders: &run.recent_orders.list_ahead_orders(0, valid_from, now),
+        time_before_step: run.recent_orders.get_time_before_step(valid_from),
+        capacity: compute_capacity(payload.len()),
+    };
+    let former_ids = run.renamings.record_signing(&signing).unwrap().stated;
+    append_former_ids(&mut payload, &former_ids);
+    run.recent_orders.record_operation(0, valid_from, &operation, &former_ids, now);
+    run.now = valid_from;
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(9) };
+    let receipt = run.execute_payload(&payload, window);
+    run.renamings.record_receipt(valid_from, &operation, &former_ids, &receipt);
+}
+
+fn confirm_default_operation(run: &mut Run, operation: Operation) {
+    let index = run.sign_operation(operation);
+    let receipt = run.execute_signed(index);
+    run.deliver_receipt(index, &receipt);
+}
+
+/// Order 1 gets the alias 2, and another order takes that ID. The cancel of 2 follows after `delay`.
+fn check_alias_reuse(confirmations: [fn(&mut Run, Operation); 2], delay: Duration) {
+    let run = &mut Run::new(1);
+    rename_order(run, 0, 0);
+    let operations =
+        [run.build_replacement(1, 2, EXCESSIVE_QUANTITY), run.build_order(2, 1, TimeInForce::Gtc)];
+    confirmations.into_iter().zip(operations).for_each(|(confirm, operation)| confirm(run, operation));
+    assert_eq!(run.list_orders().len(), 2);
+    run.now = run.now + delay;
+    confirm_default_operation(run, build_cancel(2));
+    assert_eq!(Vec::from_iter(run.list_orders().into_values()), [1], "the aliased order is removed");
+}
+
+#[test]
+fn cancel_after_a_reuse_with_a_higher_valid_from_spares_the_aliased_order() {
+    check_alias_reuse([confirm_default_operation; 2], Duration::ZERO);
+    check_alias_reuse([confirm_default_operation, confirm_post_dated_operation], Duration::from_secs(6));
+}
+
+/// Known issue: the chain ends the alias only from the `valid_from` of the post-dated order on.
+#[test]
+#[should_panic(expected = "the aliased order is removed")]
+fn reuse_of_an_alias_by_a_post_dated_order_ends_it() {
+    check_alias_reuse([confirm_default_operation, confirm_post_dated_operation], Duration::ZERO);
+}
+
+/// Known issue: an order does not end an alias that begins after its `valid_from`.
+#[test]
+#[should_panic(expected = "the aliased order is removed")]
+fn reuse_of_an_alias_of_a_post_dated_renaming_ends_it() {
+    check_alias_reuse([confirm_post_dated_operation, confirm_default_operation], Duration::from_secs(6));
+}
+
 /// Known issue: the default `valid_from` of the renaming is below that of the order, so no alias or former ID names it.
 #[test]
 #[should_panic(expected = "the old order stays open")]
 fn cancel_by_the_new_id_of_a_post_dated_order_removes_it() {
     let run = &mut Run::new(1);
-    let (order, valid_from) = (run.build_order(1, 1, TimeInForce::Gtc), run.now + Duration::from_secs(2));
-    run.recent_orders.record_operation(0, valid_from, &order, &[], run.now);
-    run.now = valid_from;
-    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(9) };
-    run.execute_payload(&Payload::from(order).to_bytes(), window);
+    let order = run.build_order(1, 1, TimeInForce::Gtc);
+    confirm_post_dated_operation(run, order);
     let renaming = run.build_replacement(1, 2, EXCESSIVE_QUANTITY);
-    let index = run.sign_operation(renaming);
-    let receipt = run.execute_signed(index);
-    run.deliver_receipt(index, &receipt);
+    confirm_default_operation(run, renaming);
     require_removal(run, 2);
 }
 
