@@ -10,6 +10,6 @@
 
 **Fix:** The save renames only if a new file can get the owner and the group, neither file has an ACL, and the old one has no second hard link. Otherwise it overwrites the file, and truncates it only after the write.
 
-**Cost:** Such a save is not atomic. A write that fails before its first byte keeps the old content, but a concurrent reader or a power loss may see a mixture.
+**Cost:** Such a save is not atomic. A [failed write](bug-failed-overwrite-destroys-checkpoint.md) keeps the old content, but a concurrent reader or a power loss may see a mixture.
 
 **Test:** `set_changes_under_load_without_a_halt`, and the script `saved-checkpoint-locks-out-its-reader`, which needs root.

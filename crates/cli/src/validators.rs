@@ -1,8 +1,8 @@
 //! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -130,19 +130,31 @@ fn is_access_kept_by_rename(path: &Path, file: &File) -> io::Result<bool> {
         && fchown(&new_file, Some(metadata.uid()), Some(metadata.gid())).is_ok())
 }
 
+/// Replaces the JSON in `file` in place. It first writes `old_text` again, padded with spaces to the length of `new_text`,
+/// so that a full disk or a size limit fails a write that changes no value. Any failure writes `old_text` back.
+fn overwrite_json(file: &File, old_text: &[u8], new_text: &[u8]) -> io::Result<()> {
+    let write_text = |text: &[u8]| {
+        file.write_all_at(text, 0)?;
+        file.set_len(text.len() as u64)?;
+        file.sync_all()
+    };
+    let mut padded_text = old_text.to_vec();
+    padded_text.resize(old_text.len().max(new_text.len()), b' ');
+    write_text(&padded_text).and_then(|()| write_text(new_text)).inspect_err(|_| _ = write_text(old_text))
+}
+
 /// Replaces an existing checkpoint atomically, because a client that loses it must trust the genesis again. If a reader
-/// could lose its access that way, the file is overwritten, and truncated only afterwards.
+/// could lose its access that way, the file is overwritten.
 fn save_checkpoint(path: &Path, committee: &Committee) -> Result<()> {
     let open_file = || File::options().write(true).open(path).ok();
-    let Some(mut file) = (path.is_file() && !is_key_file(path)).then(open_file).flatten() else {
+    let Some(file) = (path.is_file() && !is_key_file(path)).then(open_file).flatten() else {
         return write_json_file(path, committee);
     };
     let is_replaceable = is_access_kept_by_rename(path, &file).unwrap_or(false);
-    let mut overwrite_file = || {
+    let overwrite_file = || {
         let text = serde_json::to_string_pretty(committee)? + "\n";
-        file.write_all(text.as_bytes())
-            .and_then(|()| file.set_len(text.len() as u64))
-            .and_then(|()| file.sync_all())
+        std::fs::read(path)
+            .and_then(|old_text| overwrite_json(&file, &old_text, text.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))
     };
     if !is_replaceable {

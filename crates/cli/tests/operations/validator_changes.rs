@@ -94,6 +94,11 @@ fn set_changes_under_load_without_a_halt() {
     std::fs::write(&link_path, &longer_content).unwrap();
     workspace.assert_write_failure("validators list --save-checkpoint checkpoint.json");
     assert!(std::fs::read(&link_path).unwrap() == longer_content);
+    for old_content in ["{}".to_owned(), format!("{:?}", [0; 1000])] {
+        std::fs::write(&link_path, &old_content).unwrap();
+        workspace.assert_write_failure_at_limit("validators list --save-checkpoint checkpoint.json", 1);
+        assert_eq!(std::fs::read_to_string(&link_path).unwrap(), old_content);
+    }
     workspace.run_json("validators list --save-checkpoint checkpoint.json");
     assert!(std::fs::read(&link_path).unwrap() == checkpoint);
     listed.as_object_mut().unwrap().remove("activity").unwrap();

@@ -69,9 +69,14 @@ impl Workspace {
 
     /// Runs the command with a file size limit of 0, so that each write fails as on a full disk.
     pub fn assert_write_failure(&self, arguments: &str) {
+        self.assert_write_failure_at_limit(arguments, 0);
+    }
+
+    /// Runs the command with a file size limit of `block_count` blocks of 512 bytes.
+    pub fn assert_write_failure_at_limit(&self, arguments: &str, block_count: u32) {
         let command = self.build_command(arguments);
         let output = Command::new("sh")
-            .args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh", PROGRAM])
+            .args(["-c", &format!(r#"trap "" XFSZ; ulimit -f {block_count}; exec "$@""#), "sh", PROGRAM])
             .args(command.get_args())
             .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
             .current_dir(self.directory.path())
