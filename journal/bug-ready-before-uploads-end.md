@@ -12,10 +12,10 @@
 
 - A limit on `jonquil_archive_pending_blocks`. An archive's outage would make every node unready.
 - The same condition without state. The commit that completes the bundle of the snapshot would fail `/readyz` until its upload. So only a start or a newly fetched height begins the wait.
-- A wait through failed uploads on every node. One that restores a snapshot or repairs a block during an archive's outage would stay unready, and stop a rolling restart. So a failed upload ends the wait, unless the node started without an archived block.
+- A wait through failed uploads on every node. One that restores a snapshot or repairs a block during an archive's outage would stay unready, and stop a rolling restart. So a failed upload ends the wait, unless the node has no archived block ([details](bug-upload-wait-outlasts-archive-fault.md)).
 
 **Test:** `backfill_awaits_the_upload_of_each_complete_bundle_with_a_fetched_block`, and the script `ready-before-new-archive-is-filled`.
 
-**Cost:** A new node is ready later, and not while its uploads fail. An old node that gets its first archive is unready until it has uploaded all blocks up to the last that it once backfilled.
+**Cost:** A new node is ready later, and not while all its uploads fail. An old node that gets its first archive is unready until it has uploaded all blocks up to the last that it once backfilled.
 
-**Limit:** A new node that is restarted after its first upload, and whose upload then fails, is ready early: in the script `ready-after-restart-with-failing-uploads`, its archive lacked 512 of the first 1,024 heights, and none without the restart. No fix was tried. One would need a durable record that the first fill has not ended. Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.
+**Limit:** A new node whose upload fails after its first success is ready early: in the script `ready-after-restart-with-failing-uploads`, its archive lacked 512 of the first 1,024 heights. A wait through failed uploads in the node's first process [caused a worse bug](bug-upload-wait-outlasts-archive-fault.md). A fix would need a durable record that the first fill has not ended. Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.

@@ -83,6 +83,11 @@ impl Archive {
         self.catalog.find_included_height(height)
     }
 
+    /// Returns whether the repair of a bundle has failed with a read error, and has not succeeded since.
+    pub fn has_unreadable_heights(&self) -> bool {
+        !self.unreadable_heights.lock().is_empty()
+    }
+
     /// Returns the archived heights, except those whose repair needs a peer's copy.
     pub fn get_readable_heights(&self) -> RangeSet<Height> {
         let mut heights = self.catalog.get_heights();

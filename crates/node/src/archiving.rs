@@ -116,7 +116,6 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
-    let is_new_node = archive.get_readable_heights().is_empty();
     let tasks: [(&str, Task); 8] = [
         // First, because the inventory probes every bundle of an archive that has no marker yet.
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
@@ -127,8 +126,10 @@ fn run_archiver(
         }),
         ("upload blocks", &|it| {
             let result = it.upload_next_bundle();
-            // An outage of the archives must not keep a node unready that has only restored or repaired blocks.
-            import_progress.set_upload_wait((is_new_node || result.is_ok()).then_some(get_bundle_heights));
+            // A fault of the archives must not keep a node unready that has only restored or repaired blocks.
+            let is_catalog_empty = archive.find_archived_height(Height(u64::MAX)) == Height(0);
+            let awaits_uploads = is_catalog_empty || result.is_ok() && !archive.has_unreadable_heights();
+            import_progress.set_upload_wait(awaits_uploads.then_some(get_bundle_heights));
             Ok(select_delay(result?, POLL_INTERVAL))
         }),
         ("delete archived blocks", &|it| {
