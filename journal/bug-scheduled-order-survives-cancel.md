@@ -6,7 +6,7 @@
 
 **Cause:** A default `valid_from` is 5 s old, so a transaction that is signed after a receipt can be earlier than the transaction of that receipt. The order then gets no alias, and no former ID names it.
 
-**Open.** Three fixes were implemented. Two are reverted, and the third was rejected before its merge. Model testers of cancels found the bugs below. The scripts of regressions are in `checks/reproductions`, and pass without these fixes.
+**Open.** Four fixes were implemented. Two are reverted, and two were rejected before their merge. Model testers of cancels found the bugs below. The scripts of regressions are in `checks/reproductions`, and pass without these fixes.
 
 ## First attempt: a bound in the future
 
@@ -58,6 +58,25 @@ The cause was the renaming that outlasted its receipt: it had no time limit, and
 | None, measured once | With 131,072 orders presigned for later, TypeScript signed 1,000 batches of 200 earlier ones in 71.7 s instead of 2.1 s. It inserted each into a sorted array |
 
 The removal of an order that the program keeps is worse than the original bug, so neither the code nor the extended model was merged.
+
+## Fourth attempt: the renaming states the exact ID
+
+The library forgot a renaming at its receipt again. The replacement itself stated the exact `valid_from` of its order, and the chain gave that order an alias if the replacement failed. Any reuse of the ID ended that alias
+for every `valid_from`. A cancel stated the exact ID only while the renaming had no receipt. TypeScript recorded post-dated orders at their receipts, and signed the 1,000 batches in 2.5 s.
+
+It passed the eight regression scripts, `scheduled-order-survives-cancel-of-new-id` and `slow-clock-cancel-misses-scheduled-order`, but not `scheduled-replacement-survives-cancel-of-new-id`.
+It also had to lose no order, in the tester's random programs, that stays open both with the unchanged library and in the reference. Neither version met that:
+
+| Version | Programs | Repaired | A kept order ID is missing | An order newly stays open |
+|---|---|---|---|---|
+| First | 15,000 | 486 | 13 | 0 |
+| A failed repricing ends the alias, and a voided renaming drops the alias instead of the order | 29,000, of which 14,000 pause for 5.5 s | 857 | 5 | 2 |
+
+Each of those 7 programs also has a post-dated replacement. That voids its old ID for the default windows of the next 5 s, and its alias begins after them, so the alias rules see another history than in the reference.
+For example: order 1 is post-dated, a post-dated and a default replacement of 1 by 3 fail, and a batch has a failing repricing of 1 and a cancel-all from 3. The repricing counts as voided, so it keeps the alias, and the order is removed.
+In two of the 5, the removal is defensible: in one the reference has reopened the ID, and in the other the signing of the batch that ends the alias is refused. The other two were not traced to a rule.
+
+Each correction added a special case to the alias rules, and the case of a post-dated replacement stayed open. The code was not merged.
 
 ## Reuse of an alias
 
