@@ -40,12 +40,12 @@ needs the state before the block, which is gone when a later block reveals the o
 
 **Found by:** A model reviewer of the tests. The last release promised a complaint about a proposer that omits over an eighth of the priority transactions. Both fixes above exempt some:
 
-| Censor, beside 400 orders a turn | Cause | Expected failure |
+| Censor, with 100 cancels and 400 orders a turn | Cause | Expected failure |
 |---|---|---|
-| Omits all of 300 cancels in two of five turns, which is 40%. With 100 it [draws a complaint](bug-payments-hide-censor-of-cancels.md) | The ratio decays below an eighth before the third omission | `censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns` |
-| Omits 28 of 100 cancels, while two other proposers omit 12% | The limit is three times the median ratio | `censor_of_over_an_eighth_is_blamed_although_the_others_omit_some` |
+| Omits all cancels in two of five turns, which is 40% | The ratio decays below an eighth before the third omission | `censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns` |
+| Omits 28%, while two other proposers omit 12% | The limit is three times the median ratio | `censor_of_over_an_eighth_is_blamed_although_the_others_omit_some` |
 
 Both draw a complaint with a `MIN_TURN_COUNT` of 1 and a `MEDIAN_FACTOR` of 0, which bring back the bugs above. Neither case was run on real processes.
 
-A reset of the turns only at a ratio of 1/32 catches the first, and a `MEDIAN_FACTOR` of 2 the second, and the other unit tests pass with either. Neither was kept: by reasoning, a censor evades them with longer pauses or with 24%,
-and honest proposers lose the same margin, since no observer can tell their omissions from a censor's.
+On top of the [reverted separation of the classes](bug-payments-hide-censor-of-cancels.md), a reset of the turns only at a ratio of 1/32 caught the first, and a `MEDIAN_FACTOR` of 2 the second. Neither was kept: by reasoning, a censor evades them
+with longer pauses or with 24%, and honest proposers lose the same margin, since no observer can tell their omissions from a censor's.

@@ -1,16 +1,18 @@
-# Payments hid a proposer that omitted every cancel
+# Payments hide a proposer that omits every cancel
 
-**Found by:** A model tester of the core. The last release has it too.
+**Found by:** A model tester of the core. The last release has it too. **Open:** the fix is reverted.
 
-**Symptom:** With 4,000 payments and 120 or 170 cancels a second, one of four validators omitted every cancel and was never skipped. With 400 payments a second it was.
+**Symptom:** With 4,000 payments and 120 or 170 cancels a second, one of four validators omits every cancel and is never skipped. With 400 payments or 280 cancels a second it is.
 
-**Cause:** The count of all transactions decided when both classes were halved. Under load that was every turn, so the priority class never reached the minimum of 8 omissions.
+**Cause:** The count of all transactions decides when both classes are halved. Under load that is every turn, so the priority class never reaches the minimum of 8 omissions.
 
-**Fix:** Each class decays by its own count, and has its own count of turns. The priority class is thus judged as it would be without the payments.
+**Tried:** Each class decayed by its own count, and had its own count of turns. The censor was then suspended in every sample of the script.
+But nothing except further cancels erased an honest proposer's omitted ones, so bursts that were any number of turns apart added up. A model tester of that change got an honest proposer skipped without any fault,
+after 6 to 13 bursts of briefly unpaid cancels, in 3 of 3 runs. Without the change, 46 to 48 bursts did not. That is worse than the original bug, which needs a Byzantine validator.
 
 **Rejected:** Separating only the decay. After one burst of omitted cancels, their ratio would stay high until further cancels arrive, and any two omitted payments would complete the three turns of an honest proposer.
 
-**Tests:** `payments_do_not_hide_the_omission_of_a_few_cancels_per_turn` and `omitted_payments_count_as_no_turn_with_omitted_cancels` failed before the fix. In the script `payments-hide-censor-of-cancels`, the censor was
-suspended in no sample before it, and in every sample after it. The five scripts `*-proposer-skipped` passed once each.
+**Not tried:** Counting a proposer's turns without cancels toward the decay of the priority class, at a slower rate than payments cause. It would lower the threshold, but not remove it.
 
-**Cost:** Payments no longer erase an honest proposer's omitted cancels either, so [three bursts of them](bug-load-causes-omissions.md#a-single-burst) count as close until further cancels have lowered its ratio.
+**Tests:** `payments_do_not_hide_the_omission_of_a_few_cancels_per_turn` and the script `payments-hide-censor-of-cancels` are expected failures.
+`distant_turns_with_omitted_cancels_draw_no_complaint` and `unpaid-cancel-bursts-get-honest-proposer-skipped` show the regression.

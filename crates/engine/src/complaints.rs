@@ -14,7 +14,7 @@ use jonquil_consensus::compute_penalty_rotations;
 use jonquil_mempool::Mempool;
 use jonquil_types::{Block, Height, MonotonicTime, Receipts, ValidatorIndex, scale_block_count};
 
-use self::omissions::{Omissions, ProposerClass};
+use self::omissions::Omissions;
 use self::sample::Sample;
 use crate::context::Context;
 use crate::link_delays::find_median;
@@ -156,14 +156,12 @@ impl Complaints {
     }
 
     /// The omissions of `suspects` have risen. That can also excuse other proposers, which may have no further turn.
-    fn review_omissions(&mut self, suspects: &BTreeSet<ProposerClass>, height: Height) {
+    fn review_omissions(&mut self, suspects: &BTreeSet<ValidatorIndex>, height: Height) {
         let excessive = self.omissions.list_excessive();
         self.complaints.retain(|proposer, complaint| {
-            !complaint.has_only_omissions
-                || complaint.ends_at <= height
-                || excessive.iter().any(|it| it.0 == *proposer)
+            !complaint.has_only_omissions || complaint.ends_at <= height || excessive.contains(proposer)
         });
-        for &(suspect, _) in suspects.intersection(&excessive) {
+        for &suspect in suspects.intersection(&excessive) {
             let has_only_omissions =
                 !self.has_complaint(suspect, height) || self.complaints[&suspect].has_only_omissions;
             self.add_complaint(suspect, height);
@@ -184,7 +182,7 @@ impl Complaints {
             self.add_complaint(proposer, height);
         } else if !is_late
             && self.has_complaint(proposer, height)
-            && !self.omissions.list_excessive().iter().any(|it| it.0 == proposer)
+            && !self.omissions.list_excessive().contains(&proposer)
         {
             self.record_good_block(proposer);
         }

@@ -33,7 +33,7 @@ const MIN_OMITTED_COUNT: i64 = 8;
 const MEDIAN_FACTOR: f64 = 3.0;
 /// A complaint needs omissions in this many blocks of the proposer, with a ratio above `1 / INCLUSION_RATIO` after each turn.
 pub(super) const MIN_TURN_COUNT: usize = 3;
-/// Above this many transactions of a class, each block halves its proposer's counts of that class.
+/// Above this many transactions, each block halves the counts of its proposer.
 const MAX_UNDECAYED_COUNT: u32 = 256;
 /// Later blocks reveal the omissions of this many blocks with room.
 const PARTIAL_BLOCK_COUNT: usize = 16;
@@ -60,10 +60,6 @@ struct Counts {
 /// The counts of all transactions, and of those with priority.
 type OriginCounts = [Counts; 2];
 
-/// A proposer, and an index into `OriginCounts`. Each class is judged alone, so payments neither hide nor add to the
-/// omissions of priority transactions.
-pub(super) type ProposerClass = (ValidatorIndex, usize);
-
 pub(super) struct Omissions {
     validator_count: usize,
     fault_tolerance: usize,
@@ -73,8 +69,8 @@ pub(super) struct Omissions {
     counts: BTreeMap<ValidatorIndex, Vec<OriginCounts>>,
     /// The results of `compute_ratio`, by the index into `OriginCounts` and then by proposer.
     ratios: [Vec<f64>; 2],
-    /// The `turn_weight` of up to `min_turn_count` blocks with omissions since the ratio rose above `1 / INCLUSION_RATIO`.
-    omission_turns: BTreeMap<ProposerClass, BTreeMap<Height, usize>>,
+    /// By proposer, the `turn_weight` of up to `min_turn_count` blocks with omissions since a ratio rose above `1 / INCLUSION_RATIO`.
+    omission_turns: BTreeMap<ValidatorIndex, BTreeMap<Height, usize>>,
     /// `MIN_TURN_COUNT`, except in the tests of what a single block omits.
     pub min_turn_count: usize,
 }
@@ -128,13 +124,13 @@ impl Omissions {
         }
     }
 
-    /// Counts what `block` reveals about earlier blocks and its own order, and returns the classes whose omissions rose.
+    /// Counts what `block` reveals about earlier blocks and its own order, and returns the proposers whose omissions rose.
     pub fn reveal_omissions(
         &mut self,
         block: &Block,
         sample: &Sample,
         mempool: &Mempool,
-    ) -> BTreeSet<ProposerClass> {
+    ) -> BTreeSet<ValidatorIndex> {
         let partial_blocks = std::mem::take(&mut self.partial_blocks);
         let earlier_blocks = partial_blocks.iter().filter(|partial| partial.height < block.get_height());
         let is_suspect =
@@ -152,19 +148,17 @@ impl Omissions {
                 (block.get_height(), 1),
                 sample.list_misordered(block, mempool),
             )]);
-        let mut classes = BTreeSet::new();
+        let mut proposers = BTreeSet::new();
         for (proposer, (height, weight), transactions) in omissions.filter(|(.., it)| !it.is_empty()) {
-            for class in 0..=usize::from(transactions.iter().any(|it| it.priority == Priority::High)) {
-                let turns = self.omission_turns.entry((proposer, class)).or_default();
-                if turns.len() < self.min_turn_count {
-                    turns.insert(height, weight);
-                }
-                classes.insert((proposer, class));
+            let turns = self.omission_turns.entry(proposer).or_default();
+            if turns.len() < self.min_turn_count {
+                turns.insert(height, weight);
             }
             self.add_counts(proposer, transactions, Counts { included: 0, omitted: sample.stride as u32 });
+            proposers.insert(proposer);
         }
         self.partial_blocks = partial_blocks;
-        classes
+        proposers
     }
 
     /// `block` has room. By origin, gossip that arrived here at its `selection_times` reached the proposer as it sent `block`.
@@ -199,16 +193,12 @@ impl Omissions {
             min_arrival_time,
             turn_weight,
         });
-        for class in 0..self.ratios.len() {
-            // This precedes the decay and the included counts, which lower the ratio until this block's omissions are revealed.
-            self.reset_turns_at_low_ratio(proposer, class);
-            let counts = self.get_counts(proposer);
-            if counts.iter().map(|it| it[class].included + it[class].omitted).sum::<u32>()
-                > MAX_UNDECAYED_COUNT
-            {
-                for counts in counts.iter_mut().map(|it| &mut it[class]) {
-                    *counts = Counts { included: counts.included / 2, omitted: counts.omitted / 2 };
-                }
+        // This precedes the decay and the included counts, which lower the ratio until this block's omissions are revealed.
+        self.reset_turns_at_low_ratio(proposer);
+        let counts = self.get_counts(proposer);
+        if counts.iter().map(|[all, _]| all.included + all.omitted).sum::<u32>() > MAX_UNDECAYED_COUNT {
+            for counts in counts.as_flattened_mut() {
+                *counts = Counts { included: counts.included / 2, omitted: counts.omitted / 2 };
             }
         }
         self.add_counts(
@@ -218,10 +208,12 @@ impl Omissions {
         );
     }
 
-    fn reset_turns_at_low_ratio(&mut self, proposer: ValidatorIndex, class: usize) {
+    fn reset_turns_at_low_ratio(&mut self, proposer: ValidatorIndex) {
         let Some(counts) = self.counts.get(&proposer) else { return };
-        if self.compute_ratio(counts, class) <= 1.0 / INCLUSION_RATIO as f64 {
-            self.omission_turns.remove(&(proposer, class));
+        if (0..self.ratios.len())
+            .all(|class| self.compute_ratio(counts, class) <= 1.0 / INCLUSION_RATIO as f64)
+        {
+            self.omission_turns.remove(&proposer);
         }
     }
 
@@ -236,20 +228,20 @@ impl Omissions {
         omitted / (included + (INCLUSION_RATIO * MIN_OMITTED_COUNT) as f64)
     }
 
-    /// Returns the classes whose omissions draw a complaint.
-    pub fn list_excessive(&self) -> BTreeSet<ProposerClass> {
-        let mut classes = BTreeSet::new();
-        for (class, ratios) in self.ratios.iter().enumerate() {
+    /// Returns the proposers whose omissions draw a complaint.
+    pub fn list_excessive(&self) -> BTreeSet<ValidatorIndex> {
+        let mut proposers = BTreeSet::new();
+        for ratios in &self.ratios {
             let median = *ratios.clone().select_nth_unstable_by(ratios.len() / 2, f64::total_cmp).1;
             let max_ratio = (MEDIAN_FACTOR * median).max(1.0 / INCLUSION_RATIO as f64);
-            let proposers = (0..).map(ValidatorIndex).zip(ratios).filter(|it| *it.1 > max_ratio);
-            classes.extend(proposers.map(|(proposer, _)| (proposer, class)));
+            proposers
+                .extend((0..).map(ValidatorIndex).zip(ratios).filter(|it| *it.1 > max_ratio).map(|it| it.0));
         }
-        classes.retain(|it| {
+        proposers.retain(|it| {
             self.omission_turns
                 .get(it)
                 .is_some_and(|turns| turns.values().sum::<usize>() >= self.min_turn_count)
         });
-        classes
+        proposers
     }
 }

@@ -340,11 +340,10 @@ fn steady_omissions_above_an_eighth_draw_a_complaint_although_the_counts_decay()
     assert_eq!(list_accused_at_load(400, &[(0, 40); 6]), [0; 0]);
 }
 
-/// In each of `turns`, the block lacks the given number of `cancel_count` cancels beside 400 orders, which the next block includes.
+/// In each of `turns`, the block lacks the given number of 100 cancels beside 400 orders, which the next block includes.
 /// Returns whether `SUSPECT` has a complaint after any turn.
-fn is_censor_ever_blamed(cancel_count: u64, turns: &[(ValidatorIndex, usize)]) -> bool {
-    let transactions =
-        [sign_transactions(0..cancel_count, b"cancel"), sign_transactions(500..900, b"order")].concat();
+fn is_censor_ever_blamed(turns: &[(ValidatorIndex, usize)]) -> bool {
+    let transactions = [sign_transactions(0..100, b"cancel"), sign_transactions(100..500, b"order")].concat();
     let mut fixture = Fixture::new();
     turns.iter().any(|&(proposer, omitted_count)| {
         fixture.mempool = build_mempool();
@@ -358,18 +357,15 @@ fn is_censor_ever_blamed(cancel_count: u64, turns: &[(ValidatorIndex, usize)]) -
     })
 }
 
-/// Known issue: with 300 cancels, each turn halves the counts. The ratio decays between the turns with omissions, which resets their count before it reaches three.
+/// Known issue: the ratio decays between the turns with omissions, which resets their count before it reaches three.
 #[test]
 #[should_panic(expected = "the censor of 2 in 5 turns draws no complaint")]
 fn censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns() {
-    let is_blamed = |cancel_count, counts: &[usize]| {
-        is_censor_ever_blamed(
-            cancel_count,
-            &Vec::from_iter(counts.repeat(4).into_iter().map(|count| (SUSPECT, count))),
-        )
+    let is_blamed = |counts: &[usize]| {
+        is_censor_ever_blamed(&Vec::from_iter(counts.repeat(4).into_iter().map(|count| (SUSPECT, count))))
     };
-    assert!(is_blamed(100, &[40; 5]) && is_blamed(100, &[100, 100, 0, 0, 0]) && is_blamed(300, &[120; 5]));
-    assert!(is_blamed(300, &[300, 300, 0, 0, 0]), "the censor of 2 in 5 turns draws no complaint");
+    assert!(is_blamed(&[40; 5]));
+    assert!(is_blamed(&[100, 100, 0, 0, 0]), "the censor of 2 in 5 turns draws no complaint");
 }
 
 /// Known issue: omissions that the load causes at every proposer raise the limit to three times their ratio.
@@ -377,10 +373,7 @@ fn censor_of_over_an_eighth_is_blamed_although_it_omits_in_few_turns() {
 #[should_panic(expected = "the censor of 28% draws no complaint")]
 fn censor_of_over_an_eighth_is_blamed_although_the_others_omit_some() {
     let is_blamed = |count| {
-        is_censor_ever_blamed(
-            100,
-            &[(ValidatorIndex(0), count), (OTHER_PROPOSER, count), (SUSPECT, 28)].repeat(8),
-        )
+        is_censor_ever_blamed(&[(ValidatorIndex(0), count), (OTHER_PROPOSER, count), (SUSPECT, 28)].repeat(8))
     };
     assert!(is_blamed(0));
     assert!(is_blamed(12), "the censor of 28% draws no complaint");
@@ -406,16 +399,21 @@ fn list_complaints_beside_payments(turns: &[(usize, u64, u64)]) -> Vec<bool> {
     results
 }
 
+/// Known issue: the payments halve the counts of the priority class in every turn.
 #[test]
+#[should_panic(expected = "the censor of 4 cancels per turn draws no complaint")]
 fn payments_do_not_hide_the_omission_of_a_few_cancels_per_turn() {
-    assert_eq!(list_complaints_beside_payments(&[(0, 4, 0); 8]).last(), Some(&true));
-    assert!(!list_complaints_beside_payments(&[(0, 4, 36); 30]).contains(&true));
+    assert!(list_complaints_beside_payments(&[(0, 40, 0); 8])[7]);
+    assert!(
+        list_complaints_beside_payments(&[(0, 4, 0); 8])[7],
+        "the censor of 4 cancels per turn draws no complaint"
+    );
 }
 
-/// Without further cancels, the ratio of the priority class does not decay.
 #[test]
-fn omitted_payments_count_as_no_turn_with_omitted_cancels() {
-    assert_eq!(list_complaints_beside_payments(&[(0, 100, 0), (4, 0, 0), (4, 0, 0), (4, 0, 0)]), [false; 4]);
+fn distant_turns_with_omitted_cancels_draw_no_complaint() {
+    let turns = [&[(0, 40, 0)][..], &[(0, 0, 0); 10]].concat().repeat(4);
+    assert!(!list_complaints_beside_payments(&turns).contains(&true));
 }
 
 /// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
