@@ -8,7 +8,9 @@
 
 **Tried:** Each class decayed by its own count, and had its own count of turns. The censor was then suspended in every sample of the script.
 But nothing except further cancels erased an honest proposer's omitted ones, so bursts that were any number of turns apart added up. A model tester of that change got an honest proposer skipped without any fault,
-after 6 to 13 bursts of briefly unpaid cancels, in 3 of 3 runs. Without the change, 46 to 48 bursts did not. That is worse than the original bug, which needs a Byzantine validator.
+after 6 to 13 bursts of briefly unpaid cancels, in 5 of 5 runs. Without the change, 46 to 48 bursts did not. That is worse than the original bug, which needs a Byzantine validator.
+
+The same bursts still get an honest proposer skipped at a light load: after 22 beside 160 payments a second, in one run. The last release needed 2, beside 4,000. `distant_turns_at_a_light_load_draw_no_complaint` is the expected failure.
 
 **Rejected:** Separating only the decay. After one burst of omitted cancels, their ratio would stay high until further cancels arrive, and any two omitted payments would complete the three turns of an honest proposer.
 

@@ -379,21 +379,19 @@ fn censor_of_over_an_eighth_is_blamed_although_the_others_omit_some() {
     assert!(is_blamed(12), "the censor of 28% draws no complaint");
 }
 
-/// Each of `turns` has 400 payments, and gives the numbers of omitted payments, omitted cancels and included cancels.
+/// Each of `turns` has `payment_count` payments, and gives the number of cancels that its block omits.
 /// Returns whether their proposer has a complaint after each.
-fn list_complaints_beside_payments(turns: &[(usize, u64, u64)]) -> Vec<bool> {
+fn list_complaints_beside_payments(payment_count: u64, turns: &[u64]) -> Vec<bool> {
     let mut fixture = Fixture::new();
     let mut results = Vec::new();
-    for (first, &(payment_count, omitted_count, included_count)) in (0..).step_by(400).zip(turns) {
-        let payments = sign_transactions(first..first + 400, b"payment");
-        let cancels = sign_transactions(first..first + omitted_count + included_count, b"cancel");
+    for (first, &omitted_count) in (0..).step_by(400).zip(turns) {
+        let payments = sign_transactions(first..first + payment_count, b"payment");
+        let cancels = sign_transactions(first..first + omitted_count, b"cancel");
         fixture.advance_time(BLOCK_INTERVAL);
         fixture.insert_from_origins(&[&cancels[..], &payments].concat(), &[0, 1, 2, 3]);
         fixture.advance_time(BLOCK_INTERVAL);
-        let (cancels, payments) =
-            (cancels.split_at(omitted_count as usize), payments.split_at(payment_count));
-        fixture.commit_proposal(SUSPECT, &[cancels.1, payments.1].concat(), Default::default());
-        fixture.commit_proposal(OTHER_PROPOSER, &[cancels.0, payments.0].concat(), Default::default());
+        fixture.commit_proposal(SUSPECT, &payments, Default::default());
+        fixture.commit_proposal(OTHER_PROPOSER, &cancels, Default::default());
         results.push(fixture.complaints.has_complaint(SUSPECT, fixture.height));
     }
     results
@@ -403,17 +401,26 @@ fn list_complaints_beside_payments(turns: &[(usize, u64, u64)]) -> Vec<bool> {
 #[test]
 #[should_panic(expected = "the censor of 4 cancels per turn draws no complaint")]
 fn payments_do_not_hide_the_omission_of_a_few_cancels_per_turn() {
-    assert!(list_complaints_beside_payments(&[(0, 40, 0); 8])[7]);
-    assert!(
-        list_complaints_beside_payments(&[(0, 4, 0); 8])[7],
-        "the censor of 4 cancels per turn draws no complaint"
-    );
+    let is_blamed = |omitted_count| list_complaints_beside_payments(400, &[omitted_count; 8])[7];
+    assert!(is_blamed(40));
+    assert!(is_blamed(4), "the censor of 4 cancels per turn draws no complaint");
+}
+
+/// Every eleventh turn omits 40 cancels.
+fn are_distant_omissions_blamed(payment_count: u64) -> bool {
+    list_complaints_beside_payments(payment_count, &[&[40][..], &[0; 10]].concat().repeat(4)).contains(&true)
 }
 
 #[test]
 fn distant_turns_with_omitted_cancels_draw_no_complaint() {
-    let turns = [&[(0, 40, 0)][..], &[(0, 0, 0); 10]].concat().repeat(4);
-    assert!(!list_complaints_beside_payments(&turns).contains(&true));
+    assert!(!are_distant_omissions_blamed(400));
+}
+
+/// Known issue: only transactions decay the counts, so a light load keeps the omissions of distant turns.
+#[test]
+#[should_panic(expected = "distant omissions draw a complaint")]
+fn distant_turns_at_a_light_load_draw_no_complaint() {
+    assert!(!are_distant_omissions_blamed(4), "distant omissions draw a complaint");
 }
 
 /// Known issue: a client can time payments that cannot pay yet for the turns of one proposer.
