@@ -21,9 +21,9 @@ So a node's answer to a call depended on what it had kept of the run. Between sk
 |---|---|
 | Only skips and unpaid entries precede it, and no successor covers it with the whole run | `review_resent_fee`, which now also sees a transaction behind a skip of the call |
 | It, or the run of dependents before it, follows a gap | `evict_unpaid_successor` |
-| It is a removal behind a skip that would enter the pool | The same. It follows the signature check, so a forged or outranked skip evicts no covered removal |
+| It is a removal behind a skip that would enter the pool, and its run follows a suspended entry | The same. It follows the signature check, so a forged or outranked skip evicts no covered removal |
 
-A run within the limits is admitted again in the same call. The conditions of a skip are unchanged.
+A run within the limits is admitted again if the call has its successor. The conditions of a skip are unchanged.
 
 The Rust router no longer counts the resends behind an invalid removal toward `max_send_count`. An order that had used up its sends was missing from the calls, so no node could call the cancel before it blocking.
 
@@ -38,6 +38,11 @@ Latency of the payable cancel, on four validators and a busy machine:
 
 **Wrong guesses:** The first version evicted only removals. Pairs then took up to 5 s, which was worse than before: an unpaid order that was still pending covered the evicted cancels at their new admission.
 The second stopped at an abandoned order that the pool still had. Each failover then freed one pair while the router's backoff doubled, and one maker in four took 0.9 to 4.9 s.
+
+**Regression:** The third case at first evicted any dependent behind a new skip. A model tester resent a skip and a covered cancel, without its successor, to one validator, at no fee.
+That validator lost the cancel and could not propose the successor, so the others skipped it: it proposed 4 to 16% of the blocks. The eviction now needs a suspended entry before the run, which no block of this pool can then include, and the share is 25%.
+A condition on the limits alone would not do, because a client can send a run of exactly 16. The tests are `new_skip_evicts_no_removal_that_a_block_can_include` and `checks/reproductions/resent-cancel-gets-honest-proposer-skipped`.
+By the code, and untested: a pool can still evict a cancel behind a gap or a suspended entry, and then get only the skip by gossip from a pool that has kept the cancel.
 
 **Cost:** The verdicts of three nodes take longer than the single refusal of e1ff64c6. A short run that is admitted anew is gossiped again. Each submission in a session costs one more lookup by ID on a chain with a fee.
 

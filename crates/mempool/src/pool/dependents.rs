@@ -39,14 +39,20 @@ impl Mempool {
     }
 
     /// Takes a client's verified `transaction` and `skip` before their admission. Evicts `transaction` if it is pending and
-    /// unpaid, and has a gap before it or its dependents, or is a removal behind a new `skip`. The call then changes a run
-    /// of dependents, and only a new admission reports that the run exceeds its limits or has no paying successor.
+    /// unpaid, and has a gap before it or its dependents, or is a removal behind a new `skip` whose run follows a suspended
+    /// entry. No block can include it then, and only a new admission reports that the run exceeds its limits or has no
+    /// paying successor. Any other removal stays, because the call may lack the successor that would admit it again.
     pub(super) fn evict_unpaid_successor(&mut self, transaction: &Transaction, skip: Option<&Transaction>) {
         let Some(slot) = self.find_by_id(&transaction.get_id()) else { return };
         let entry @ &Entry { location, .. } = &self.queues.entries[slot];
         let is_new = |skip| self.check_replay(skip).and(self.check_novelty(skip, false)) == Ok(Inserted::New);
-        if location.is_unpaid() && self.has_gap(&self.find_first_dependent(entry).transaction)
-            || location.is_dependent() && skip.is_some_and(is_new)
+        let first = &self.find_first_dependent(entry).transaction;
+        let follows_suspended_entry = || {
+            !self.is_released(first, self.replay_set.get_committed_time())
+                && self.find_predecessor(first).is_some_and(|it| it.location == Location::Suspended)
+        };
+        if location.is_unpaid() && self.has_gap(first)
+            || location.is_dependent() && skip.is_some_and(is_new) && follows_suspended_entry()
         {
             self.remove_slot(slot);
         }

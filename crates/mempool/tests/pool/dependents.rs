@@ -193,3 +193,17 @@ fn replay_of_an_outranked_skip_evicts_no_removal() {
     assert_eq!(fixture.submit_call(replay)[1], Ok(AlreadyPending));
     assert_eq!(fixture.pool.commit_next_block(9), strip_verification(&call));
 }
+
+#[test]
+fn new_skip_evicts_no_removal_that_a_block_can_include() {
+    for (first_payload, count) in
+        [(&b"remove2"[..], 1), (b"remove2", MAX_DEPENDENT_COUNT), (UNPAID_REMOVAL, 1)]
+    {
+        let call =
+            sign_session(&[&[first_payload][..], &vec![UNPAID_REMOVAL; count], &[PREPAID_REMOVAL]].concat());
+        let mut fixture = audit_gossip(&call, 100);
+        let resend = vec![sign_at_position(None, 0, SKIP), call[1].clone()];
+        assert_eq!(fixture.submit_call(resend)[1], Ok(AlreadyPending));
+        assert_eq!(fixture.pool.commit_next_block(99), strip_verification(&call));
+    }
+}
