@@ -19,6 +19,11 @@ The first guess was the limit of 64 transactions in a fee check, which is unchan
 | 20 | 4.0 s in the trace | 0.9 to 1.4 s |
 | 400 | 20.8 s in the trace | 1.3 to 1.4 s |
 
-**Cost:** An external signer gets one concurrent call for each skip.
+**Regression:** The first version called the signer for all skips concurrently. A model tester gave it a signer that rejects a call while another is open, as a hardware wallet does.
+All calls but one failed, and each doubled its own retry delay. With 250 skips at 20 ms each, 274 of 750 orders stayed open, against none with e1ff64c6.
+A session now signs one skip at a time, starts the next when that ends, and asks for a send after the last. The flush of every 50 ms sends what a slow signer has finished. No order stays open, and the last cancel takes about 7 s, against 12 s that the tester measured with e1ff64c6.
+The script is `checks/reproductions/concurrent-skips-expire-cancel-of-exclusive-signer`.
+
+**Cost:** A signer call that never returns blocks the other skips of its session until the window of the transaction behind that skip ends.
 
 **Test:** "a run of unpaid cancels" in `abandonment.test.js`, and `checks/reproductions/typescript-cancel-waits-behind-long-unpaid-run`. The verdict of the script depends on speed, so CI does not run it.

@@ -127,16 +127,13 @@ export class SendQueue {
     const sends: Send[] = [];
     const retained = this.order.listRetainedSlots();
     const run: InvalidRun = { floor: this.order.floor, length: 0, blockingCount: 0, answers: new Map() };
-    let awaitsSkip = false;
     this.#checkFees(retained, now);
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
       if (delivery && index === 0) this.#checkTimeout(delivery, now);
       if (!delivery || now < this.#pausedUntil) break;
-      // This also starts the signing of the later skips, which would otherwise take one call each.
       const skips = this.order.getSkips(slot, this.scheduleSends);
-      awaitsSkip ||= !skips;
-      if (!skips || awaitsSkip) continue;
+      if (!skips) break;
       // A node may have accepted the transaction before its predecessor was abandoned.
       delivery.needsResend ||= skips.some((skip) => skip !== delivery.sentSkip);
       if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;

@@ -136,18 +136,29 @@ describe("a run of unpaid cancels", () => {
     expect(await listStatuses(outcomes)).toEqual(Array(count + 1).fill("confirmed"));
   });
 
-  test("between refused orders gets its skips signed concurrently", async () => {
-    const node = await startRefusingNode(PREDECESSOR_MISSING);
+  test("between refused orders gets its skips signed one at a time, and sent in one call", async () => {
+    const skipCounts = [];
+    const node = await startNode(chain, {
+      sendTransactions(params) {
+        const transactions = params.transactions.map(Transaction.fromBase64);
+        skipCounts.push(transactions.filter(({ payload }) => !payload).length);
+        return transactions.map((it) => (isUnpaid(it) ? INVALID : PREDECESSOR_MISSING));
+      },
+    });
     const client = createClient([node]);
-    let skipCount = 0;
     const session = client.openSession(key);
     const operations = [...Array(5).fill([place, cancel]).flat(), payableCancel];
     const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation)));
-    const spy = vi.spyOn(key, "signBytes").mockImplementation(() => new Promise(() => skipCount++));
+    const signBytes = key.signBytes.bind(key);
+    let [openCount, maxOpenCount] = [0, 0];
+    const spy = vi.spyOn(key, "signBytes").mockImplementation((bytes) => {
+      maxOpenCount = Math.max(maxOpenCount, ++openCount);
+      return signBytes(bytes).finally(() => openCount--);
+    });
     onTestFinished(() => spy.mockRestore());
     for (const transaction of transactions) void client.submitTransaction(transaction);
-    await waitUntil(() => skipCount > 0);
-    expect(skipCount).toBe(5);
+    await waitUntil(() => skipCounts.some(Boolean));
+    expect([maxOpenCount, skipCounts.find(Boolean)]).toEqual([1, 5]);
   });
 });
 
