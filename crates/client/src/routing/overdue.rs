@@ -86,7 +86,7 @@ impl OverdueChecks {
         let (mut call, mut call_route) = (Call::new(endpoint), None);
         let mut postponed = Vec::new();
         while let Some(&(_, attempt)) = record.accepted.front().filter(|(due_at, _)| *due_at <= now) {
-            if let Some((route, check_at)) = streams.get_check_time(attempt, routes) {
+            if let Some((route, check_at)) = streams.get_check_time(attempt) {
                 if remaining_count == 0 || !call.has_space() {
                     break;
                 }

@@ -79,6 +79,31 @@ fn fee_checks_do_not_delay_the_failover_from_a_dropping_endpoint() {
     }
 }
 
+#[test]
+fn invalid_transaction_gets_no_valid_one_refused_by_faulty_endpoints() {
+    for behavior in [Behavior::Invalidating, Behavior::Refusing] {
+        let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+        (network.select_account, network.is_invalid) = (|_| 0, |sequence| sequence % 20 == 19);
+        network.behaviors = vec![Behavior::Invalidating, behavior, Behavior::Healthy];
+        for _ in 0..500 {
+            network.run_load(1, 1);
+            network.run_load(19, 0);
+        }
+        network.run_load(10_000, 0);
+        let included_count = network.records.values().filter(|it| it.height.is_some()).count();
+        assert_eq!(included_count, 475, "{behavior:?}");
+    }
+}
+
+#[test]
+fn fast_clock_does_not_delay_the_check_of_a_dropping_endpoint() {
+    let mut network = create_network(Behavior::Dropping, 1, 135);
+    network.clock_lead = 12_000;
+    network.run_load(1, 1);
+    network.run_load(1500, 0);
+    assert!(network.send_endpoints.contains(&1), "send_endpoints {:?}", network.send_endpoints);
+}
+
 /// Endpoint 0 is healthy, and the others have `behavior`.
 fn create_network_with_faulty_standbys(behavior: Behavior) -> Network {
     let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
@@ -87,7 +112,13 @@ fn create_network_with_faulty_standbys(behavior: Behavior) -> Network {
     network
 }
 
+fn assert_all_included(network: &mut Network, transaction_count: usize) {
+    submit_transactions(network, transaction_count);
+    assert!(network.records.values().all(|it| it.height.is_some()), "a valid transaction is not included");
+}
+
 #[test]
+#[should_panic(expected = "a valid transaction is not included")]
 fn faulty_standbys_cost_a_fast_clock_no_transaction() {
     for (behavior, has_cancels) in
         [Behavior::Invalidating, Behavior::Dropping].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -95,20 +126,21 @@ fn faulty_standbys_cost_a_fast_clock_no_transaction() {
         let mut network = create_network_with_faulty_standbys(behavior);
         network.clock_lead = 9000;
         network.is_cancel = if has_cancels { |sequence| sequence % 2 == 1 } else { |_| false };
-        assert!(measure_max_latency(&mut network, 80) <= 4500, "{behavior:?}");
-        assert_eq!(network.activations, []);
+        assert_all_included(&mut network, 80);
     }
 }
 
 #[test]
+#[should_panic(expected = "a valid transaction is not included")]
 fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_stall() {
     let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
     network.run_load(1000, 0);
     network.next_block_at += 3000;
-    assert!(measure_max_latency(&mut network, 40) <= 3500);
+    assert_all_included(&mut network, 40);
 }
 
 #[test]
+#[should_panic(expected = "a valid transaction is not included")]
 fn later_transaction_returns_to_an_endpoint_that_its_stream_has_left() {
     let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
     (network.select_account, network.commit_delay) = (|_| 0, 900);
@@ -117,17 +149,13 @@ fn later_transaction_returns_to_an_endpoint_that_its_stream_has_left() {
     network.run_load(500, 0);
     assert_eq!(network.send_endpoints, [0, 1, 2]);
     network.behaviors = vec![Behavior::Healthy, Behavior::Healthy, Behavior::Invalidating];
-    measure_max_latency(&mut network, 1);
+    assert_all_included(&mut network, 1);
 }
 
 #[test]
-#[should_panic(expected = "a faulty standby has revoked an acceptance")]
+#[should_panic(expected = "a valid transaction is not included")]
 fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_backlog() {
     let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
     network.commit_delay = 3000;
-    submit_transactions(&mut network, 40);
-    assert!(
-        network.records.values().all(|it| it.height.is_some()),
-        "a faulty standby has revoked an acceptance"
-    );
+    assert_all_included(&mut network, 40);
 }

@@ -87,6 +87,8 @@ pub struct Network {
     pub capacity: usize,
     /// Whether the transaction with this sequence is a cancel. A healthy node admits it without credit.
     pub is_cancel: fn(u64) -> bool,
+    /// Whether a healthy node answers the transaction with this sequence with `InvalidTransaction`.
+    pub is_invalid: fn(u64) -> bool,
     admission_credit: usize,
     height: Height,
     node_heights: Vec<Height>,
@@ -138,6 +140,7 @@ impl Network {
             next_block_at: 0,
             capacity: 1_000_000,
             is_cancel: |_| false,
+            is_invalid: |_| false,
             admission_credit: 0,
             height: Height(0),
             node_heights: vec![Height(0); endpoint_count],
@@ -363,6 +366,7 @@ impl Network {
             (Behavior::Partitioned | Behavior::Dropping, _) => {
                 return Ok(Reply::Pending { was_pending: false });
             }
+            _ if (self.is_invalid)(record.sequence) => return build_refusal(ErrorKind::InvalidTransaction),
             (_, Some(height)) => return Ok(Reply::Confirmed(height, ())),
             _ if !was_pending && self.admission_credit < cost => {
                 return build_refusal(ErrorKind::RateLimited);

@@ -116,7 +116,7 @@ impl<C> Streams<C> {
         if refusal.cause == Cause::MissingPredecessor && entry.history.refusal_count == 1 {
             Decision::Move(stream.endpoint)
         } else if refusal.can_fail_over
-            && let Some(endpoint) = self.select_failover_endpoint(entry, true, routes)
+            && let Some(endpoint) = self.select_failover_endpoint(entry, routes)
         {
             Decision::Move(endpoint)
         } else if refusal.is_provisional && !has_ended {
@@ -151,25 +151,11 @@ impl<C> Streams<C> {
         }
     }
 
-    /// A verdict of a working node is no reason to make the stream wait for a suspended one. With `can_revisit`, a
-    /// transaction that has one refusal may go to an endpoint that its stream has left, perhaps before it was submitted.
-    pub(super) fn select_failover_endpoint(
-        &self,
-        entry: &Entry,
-        can_revisit: bool,
-        routes: &Routes,
-    ) -> Option<EndpointIndex> {
+    /// A verdict of a working node is no reason to make the stream wait for a suspended one.
+    pub(super) fn select_failover_endpoint(&self, entry: &Entry, routes: &Routes) -> Option<EndpointIndex> {
         let stream = &self.streams[&entry.get_stream_key()];
         let is_tried = |index| index == stream.endpoint || stream.tried.contains(&index);
         routes.select_successor(entry.route, is_tried).or_else(|| {
-            // A blocked session needs whole rounds of `select_verdict_endpoint`, which new transactions must not prolong.
-            if can_revisit
-                && entry.history.refusal_count == 1
-                && !entry.history.may_be_pending
-                && !stream.session.as_ref().is_some_and(|it| it.is_blocked_by_refused_removal())
-            {
-                return routes.select_successor(entry.route, |index| index == stream.endpoint);
-            }
             let has_only_faults = entry.history.refusal_count == 0 && !routes.is_available(stream.endpoint);
             let submitted_at = entry.submitted_at.monotonic;
             has_only_faults.then(|| routes.select_last_resort(entry.route, stream.endpoint, submitted_at))?

@@ -142,8 +142,7 @@ impl<C> Streams<C> {
                     if is_capacity_refusal(&error) && refused_route.replace(key.0) != Some(key.0) {
                         self.record_saturation(call.endpoint, key.0, routes, now);
                     }
-                    let is_decisive =
-                        is_current && (!is_copy || self.is_copy_refusal_decisive(id, call.endpoint, &error));
+                    let is_decisive = is_current && (!is_copy || self.is_copy_refusal_decisive(id, &error));
                     self.handle_failure(attempt, is_decisive, error, routes, now);
                 }
             }
@@ -197,23 +196,11 @@ impl<C> Streams<C> {
     }
 
     /// Whether the refusal of a copy suggests that the overdue transaction `id` will not execute as it is.
-    fn is_copy_refusal_decisive(
-        &self,
-        id: TransactionId,
-        endpoint: EndpointIndex,
-        error: &ClientError,
-    ) -> bool {
-        let entry = &self.entries[&id];
-        // In a stall, any transaction is overdue, so another node must not revoke its acceptance.
-        if endpoint != self.streams[&entry.get_stream_key()].endpoint
-            && !self.has_chain_passed(entry.submission_block_time)
-        {
-            return false;
-        }
+    fn is_copy_refusal_decisive(&self, id: TransactionId, error: &ClientError) -> bool {
         match get_cause(error) {
             Cause::Invalid => true,
             // Otherwise the copy of the predecessor gets the answer.
-            Cause::MissingPredecessor => self.iter_predecessors(entry).next().is_none(),
+            Cause::MissingPredecessor => self.iter_predecessors(&self.entries[&id]).next().is_none(),
             Cause::Unavailable => false,
         }
     }
@@ -313,7 +300,7 @@ impl<C> Streams<C> {
         let can_fail_over = !is_shed
             && entry.history.refusal_count.saturating_sub(repeat_count) < self.config.max_refusal_count
             && self.can_send(entry)
-            && self.select_failover_endpoint(entry, is_verdict, routes).is_some();
+            && self.select_failover_endpoint(entry, routes).is_some();
         Refusal {
             cause,
             can_fail_over,

@@ -275,23 +275,12 @@ impl<C> Streams<C> {
     }
 
     /// Returns the route of `attempt` and the time from which it may be copied, or `None` if it never may.
-    pub fn get_check_time(&self, attempt: Attempt, routes: &Routes) -> Option<(RouteId, MonotonicTime)> {
+    pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
         let entry = self.find_entry(attempt).filter(|it| it.state == State::Pending && self.can_send(it))?;
-        // A fast clock makes it overdue before any block can include it, and a faulty node could then attract its stream.
-        if routes.get_endpoint_count(entry.route) > 1 && !self.has_chain_passed(entry.get_valid_from()) {
-            return Some((entry.route, MonotonicTime(u64::MAX)));
-        }
         // Another node refuses a copy until it has the oldest transaction of the stream.
         let oldest = self.iter_predecessors(entry).next().unwrap_or(entry);
         let overdue_at = entry.convert_time(entry.get_valid_from()) + self.config.resend_timeout;
         Some((entry.route, overdue_at.max(entry.next_copy_at).max(oldest.next_copy_at)))
-    }
-
-    /// Whether the block time is so far past `time` that a healthy chain has included what was pending and valid then.
-    /// If the driver records no block time, only the local clock decides.
-    pub(super) fn has_chain_passed(&self, time: Timestamp) -> bool {
-        let latest = self.block_time.latest;
-        latest == Timestamp(0) || latest >= time + self.config.resend_timeout / 2
     }
 
     /// Appends a copy for a check, which [`Self::get_check_time`] has allowed.
