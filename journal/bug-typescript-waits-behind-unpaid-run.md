@@ -11,19 +11,20 @@ The tester measured 1.8 to 2.4 s and 12 to 19 s with e1ff64c6.
 2. A blocking verdict needed `PredecessorMissing` for the successor. A node that had the payable cancel answered `pending`, until its gap timeout dropped that.
 3. A run of over 32 invalid removals was no verdict by itself, unlike in Rust, and the replies to its calls counted only in order.
 
-**Fix:** One pass starts the signing of all skips, and the verdicts are those of Rust. A skip still needs three distinct endpoints, or all, to call the removal invalid at the current floor.
-The first guess was the limit of 64 transactions in a fee check, which is unchanged.
-
-| Pairs | Before | With both fixes, 3 makers on a busy machine |
-|---|---|---|
-| 20 | 4.0 s in the trace | 0.9 to 1.4 s |
-| 400 | 20.8 s in the trace | 1.3 to 1.4 s |
-
-**Regression:** The first version called the signer for all skips concurrently. A model tester gave it a signer that rejects a call while another is open, as a hardware wallet does.
-All calls but one failed, and each doubled its own retry delay. With 250 skips at 20 ms each, 274 of 750 orders stayed open, against none with e1ff64c6.
-A session now signs one skip at a time, starts the next when that ends, and asks for a send after the last. The flush of every 50 ms sends what a slow signer has finished. No order stays open, and the last cancel takes about 7 s, against 12 s that the tester measured with e1ff64c6.
-The script is `checks/reproductions/concurrent-skips-expire-cancel-of-exclusive-signer`.
-
-**Cost:** A signer call that never returns blocks the other skips of its session until the window of the transaction behind that skip ends.
+**Fix:** The verdicts are those of Rust, which removes causes 2 and 3. A skip still needs three distinct endpoints, or all, to call the removal invalid at the current floor.
+Behind 20 pairs the cancel takes 1.4 to 1.7 s (three makers, on a busy machine). The first guess was the limit of 64 transactions in a fee check, which is unchanged.
 
 **Test:** "a run of unpaid cancels" in `abandonment.test.js`, and `checks/reproductions/typescript-cancel-waits-behind-long-unpaid-run`. The verdict of the script depends on speed, so CI does not run it.
+
+## Open
+
+Cause 1 remains: behind 400 pairs the cancel takes 21 to 23 s. The expected failure is "gets its skips sent in one call". Three fixes were built. The first and the third took 1.3 to 2.2 s, but each of the three broke an external signer that works with e1ff64c6.
+Model testers found that, and the scripts are in `checks/reproductions`.
+
+| Attempt | Regression | Script |
+|---|---|---|
+| Sign all skips concurrently | A signer that rejects a call while another is open fails all but one, and each doubles its own retry delay. With 250 skips at 20 ms each, 274 of 750 orders stayed open | `concurrent-skips-expire-cancel-of-exclusive-signer` |
+| Sign them one at a time, without waiting for a reply | Each confirmation changes the predecessor of the next skip, which is signed again. With 10 skips at 1.6 s each, 6 of 30 orders stayed open. One call that never returned expired all later cancels | `slow-signer-expires-cancels-behind-skips` |
+| The same, but sign such a skip again beside the others | The same 6 of 30 | The same |
+
+**Not tried:** Keeping a skip whose predecessor has been confirmed, instead of signing it again.

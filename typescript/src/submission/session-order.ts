@@ -6,7 +6,7 @@
 import type { Hash } from "../formats/borsh.js";
 import { isRemoval } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import { findPartitionPoint, readClock } from "../utilities.js";
+import { findPartitionPoint } from "../utilities.js";
 import type { Delivery } from "./delivery.js";
 import { SIGNING_RETRY_DELAY_MS } from "./signing.js";
 
@@ -42,8 +42,6 @@ export class SessionOrder {
   #floor?: Transaction;
   /** Only the client that opened the session has it. */
   signSkip?: SkipSigner;
-  /** The open call of `signSkip`, which may reject a concurrent one. `isLast` is set once an earlier slot waits for it. */
-  #signing?: { slot: Slot; isLast: boolean };
 
   get floor(): number {
     return this.#floor?.validFrom ?? 0;
@@ -113,23 +111,13 @@ export class SessionOrder {
     return this.#floor && this.#floor.validFrom >= slot.validFrom ? this.#floor.id : undefined;
   }
 
-  /**
-   * Returns what must directly precede each send of `slot`, or `undefined` until that is signed. The skips of the later
-   * slots are signed next, one at a time, and `onSigned` follows the last one or a failure, so that one call has them all.
-   */
+  /** Returns what must directly precede each send of `slot`, or `undefined` while that is being signed. */
   getSkips(slot: Slot, onSigned: () => void): Transaction[] | undefined {
     const { predecessor } = slot;
     if (!this.signSkip || !predecessor?.isAbandoned || this.findSuccessorId(predecessor)) return [];
     // The skip names the previous retained transaction, which a proposer could otherwise invalidate with it.
     const after = this.findPredecessor(predecessor)?.validFrom;
     if (!slot.skip || slot.skip.after !== after || performance.now() >= (slot.skip.retryAt ?? Infinity)) {
-      // A call that never returns blocks the other skips only until the window of its slot ends.
-      if (this.#signing && readClock() < this.#signing.slot.expiresAt) {
-        this.#signing.isLast ||= slot.validFrom <= this.#signing.slot.validFrom;
-        return undefined;
-      }
-      const signing = { slot, isLast: false };
-      this.#signing = signing;
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;
@@ -143,13 +131,7 @@ export class SessionOrder {
         )
         .then((transactions) => {
           skip.transactions = transactions;
-          if (this.#signing === signing) this.#signing = undefined;
-          const startsSigning = (later: Slot) =>
-            later.validFrom > slot.validFrom &&
-            later.submission &&
-            isRetained(later) &&
-            !this.getSkips(later, onSigned);
-          if (signing.isLast || transactions.length === 0 || !this.slots.some(startsSigning)) onSigned();
+          onSigned();
         });
     }
     return slot.skip.transactions;
