@@ -25,6 +25,11 @@ An exported `HOST_CFLAGS` replaced the flag, and the test below then failed. On 
 
 **Result.** The whole scenario took 2.88 and 2.36 GB before, and 2.17, 1.71, 1.70 and 1.90 GB after. All ran with debug builds at load averages above 200, which commit little. No run on idle cores was possible.
 
-**Tests.** `resident_memory_follows_the_buffers_of_many_threads`, in which 74 MB of buffers took 658 MB before, and `checks/reproductions/overload-exceeds-memory-limit`.
+**Tests.** `resident_memory_follows_the_buffers_of_many_threads`, in which 74 MB of buffers took 658 MB before, and `checks/known_issues/overload-exceeds-memory-limit`.
 
 **Cost.** Each such allocation goes to the shared arena; that was not timed. `cargo install --git` needs the flag in `CFLAGS`.
+
+## Open
+
+Release builds commit far more, and still exceed the limit in some runs. Three on 24 cores, beside other load, peaked at 3.60, 2.14 and 3.15 GB. The two high ones left over 1,000 transactions unresolved, and the other none.
+No profile was taken of them, and no further fix was tried. Of the options above, only returning freed memory is left.
