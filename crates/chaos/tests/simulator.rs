@@ -197,3 +197,9 @@ fn checker_catches_a_vote_before_the_fsync_of_the_block_log_on_a_damaged_disk() 
         assert_eq!(simulate_seed(&build_options(seed, None)).violation, None);
     }
 }
+
+/// In this seed a copied disk holds a vote that had not been sent, and the validator sends it while below its bound.
+#[test]
+fn resent_vote_below_the_bound_is_no_recovery_from_damage() {
+    run_passing_simulation("--seeds 13000382 --validators 4..7");
+}

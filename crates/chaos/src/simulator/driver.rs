@@ -332,7 +332,9 @@ impl Simulation<'_> {
                 || durable.inherited_precommits.contains(&vote);
             require!(has_body, NotDurable, "node {node} sent {vote:?} before the fsync of the body");
         }
-        self.update_damage(node, vote.height, true);
+        // Up to its bound, a validator only sends the votes that its log has kept, and still counts toward `f`.
+        let is_above_bound = vote.height > durable.signing_state.vote_bound;
+        self.update_damage(node, vote.height, is_above_bound);
         self.checker.check_vote(signed)
     }
 

@@ -342,7 +342,7 @@ impl Simulation<'_> {
 
     /// Called before a new signature at `height` leaves. A validator that signs at a height of its lost
     /// votes counts toward `f` only if some quorum of peers held none of those votes.
-    pub fn update_damage(&mut self, index: NodeIndex, height: Height, is_vote: bool) {
+    pub fn update_damage(&mut self, index: NodeIndex, height: Height, is_vote_above_bound: bool) {
         let Node { validator, damage: Some(damage), .. } = &self.nodes[index] else { return };
         let validators = self.get_validator_set(height);
         let is_running = |(witness, start_count): &&(NodeIndex, u32)| {
@@ -355,7 +355,11 @@ impl Simulation<'_> {
         let is_beyond_loss = height > damage.vote_height + self.get_height_window(damage.vote_height);
         if is_hidden && !is_beyond_loss {
             self.checker.faulty.insert(*validator);
-        } else if is_beyond_loss && is_vote && damage.has_booted && !self.checker.faulty.contains(validator) {
+        } else if is_beyond_loss
+            && is_vote_above_bound
+            && damage.has_booted
+            && !self.checker.faulty.contains(validator)
+        {
             self.nodes[index].damage = None;
             self.count_effect("recoveries_from_damage");
         }
