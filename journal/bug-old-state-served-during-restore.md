@@ -15,3 +15,5 @@ An event from the worker would have put the same rule into two engines and every
 **Test.** `node_recovers_only_when_the_state_has_the_height_of_the_engine` in `crates/node/tests/cluster.rs`, and `checks/reproductions/old-state-served-during-restore`.
 
 **Cost.** A node reports the end of its recovery later, by the time that it takes to install the state.
+
+**The script no longer reaches its trigger,** and ends with "no restore". The validator now fetches the 180 blocks in about 250 ms, by the code while it still collects manifests. The test in `cluster.rs` still applies.
