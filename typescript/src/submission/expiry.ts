@@ -25,7 +25,7 @@ interface Search {
   /** The latest known epoch when `absentUntil` was established. A change proof can void the blocks behind it. */
   epoch?: number;
   isIncluded?: boolean;
-  /** When the search began, or last passed a block. */
+  /** When the search began, last passed a block, or was voided by a change proof. */
   progressAt?: number;
   /** When the transaction was last looked up after a failed scan. */
   lookedUpAt: number;
@@ -89,7 +89,11 @@ export class ExpiryScanner {
         if (included.some(({ submission }) => submission.isSettled))
           for (const search of included)
             search.progressAt = Math.max(search.progressAt ?? 0, this.#progressAt);
-        for (const search of group) this.#checkTimeout(search);
+        for (const search of group) {
+          // A scan reads no block for a search of an outdated epoch. The next one restarts that search.
+          if (search.epoch !== this.#reader.verifier.committee.epoch) search.progressAt = performance.now();
+          this.#checkTimeout(search);
+        }
       }
       await sleepFor(SCAN_INTERVAL_MS);
       this.#searches = this.#searches.filter(({ submission }) => !submission.isSettled);

@@ -1,7 +1,7 @@
 /** A node that answers each call just within its timeout holds no loop of many calls. */
 
 import { setTimeout as sleepFor } from "node:timers/promises";
-import { beforeEach, expect, onTestFinished, test } from "vitest";
+import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { SigningKey } from "../../dist/index.js";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { buildTransfer, waitUntil } from "../support/helpers.js";
@@ -131,4 +131,36 @@ test("an outcome is unknown after expiryTimeoutMs, although the scan still waits
   const transactions = await signTransfers(client, 1);
   endWindows();
   expect(await resolveStatuses(client, transactions)).toEqual(["unknown"]);
+});
+
+test("a change during a slow scan does not end the search that waits for that scan", async () => {
+  const advanceMonotonicClock = mockMonotonicClock();
+  const node = await startNode(chain, {
+    async getBlock(params) {
+      if (params.detail && chain.changeProofs.length === 0) {
+        chain.commitChange(1);
+        await client.getBlock();
+      }
+      return this.getBlock(params);
+    },
+    getHeightAtTime(params) {
+      // The first scan exceeds expiryTimeoutMs, but not requestTimeoutMs.
+      if (this.countCalls("getHeightAtTime") === 1) advanceMonotonicClock(ANSWER_DELAY_MS);
+      return this.getHeightAtTime(params);
+    },
+  });
+  const client = createClient([node], { ...OPTIONS, expiryTimeoutMs: ANSWER_DELAY_MS / 2 });
+  // The windows start 31 s apart, so they have separate scans.
+  const transactions = [];
+  for (const offsetMs of [0, 31_000]) {
+    const validFrom = (Date.now() + 10_000 + offsetMs) * 1000;
+    transactions.push(await client.openSession(key).signOperation(buildTransfer(key), { validFrom }));
+    vi.spyOn(transactions.at(-1), "verifySignature").mockResolvedValue(true);
+  }
+  const statuses = resolveStatuses(client, transactions);
+  // Both searches exist before either is due.
+  await sleepFor(0);
+  advanceClock(60_000);
+  endWindows();
+  expect(await statuses).toEqual(["expired"]);
 });
