@@ -50,6 +50,8 @@ export class EndpointPool {
 
   /** Returns the first result of `request`. After transient errors, it tries all endpoints again. */
   async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>, first?: Endpoint): Promise<T> {
+    // For a second connection, a load balancer can select another backend. A client that can fail over does so instead.
+    let canRedial = this.endpoints.length === 1;
     for (let round = 1; ; round++) {
       const errors: JonquilError[] = [];
       const endpointsWithoutHeight: Endpoint[] = [];
@@ -69,7 +71,8 @@ export class EndpointPool {
         }
       }
       await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
-      const delayMs = Math.min(...errors.map(getRetryDelay));
+      let delayMs = Math.min(...errors.map(getRetryDelay));
+      if (canRedial && errors[0] instanceof UnreachableError) [canRedial, delayMs] = [false, RETRY_DELAY_MS];
       if (round === MAX_ROUND_COUNT || delayMs === Infinity) {
         throw errors.find((error) => !(error instanceof UnreachableError)) ?? errors[0];
       }

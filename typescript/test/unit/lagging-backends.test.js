@@ -1,6 +1,8 @@
-/** Every connection of a client can reach an outdated backend of a load balancer. */
+/** Every connection of a client can reach an outdated or dead backend of a load balancer. */
 
-import { beforeEach, expect, test } from "vitest";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { beforeEach, expect, onTestFinished, test } from "vitest";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { MockChain } from "../support/mock-chain.js";
 import { createClient, startNode } from "../support/mock-node.js";
@@ -63,4 +65,29 @@ test("a read by height leaves a backend that advances 3 s behind the others", as
     return getBlock(params, context);
   };
   expect((await createClient([balancer]).getTransactionIds(height)).header.height).toBe(height);
+});
+
+/** Fails the first `failureCount` handshakes, and forwards the later connections to a node. */
+async function startFailingBalancer(failureCount) {
+  const port = Number((await startNode(chain)).endpoint.split(":")[1]);
+  const balancer = { chain, connectionCount: 0 };
+  const server = createServer((socket) => {
+    if (balancer.connectionCount++ < failureCount) return socket.destroy();
+    const backend = connect(port, "127.0.0.1");
+    socket.pipe(backend).pipe(socket);
+    for (const stream of [socket, backend]) stream.on("error", () => {});
+  });
+  onTestFinished(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return Object.assign(balancer, { endpoint: `127.0.0.1:${server.address().port}` });
+}
+
+test("a read repeats a failed handshake of its only endpoint", async () => {
+  const client = createClient([await startFailingBalancer(1)]);
+  expect((await client.getBlock()).height).toBe(chain.tip.height);
+});
+
+test("a read ends at the second failed handshake", async () => {
+  const client = createClient([await startFailingBalancer(2)]);
+  await expect(client.getBlock()).rejects.toMatchObject({ name: "UnreachableError" });
 });
