@@ -10,6 +10,8 @@ export interface Attempt {
   endpoint: Endpoint;
   /** The first send of a transaction that has expired since the last confirmation. */
   expiredSentAt?: number;
+  /** Whether the endpoint has answered `RateLimited` since the last send. */
+  isRateLimited?: boolean;
 }
 
 /** This many endpoints, or all, must find a transaction invalid. Fewer faulty ones get no removal skipped. */

@@ -51,12 +51,16 @@ const MAX_FEE_CHECK_COUNT = 64;
 const MAX_INVALID_RUN_LENGTH = 32;
 /** The same node accepts the transaction after a pause. */
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
+/** A rate limit causes no failover to an endpoint whose last error is this recent. That bounds the load if all refuse. */
+const MIN_ERROR_AGE_MS = 1000;
 
 export class SendQueue {
   readonly order = new SessionOrder();
   readonly #tried = new Set<Endpoint>();
   /** The endpoints whose last reply was no timeout or unavailability. */
   readonly #working = new Set<Endpoint>();
+  /** When each endpoint last failed or refused a send. */
+  readonly #errorTimes = new Map<Endpoint, number>();
   #attempt?: Attempt;
   #pausedUntil = 0;
   #feesCheckedAt = 0;
@@ -128,6 +132,7 @@ export class SendQueue {
     const retained = this.order.listRetainedSlots();
     const run: InvalidRun = { floor: this.order.floor, length: 0, blockingCount: 0, answers: new Map() };
     this.#checkFees(retained, now);
+    this.#leaveRateLimitedEndpoint(retained, now);
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
       if (delivery && index === 0) this.#checkTimeout(delivery, now);
@@ -166,6 +171,7 @@ export class SendQueue {
     this.#attempt ??= { endpoint: this.reader.pool.selectEndpoint(this.#tried) };
     const [attempt, blockTime] = [this.#attempt, this.reader.verifier.latestTime];
     if (delivery.attempt !== attempt) Object.assign(delivery, { attempt, sentAt: now });
+    attempt.isRateLimited = false;
     delivery.needsResend = false;
     delivery.sentSkip = skips[0];
     delivery.unansweredCount++;
@@ -191,6 +197,7 @@ export class SendQueue {
 
   #handleError(delivery: Delivery, attempt: Attempt, error: JonquilError): void {
     const kind = error instanceof RpcError ? error.kind : "";
+    this.#errorTimes.set(attempt.endpoint, performance.now());
     if (kind === "" || isUnavailability(error)) this.#working.delete(attempt.endpoint);
     else {
       this.#working.add(attempt.endpoint);
@@ -200,6 +207,7 @@ export class SendQueue {
     }
     if (error instanceof RpcError && FLOW_CONTROL_KINDS.includes(kind)) {
       if (attempt !== this.#attempt) return;
+      attempt.isRateLimited ||= kind === "RateLimited";
       delivery.needsResend = true;
       this.#pausedUntil =
         performance.now() + Math.min(Math.max(error.retryAfterMs, MIN_RESEND_DELAY_MS), MAX_RETRY_DELAY_MS);
@@ -207,6 +215,23 @@ export class SendQueue {
     }
     if (attempt === this.#attempt) this.#endAttempt();
     delivery.recordFailure(attempt.endpoint, error);
+  }
+
+  /** Fails over instead of pausing if a removal would pass an unaccepted transaction, which another endpoint may take. */
+  #leaveRateLimitedEndpoint(retained: Slot[], now: number): void {
+    if (!this.#attempt?.isRateLimited) return;
+    const index = retained.findIndex((slot) => !slot.isRemoval && slot.submission?.isAccepted === false);
+    if (index < 0 || index > retained.findLastIndex((slot) => slot.isRemoval && slot.submission)) return;
+    // A failover restarts the resend timeout, so without a confirmation none returns to a tried endpoint.
+    const excluded = new Set(this.#tried);
+    for (const [endpoint, time] of this.#errorTimes)
+      if (now - time < MIN_ERROR_AGE_MS) excluded.add(endpoint);
+    if (this.reader.pool.isExhausted(excluded)) return;
+    const endpoint = this.reader.pool.selectEndpoint(excluded);
+    if (endpoint.suspendedUntil !== undefined) return;
+    this.#tried.add(endpoint);
+    this.#attempt = { endpoint };
+    this.#pausedUntil = 0;
   }
 
   /** Resends the first accepted transactions that an overdue removal waits for. Only that shows that they cannot pay. */

@@ -3,7 +3,7 @@
 import { setTimeout as sleepFor } from "node:timers/promises";
 import { beforeEach, describe, expect, test, vi } from "vitest";
 import { ClientClosedError, signUnordered, Transaction } from "../../dist/index.js";
-import { advanceClock, freezeClock } from "../support/clock.js";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { waitUntil } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
@@ -16,6 +16,7 @@ import {
   PREDECESSOR_MISSING,
   place,
   RATE_LIMITED,
+  submitOperations,
   transfer,
 } from "../support/sessions.js";
 
@@ -104,6 +105,37 @@ describe("failover", () => {
     const silent = await startNode(chain, { subscribeConfirmations: () => new Promise(() => {}) });
     const client = createClient([silent, await startNode(chain)], { resendTimeoutMs: 50 });
     expect((await client.submitTransaction(await signTransfer())).status).toBe("confirmed");
+  });
+});
+
+describe("a rate limit before a cancel", () => {
+  const startLimitedNode = () =>
+    startInterceptingNode(({ payload }) => (payload?.operation.op === "transfer" ? RATE_LIMITED : undefined));
+
+  let advanceMonotonicClock;
+  beforeEach(() => {
+    advanceMonotonicClock = mockMonotonicClock(true);
+  });
+
+  test("moves the session to an endpoint with capacity", async () => {
+    const nodes = [await startLimitedNode(), await startLimitedNode(), await startNode(chain)];
+    const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
+    // The clock is frozen, so no timeout causes the failover.
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
+  });
+
+  test("causes one send to each endpoint if all limit the rate, and the cancel then passes", async () => {
+    const nodes = [await startLimitedNode(), await startLimitedNode()];
+    const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
+    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
+    await sleepFor(200);
+    expect(nodes.map((node) => node.countCalls("sendTransactions"))).toEqual([1, 1]);
+    const timer = setInterval(() => advanceMonotonicClock(500), 50);
+    expect(await listStatuses(outcomes).finally(() => clearInterval(timer))).toEqual([
+      "expired",
+      "confirmed",
+    ]);
   });
 });
 
