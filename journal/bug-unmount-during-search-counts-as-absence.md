@@ -14,4 +14,4 @@
 
 **Cost:** A search lists each archive twice as often, with a read of the marker in between, and logs a manifest without its data twice.
 
-**Limit:** Two unmounts within three requests can still hide a bundle until the next search, as the expected failure `search_is_complete_despite_two_unmounts` shows. No fix was tried. One would need the identity check and the request to use one open directory.
+**Limit:** That repetition did not cover [two unmounts](bug-two-unmounts-hide-bundle.md).

@@ -96,24 +96,27 @@ impl Archive {
     }
 
     /// Returns what `read` makes of an object that should exist, or `None` if the copy is lost. After an error it is lost only
-    /// if `location` returns this node's current marker, and `read` fails again. A refused read stays an error.
+    /// if `location` returns this node's current marker, and `read` fails again in that volume. A refused read
+    /// stays an error.
     pub(crate) fn check_copy<T>(
         &self,
         location: &dyn Location,
         path: &str,
-        read: impl Fn() -> io::Result<Option<T>>,
+        read: impl Fn(&dyn Location) -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
-        let mut result = read();
+        let mut result = read(location);
         if let Err(error) = &result
             && !is_unreachable(error)
         {
+            let pinned_location = location.pin_volume()?;
+            let location = pinned_location.as_deref().unwrap_or(location);
             let marker = self.read_marker(location).map_err(|marker_error| {
                 build_unreachable_error(format!("{error}; the marker is unreadable too: {marker_error}"))
             })?;
             if marker.is_none() && !self.is_current(location)? {
                 return Err(build_unreachable_error(format!("{error}; the archive is an outdated copy")));
             }
-            result = read();
+            result = read(location);
         }
         let reason = match &result {
             Ok(Some(_)) => return result,
@@ -146,11 +149,13 @@ impl Archive {
         while let Some((index, is_first_attempt)) = attempts.pop_front() {
             let (location, has_short_timeout) =
                 (&*self.locations[index], is_first_attempt && !attempts.is_empty());
-            let read_object = |path: &str, range| match has_short_timeout {
-                true => location.read_with_short_timeout(path, range),
-                false => location.read_object(path, range),
+            let read_copy = |location: &dyn Location| {
+                read(&|path, range| match has_short_timeout {
+                    true => location.read_with_short_timeout(path, range),
+                    false => location.read_object(path, range),
+                })
             };
-            match self.check_copy(location, path, || read(&read_object)) {
+            match self.check_copy(location, path, read_copy) {
                 Ok(Some(value)) => {
                     found = Some((index, value));
                     break;

@@ -246,7 +246,7 @@ impl Archiver {
         for (digest, path) in manifest.list_paths(id, digest) {
             let check_digest = |bytes: Bytes| (hash_parts(&[&bytes]) == digest).then_some(bytes);
             let copies = self.archive.locations.iter().map(|location| {
-                let read = || location.read_object(&path, None).map(check_digest);
+                let read = |location: &dyn Location| location.read_object(&path, None).map(check_digest);
                 match self.archive.check_copy(&**location, &path, read) {
                     Err(error) if is_refused(&error) => Ok(None),
                     result => result,
@@ -352,7 +352,7 @@ impl Archiver {
     }
 
     fn import_bundle(&self, id: BundleId, location: &dyn Location) -> io::Result<()> {
-        self.archive.search_location(location, || self.import_manifests(id, location))
+        self.archive.search_location(location, |location| self.import_manifests(id, location))
     }
 
     /// Returns whether the bundle may be incomplete because `location` lacks an object.

@@ -2,8 +2,12 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Once;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 pub(crate) struct ArchiveDirectory {
     /// The configured path, which is absolute. It must exist.
@@ -11,6 +15,15 @@ pub(crate) struct ArchiveDirectory {
     /// The name of the chain's subdirectory.
     chain_name: String,
     legacy_warning: Once,
+}
+
+/// The directory of the chain's objects in one volume, wherever that is mounted later.
+pub(crate) struct PinnedRoot {
+    /// Resolves through `_descriptor`.
+    pub path: PathBuf,
+    /// The result of [`ArchiveDirectory::resolve_root`], for error messages.
+    pub original_path: PathBuf,
+    _descriptor: OwnedFd,
 }
 
 /// Resolves each `..` of `path` without following symbolic links.
@@ -49,6 +62,25 @@ impl ArchiveDirectory {
             }
         }
         Ok(root)
+    }
+
+    /// Opens the directory of the chain's objects, or its parent if it does not exist. Returns `None` without `/proc`.
+    pub fn pin_root(&self) -> io::Result<Option<PinnedRoot>> {
+        let (original_path, flags) =
+            (self.resolve_root()?, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC);
+        let open_directory = |path: &Path| rustix::fs::open(path, flags, Mode::empty());
+        let (descriptor, relative_path) = match open_directory(&original_path) {
+            Err(Errno::NOENT) => {
+                (open_directory(&original_path.with_file_name("."))?, Some(&self.chain_name))
+            }
+            result => (result?, None),
+        };
+        let mut path = PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()));
+        if !path.is_symlink() {
+            return Ok(None);
+        }
+        path.extend(relative_path);
+        Ok(Some(PinnedRoot { path, original_path, _descriptor: descriptor }))
     }
 
     /// Fsyncs the file at `path`, and each directory from its parent up to the archive's.

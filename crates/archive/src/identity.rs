@@ -130,17 +130,19 @@ impl Archive {
     }
 
     /// Runs `search`, which returns whether it may have missed an object, as it would in an empty mount point. It is then
-    /// repeated after an identity check, because the volume may have returned before that check.
+    /// repeated in the volume that has passed an identity check.
     pub(crate) fn search_location(
         &self,
         location: &dyn Location,
-        mut search: impl FnMut() -> io::Result<bool>,
+        mut search: impl FnMut(&dyn Location) -> io::Result<bool>,
     ) -> io::Result<()> {
-        if search()? {
+        if search(location)? {
+            let pinned_location = location.pin_volume()?;
+            let location = pinned_location.as_deref().unwrap_or(location);
             let guard = self.marker_lock.lock();
             self.verify_identity(location)?;
             drop(guard);
-            search()?;
+            search(location)?;
         }
         Ok(())
     }
@@ -152,7 +154,7 @@ impl Archive {
         heights: &RangeSet<Height>,
         ids: &mut BTreeSet<BundleId>,
     ) -> io::Result<()> {
-        self.search_location(location, || {
+        self.search_location(location, |location| {
             ids.extend(list_bundles(location, heights)?);
             Ok(true)
         })

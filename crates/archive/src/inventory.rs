@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 use crate::bundle::list_bundles;
 use crate::location::is_unreadable;
 use crate::verification::{probe_bundle, read_listed_manifest, verify_data_objects};
-use crate::{Archive, Archiver, BundleId, is_unreachable};
+use crate::{Archive, Archiver, BundleId, Location, is_unreachable};
 
 /// A sample has up to this many evenly spaced bundles, and the lowest and the highest one.
 const SAMPLE_BUNDLE_COUNT: usize = 32;
@@ -163,22 +163,23 @@ impl Archive {
         let mut locations = Vec::from_iter(self.locations.iter().map(|location| &**location));
         let (mut lost_heights, mut is_undecided, mut last_error) = (RangeSet::new(), false, None);
         for id in list_bundle_ids(heights) {
-            let read_bundle = |location, digest| match source_heights.overlaps(&id.get_heights()) {
-                true => verify_data_objects(
-                    location,
-                    id,
-                    &read_listed_manifest(location, id, digest)?,
-                    |_| Ok(()),
-                ),
-                false => probe_bundle(location, id, digest),
-            };
+            let read_bundle =
+                |location: &dyn Location, digest| match source_heights.overlaps(&id.get_heights()) {
+                    true => verify_data_objects(
+                        location,
+                        id,
+                        &read_listed_manifest(location, id, digest)?,
+                        |_| Ok(()),
+                    ),
+                    false => probe_bundle(location, id, digest),
+                };
             let digest = self.catalog.read_digest(id.0).ok().flatten();
             let (mut is_held, mut is_lost) = (false, digest.is_none());
             // An unreachable location costs one timeout.
             locations.retain(|location| {
                 let Some(digest) = digest.filter(|_| !is_held) else { return true };
-                match self.check_copy(*location, &id.format_directory(), || {
-                    read_bundle(*location, digest).map(Some)
+                match self.check_copy(*location, &id.format_directory(), |location| {
+                    read_bundle(location, digest).map(Some)
                 }) {
                     Ok(Some(())) => is_held = true,
                     Err(error) if !is_unreadable(&error) => return !is_unreachable(last_error.insert(error)),

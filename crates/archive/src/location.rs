@@ -22,6 +22,11 @@ pub trait Location: fmt::Display + Send + Sync {
     }
     /// Returns the names of the objects and the directories in `directory`, which need not exist.
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Returns this location with all reads and listings bound to the volume that is mounted now, so that no unmount
+    /// separates an identity check from the requests that rely on it. Returns `None` if it has no such volume.
+    fn pin_volume(&self) -> io::Result<Option<Box<dyn Location + '_>>> {
+        Ok(None)
+    }
 }
 
 pub fn is_unreachable(error: &io::Error) -> bool {

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use crate::bucket::{Bucket, open_bucket};
 use crate::bundle::MANIFEST_EXTENSION;
 use crate::deadline::Deadline;
-use crate::directory::ArchiveDirectory;
+use crate::directory::{ArchiveDirectory, PinnedRoot};
 use crate::location::{build_damage_error, build_unreachable_error};
 use crate::secrets::{Secrets, may_contain_secret};
 use crate::{Location, is_unreachable};
@@ -66,6 +66,13 @@ pub struct ObjectLocation {
 enum Root {
     Bucket(ObjectPath),
     Directory(Arc<ArchiveDirectory>),
+}
+
+/// The result of [`Location::pin_volume`] for a directory. Writes take the configured path, because one that has timed out
+/// may continue after the descriptor's number has been reused.
+struct PinnedLocation<'a> {
+    location: &'a ObjectLocation,
+    root: PinnedRoot,
 }
 
 impl LocationRuntime {
@@ -173,10 +180,11 @@ impl ObjectLocation {
         })
     }
 
-    async fn resolve_path(&self, path: &str) -> io::Result<ObjectPath> {
-        let root = match &self.root {
-            Root::Bucket(prefix) => prefix.clone(),
-            Root::Directory(directory) => {
+    async fn resolve_path(&self, pinned_root: Option<&Path>, path: &str) -> io::Result<ObjectPath> {
+        let root = match (&self.root, pinned_root) {
+            (Root::Bucket(prefix), _) => prefix.clone(),
+            (_, Some(root)) => ObjectPath::from_absolute_path(root).map_err(io::Error::other)?,
+            (Root::Directory(directory), None) => {
                 let directory = directory.clone();
                 let root = tokio::task::spawn_blocking(move || directory.resolve_root()).await??;
                 ObjectPath::from_absolute_path(root).map_err(io::Error::other)?
@@ -192,12 +200,16 @@ impl ObjectLocation {
     /// `request` takes the store's path for `path`.
     fn run_request<T>(
         &self,
+        pinned_root: Option<&Path>,
         path: &str,
         deadline: &Deadline,
         request: impl AsyncFnOnce(&ObjectPath) -> object_store::Result<T>,
     ) -> io::Result<T> {
         let request = async {
-            let path = self.resolve_path(path).await.map_err(|error| self.build_unreachable_error(error))?;
+            let path = self
+                .resolve_path(pinned_root, path)
+                .await
+                .map_err(|error| self.build_unreachable_error(error))?;
             request(&path).await.map_err(|error| match error {
                 object_store::Error::NotFound { path, .. } => {
                     io::Error::new(io::ErrorKind::NotFound, format!("the archive {self} lacks {path}"))
@@ -241,8 +253,14 @@ impl ObjectLocation {
         result
     }
 
-    fn fetch_object(&self, path: &str, range: Option<Range<u64>>, deadline: &Deadline) -> io::Result<Bytes> {
-        let result = self.run_request(path, deadline, async |path| {
+    fn fetch_object(
+        &self,
+        pinned_root: Option<&Path>,
+        path: &str,
+        range: Option<Range<u64>>,
+        deadline: &Deadline,
+    ) -> io::Result<Bytes> {
+        let result = self.run_request(pinned_root, path, deadline, async |path| {
             let end_offset = range.as_ref().map_or(0, |range| range.end);
             match self.store.get_opts(path, GetOptions::new().with_range(range)).await {
                 Ok(response) if response.meta.size > MAX_OBJECT_BYTES => Ok(None),
@@ -259,6 +277,44 @@ impl ObjectLocation {
         result?.ok_or_else(|| {
             build_damage_error(format!("{path} in {self} is truncated, or exceeds {MAX_OBJECT_BYTES} bytes"))
         })
+    }
+
+    fn read_object_in(
+        &self,
+        pinned_root: Option<&Path>,
+        path: &str,
+        range: Option<Range<u64>>,
+    ) -> io::Result<Bytes> {
+        let is_for_client = range.is_some() || path.ends_with(MANIFEST_EXTENSION);
+        let (timeout, retry_delay) = match is_for_client {
+            true => (CLIENT_READ_TIMEOUT, READ_RETRY_DELAY),
+            false => (OBJECT_TIMEOUT, OBJECT_RETRY_DELAY),
+        };
+        self.run_query(timeout, retry_delay, |deadline| self.fetch_object(pinned_root, path, range, deadline))
+    }
+
+    fn read_with_short_timeout_in(
+        &self,
+        pinned_root: Option<&Path>,
+        path: &str,
+        range: Option<Range<u64>>,
+    ) -> io::Result<Bytes> {
+        self.run_query(SHORT_READ_TIMEOUT, READ_RETRY_DELAY, |deadline| {
+            self.fetch_object(pinned_root, path, range, deadline)
+        })
+    }
+
+    fn list_names_in(&self, pinned_root: Option<&Path>, directory: &str) -> io::Result<Vec<String>> {
+        let list_directory = |deadline: &Deadline| {
+            self.run_request(pinned_root, directory, deadline, async |path| {
+                self.store.list_with_delimiter(Some(path)).await
+            })
+        };
+        let listing =
+            self.run_query(OBJECT_TIMEOUT, OBJECT_RETRY_DELAY, list_directory).map_err(mark_unreachable)?;
+        let paths =
+            listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
     }
 
     fn wait_for_request<T>(
@@ -288,7 +344,7 @@ impl Location for ObjectLocation {
     fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         let deadline = Deadline::new(OBJECT_TIMEOUT);
         deadline.record_progress(bytes.len() as u64);
-        self.run_request(path, &deadline, async |path| self.store.put(path, bytes.into()).await)
+        self.run_request(None, path, &deadline, async |path| self.store.put(path, bytes.into()).await)
             .map(drop)
             .map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => self.build_unreachable_error("the bucket does not exist"),
@@ -306,31 +362,67 @@ impl Location for ObjectLocation {
     }
 
     fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        let is_for_client = range.is_some() || path.ends_with(MANIFEST_EXTENSION);
-        let (timeout, retry_delay) = match is_for_client {
-            true => (CLIENT_READ_TIMEOUT, READ_RETRY_DELAY),
-            false => (OBJECT_TIMEOUT, OBJECT_RETRY_DELAY),
-        };
-        self.run_query(timeout, retry_delay, |deadline| self.fetch_object(path, range, deadline))
+        self.read_object_in(None, path, range)
     }
 
     fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        self.run_query(SHORT_READ_TIMEOUT, READ_RETRY_DELAY, |deadline| {
-            self.fetch_object(path, range, deadline)
-        })
+        self.read_with_short_timeout_in(None, path, range)
     }
 
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
-        let list_directory = |deadline: &Deadline| {
-            self.run_request(directory, deadline, async |path| {
-                self.store.list_with_delimiter(Some(path)).await
-            })
+        self.list_names_in(None, directory)
+    }
+
+    fn pin_volume(&self) -> io::Result<Option<Box<dyn Location + '_>>> {
+        let Root::Directory(directory) = &self.root else { return Ok(None) };
+        let directory = directory.clone();
+        let request = async {
+            let result = tokio::task::spawn_blocking(move || directory.pin_root()).await?;
+            result.map_err(|error| self.build_unreachable_error(error))
         };
-        let listing =
-            self.run_query(OBJECT_TIMEOUT, OBJECT_RETRY_DELAY, list_directory).map_err(mark_unreachable)?;
-        let paths =
-            listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
-        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+        let root = self.run_query(OBJECT_TIMEOUT, OBJECT_RETRY_DELAY, |deadline| {
+            self.wait_for_request(deadline, request)
+        })?;
+        Ok(root.map(|root| Box::new(PinnedLocation { location: self, root }) as _))
+    }
+}
+
+impl PinnedLocation<'_> {
+    /// Passes the pinned root to `request`, and names the original one in its error.
+    fn run_request<T>(&self, request: impl FnOnce(Option<&Path>) -> io::Result<T>) -> io::Result<T> {
+        request(Some(&self.root.path)).map_err(|error| {
+            let [path, original_path] =
+                [&self.root.path, &self.root.original_path].map(|it| it.to_string_lossy());
+            io::Error::new(error.kind(), error.to_string().replace(&*path, &original_path))
+        })
+    }
+}
+
+impl fmt::Display for PinnedLocation<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.location.fmt(formatter)
+    }
+}
+
+impl Location for PinnedLocation<'_> {
+    fn write_object(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.location.write_object(path, bytes)
+    }
+
+    fn sync_object(&self, path: &str) -> io::Result<()> {
+        self.location.sync_object(path)
+    }
+
+    fn read_object(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.run_request(|root| self.location.read_object_in(root, path, range))
+    }
+
+    fn read_with_short_timeout(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.run_request(|root| self.location.read_with_short_timeout_in(root, path, range))
+    }
+
+    fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.run_request(|root| self.location.list_names_in(root, directory))
     }
 }
 

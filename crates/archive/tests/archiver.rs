@@ -740,6 +740,10 @@ impl Location for UnmountedLocation {
     fn list_names(&self, directory: &str) -> io::Result<Vec<String>> {
         self.select_location().list_names(directory)
     }
+
+    fn pin_volume(&self) -> io::Result<Option<Box<dyn Location + '_>>> {
+        Ok(Some(Box::new(self.select_location().clone())))
+    }
 }
 
 #[test]
@@ -980,20 +984,18 @@ fn search_without_an_error_is_complete_despite_an_unmount_at_any_request() {
     }
 }
 
-/// Known issue: the unmounts cover both attempts of a request, and not the identity check between them.
 #[test]
-#[should_panic(expected = "a search without an error missed a bundle")]
 fn search_is_complete_despite_two_unmounts() {
     let (chain, volume) = (Chain::new(1), MemoryLocation::default());
     chain.start_node(&chain.build_disk(1), std::slice::from_ref(&volume)).upload_bundles().unwrap();
     let initial_disk = chain.build_disk(LAST_HEIGHT as usize);
     chain.start_node(&initial_disk, std::slice::from_ref(&volume)).archiver.bind_locations().unwrap();
-    for index in 0.. {
+    for (index, distance) in (0..).flat_map(|index| [2, 3, 4].map(|distance| (index, distance))) {
         let request_count = Arc::new(Mutex::new(0));
         let location = UnmountedLocation {
             volume: volume.clone(),
             mount_point: MemoryLocation::default(),
-            unmounted_indexes: RangeSet::from_iter([index..index + 1, index + 2..index + 3]),
+            unmounted_indexes: [index, index + distance].map(|index| index..index + 1).into(),
             request_count: request_count.clone(),
         };
         let mut node = chain.start_with_locations(&initial_disk.take_snapshot(), vec![Box::new(location)]);
@@ -1009,6 +1011,25 @@ fn search_is_complete_despite_two_unmounts() {
             return assert!(is_complete.unwrap());
         }
         assert!(is_complete.unwrap_or(true), "a search without an error missed a bundle at request {index}");
+    }
+}
+
+#[test]
+fn two_unmounts_count_no_copy_as_lost() {
+    let (chain, volume) = (Chain::new(1), MemoryLocation::default());
+    let disk = chain.build_disk(1);
+    chain.start_node(&disk, std::slice::from_ref(&volume)).delete_segments().unwrap();
+    for (first_index, second_index) in (0..3).flat_map(|index| (index + 2..8).map(move |it| (index, it))) {
+        let location = UnmountedLocation {
+            volume: volume.clone(),
+            mount_point: MemoryLocation::default(),
+            unmounted_indexes: [first_index, second_index].map(|index| index..index + 1).into(),
+            request_count: Arc::default(),
+        };
+        let node = chain.start_with_locations(&disk.take_snapshot(), vec![Box::new(location)]);
+        let result = node.history.read_commit(Height(1));
+        assert!(result.as_ref().map_or_else(is_unreachable, Option::is_some), "{result:?}");
+        assert_eq!(node.count_lost_copies(), 0, "requests {first_index} and {second_index}");
     }
 }
 

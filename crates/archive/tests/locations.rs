@@ -62,6 +62,42 @@ fn parent_directory_follows_a_symbolic_link() {
 }
 
 #[test]
+fn pinned_location_reads_one_volume_despite_remounts() {
+    let directory = tempfile::tempdir().unwrap();
+    let [archive, detached, temporary] =
+        ["archive", "detached", "temporary"].map(|it| directory.path().join(it));
+    [&archive, &detached].into_iter().try_for_each(fs::create_dir).unwrap();
+    let swap_directories = || {
+        for (source, target) in [(&archive, &temporary), (&detached, &archive), (&temporary, &detached)] {
+            fs::rename(source, target).unwrap();
+        }
+    };
+    let location = open_location("archive", directory.path()).unwrap();
+    let new_volume = location.pin_volume().unwrap().unwrap();
+    new_volume.write_object("blocks/1/object", CONTENT).unwrap();
+    let volume = location.pin_volume().unwrap().unwrap();
+
+    swap_directories();
+    assert!(location.list_names("blocks").unwrap().is_empty());
+    for pinned_location in [new_volume, volume] {
+        assert_eq!(pinned_location.list_names("blocks").unwrap(), ["1"]);
+        assert_eq!(pinned_location.list_names("blocks/1").unwrap(), ["object"]);
+        assert_eq!(pinned_location.read_object("blocks/1/object", None).unwrap(), CONTENT);
+        assert_eq!(pinned_location.read_with_short_timeout("blocks/1/object", Some(0..3)).unwrap(), "con");
+        let errors = [&*pinned_location, &location].map(|it| it.read_object("other", None).unwrap_err());
+        assert_eq!(errors[0].kind(), std::io::ErrorKind::NotFound);
+        assert_eq!(errors[0].to_string(), errors[1].to_string());
+    }
+    let mount_point = location.pin_volume().unwrap().unwrap();
+
+    swap_directories();
+    assert_eq!(location.list_names("blocks").unwrap(), ["1"]);
+    assert!(mount_point.list_names("blocks").unwrap().is_empty());
+    fs::remove_dir_all(&archive).unwrap();
+    assert!(location.pin_volume().is_err_and(|error| is_unreachable(&error)));
+}
+
+#[test]
 fn misplaced_secret_is_refused_and_not_quoted() {
     let options = "endpoint=http://127.0.0.1:1&access_key_id=a&secret_access_key=b";
     for address in [
