@@ -16,4 +16,4 @@
 
 **Limit:** The follower still waits for that multiple, and so for as long as the chain is stalled or halted before it.
 
-**Open:** A model tester of the archive killed the only upstream during that write. The replay after the restart passes the multiple and starts no checkpoint, so the follower was still `recovering` after 60 s (`checks/known_issues/restart-loses-first-checkpoint-of-epoch`). No fix was tried. A checkpoint at a later multiple would make that node select other heights than its peers.
+A restart during that write [lost the checkpoint](bug-restart-loses-first-checkpoint-of-epoch.md).

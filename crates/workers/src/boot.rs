@@ -293,6 +293,7 @@ pub fn boot_workers<A: Application>(
         block_prover,
         deletion_height,
     };
+    workers.checkpoint.replayed_job = workers.execution.take_replayed_checkpoint();
     if !config.archives.is_empty() {
         // The fetch of the archive's gaps waits for deletions, which must not wait for the next checkpoint.
         workers.checkpoint.apply_retention(checkpoint_height)?;

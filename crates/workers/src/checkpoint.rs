@@ -53,6 +53,8 @@ struct ActiveCheckpoint {
     writer: CheckpointWriter,
     next_index: u32,
     chunk_bytes: u64,
+    /// Whether the job is that of `CheckpointWorker::replayed_job`.
+    is_replayed: bool,
 }
 
 pub struct CheckpointWorker {
@@ -66,6 +68,8 @@ pub struct CheckpointWorker {
     /// First height of the history of the newest checkpoint. It never decreases, because block times increase.
     history_start: Height,
     active: Option<ActiveCheckpoint>,
+    /// A state from the replay of the start. The first `run_step` starts its checkpoint, and any other job replaces it.
+    pub(crate) replayed_job: Option<CheckpointJob>,
     event: Option<Event>,
 }
 
@@ -89,12 +93,18 @@ impl CheckpointWorker {
             open_checkpoints,
             history_start,
             active: None,
+            replayed_job: None,
             event: None,
         }
     }
 
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
     pub fn start_checkpoint(&mut self, job: CheckpointJob) -> Result<(), WorkerError> {
+        self.replayed_job = None;
+        self.active
+            .take_if(|active| active.is_replayed)
+            .map(|active| active.writer.abort_file())
+            .transpose()?;
         if let Some(history_start) = job.restored_history_start {
             // A restore fetches no block below the old tip, so retired keys may have misstated the time of that one.
             let first_commit = skip_file_fault(self.blocks.read_commit(history_start))?.flatten();
@@ -106,15 +116,21 @@ impl CheckpointWorker {
             self.active.take().map(|active| active.writer.abort_file()).transpose()?;
         }
         if self.active.is_none() {
-            let writer = self.checkpoints.create_checkpoint(job.certified.header.height)?;
-            self.active = Some(ActiveCheckpoint { job, writer, next_index: 0, chunk_bytes: 0 });
+            self.activate_job(job, false)?;
         }
+        Ok(())
+    }
+
+    fn activate_job(&mut self, job: CheckpointJob, is_replayed: bool) -> StorageResult<()> {
+        let writer = self.checkpoints.create_checkpoint(job.certified.header.height)?;
+        self.active = Some(ActiveCheckpoint { job, writer, next_index: 0, chunk_bytes: 0, is_replayed });
         Ok(())
     }
 
     /// Writes one chunk, completes the file or continues the retention. Returns the pause before the next step, or `None`
     /// when there is no work until the next `start_checkpoint`. A start may leave work too.
     pub fn run_step(&mut self) -> Result<Option<Duration>, WorkerError> {
+        self.replayed_job.take().map(|job| self.activate_job(job, true)).transpose()?;
         match self.continue_checkpoint()? {
             None => Ok(self.retention.run_step()?.then_some(Duration::ZERO)),
             pause => Ok(pause),
@@ -143,8 +159,10 @@ impl CheckpointWorker {
             } else {
                 Duration::ZERO
             }
-        } else if self.blocks.get_synced_height() < active.job.certified.header.height {
-            // Completing the file deletes an older checkpoint, so this one must be usable after a crash.
+        } else if !active.is_replayed && self.blocks.get_synced_height() < active.job.certified.header.height
+        {
+            // Completing the file deletes an older checkpoint, so this one must be usable after a crash. A start
+            // has made the replayed blocks durable.
             BLOCK_LOG_POLL_INTERVAL
         } else {
             self.finish_checkpoint(active)?;

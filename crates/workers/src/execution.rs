@@ -76,6 +76,11 @@ pub struct ExecutionWorker<A> {
     /// Height of the state that was last loaded or given to the checkpoint worker.
     checkpoint_height: Height,
     defers_checkpoints: bool,
+    /// Whether a change follows the state that was last loaded or due in a commit job. A follower that trusts the new
+    /// epoch restores no earlier state, and the default schedule may select no further height for a long time.
+    lacks_epoch_checkpoint: bool,
+    /// The last state that was due in the replay, while `lacks_epoch_checkpoint`.
+    replayed_checkpoint: Option<CheckpointJob>,
     replay_work: ReplayWork,
     application: PhantomData<fn() -> A>,
 }
@@ -120,6 +125,8 @@ impl<A: Application> ExecutionWorker<A> {
             accumulator,
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,
+            lacks_epoch_checkpoint: false,
+            replayed_checkpoint: None,
             replay_work: ReplayWork::default(),
             committed: SharedState {
                 height: Arc::new(committed.state.get_height().0.into()),
@@ -167,13 +174,8 @@ impl<A: Application> ExecutionWorker<A> {
                 outcomes.push(ExecutionOutcome::Committed(committed));
                 outcomes.extend(has_new_parameters.then(|| self.report_fee()));
                 if self.is_checkpoint_due(certified.header.height) {
-                    self.checkpoint_height = certified.header.height;
-                    let snapshot = self.committed.read_committed().state.begin_snapshot();
-                    outcomes.push(ExecutionOutcome::Checkpoint(CheckpointJob {
-                        snapshot,
-                        certified,
-                        restored_history_start: None,
-                    }));
+                    (self.checkpoint_height, self.lacks_epoch_checkpoint) = (certified.header.height, false);
+                    outcomes.push(ExecutionOutcome::Checkpoint(self.create_checkpoint_job(certified)));
                 }
                 self.update_checkpoint_interval(&block);
             }
@@ -221,12 +223,23 @@ impl<A: Application> ExecutionWorker<A> {
         ExecutionOutcome::Event(Event::FeeChanged(self.get_fee()))
     }
 
+    /// `certified` is the header of the committed state.
+    fn create_checkpoint_job(&self, certified: Arc<CertifiedHeader>) -> CheckpointJob {
+        let snapshot = self.committed.read_committed().state.begin_snapshot();
+        CheckpointJob { snapshot, certified, restored_history_start: None }
+    }
+
+    fn has_fixed_interval(&self) -> bool {
+        self.schedule.as_ref().is_none_or(|it| it.config.checkpoint_interval.is_some())
+    }
+
     fn is_checkpoint_due(&self, height: Height) -> bool {
         let interval_count = height.0.saturating_sub(self.checkpoint_height.0) / self.checkpoint_interval;
-        let is_fixed = self.schedule.as_ref().is_none_or(|it| it.config.checkpoint_interval.is_some());
         height.0 % self.checkpoint_interval == 0
-            && (is_fixed || self.replay_work.is_checkpoint_due())
-            && (!self.defers_checkpoints || interval_count >= MAX_DEFERRED_INTERVALS)
+            && (self.has_fixed_interval() || self.replay_work.is_checkpoint_due())
+            && (!self.defers_checkpoints
+                || self.lacks_epoch_checkpoint
+                || interval_count >= MAX_DEFERRED_INTERVALS)
     }
 
     /// Takes the interval from the committed `block`, because the block log may not have stored its change proof yet.
@@ -241,8 +254,18 @@ impl<A: Application> ExecutionWorker<A> {
     /// Commits a stored block at a start, and starts no checkpoint.
     pub(crate) fn replay_block(&mut self, certified: CertifiedBlock) -> Result<(), WorkerError> {
         let committed = self.commit_block(certified)?;
+        if self.lacks_epoch_checkpoint && self.is_checkpoint_due(committed.block.get_height()) {
+            self.replayed_checkpoint = Some(self.create_checkpoint_job(committed.certified));
+        }
         self.update_checkpoint_interval(&committed.block);
         Ok(())
+    }
+
+    /// Ends the replay. Returns a checkpoint of the newest epoch that a stop has interrupted.
+    pub(crate) fn take_replayed_checkpoint(&mut self) -> Option<CheckpointJob> {
+        let job = self.replayed_checkpoint.take()?;
+        (self.checkpoint_height, self.lacks_epoch_checkpoint) = (job.certified.header.height, false);
+        Some(job)
     }
 
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
@@ -273,6 +296,9 @@ impl<A: Application> ExecutionWorker<A> {
         drop(overlays);
         let entry_count = self.committed.read_committed().state.get_entry_count() as u64;
         self.replay_work.record_block(&block, &output.receipts, self.checkpoint_interval, entry_count);
+        if block.get_metadata().validator_change.is_some() {
+            (self.lacks_epoch_checkpoint, self.replayed_checkpoint) = (!self.has_fixed_interval(), None);
+        }
         if self.accumulator.is_memory_full() {
             self.accumulator.write_tiles()?;
         }
@@ -295,6 +321,7 @@ impl<A: Application> ExecutionWorker<A> {
         *overlays = OverlayTree::default();
         self.accumulator.set_accumulator(state.read_accumulator())?;
         (self.checkpoint_height, self.replay_work) = (state.get_height(), ReplayWork::default());
+        self.lacks_epoch_checkpoint = false;
         if let Some(schedule) = &self.schedule {
             self.checkpoint_interval = schedule.get_interval_after(state.get_height());
         }

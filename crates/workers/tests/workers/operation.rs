@@ -230,3 +230,78 @@ fn checkpoint_heights_follow_a_change_of_the_block_interval_with_or_without_a_re
         assert_eq!(node.request_manifest().unwrap().checkpoint.header.height, Height(interval));
     }
 }
+
+/// Returns a chain with a change at height 3, whose state is too large for a checkpoint at each multiple of the default
+/// interval, and that interval.
+fn build_chain_with_sparse_checkpoints(block_count: u64) -> (Chain, u64) {
+    let parameters = ParameterChange { block_interval_us: Some(200_000), settings: Vec::new() };
+    let mut chain = Chain::with_changes(block_count, 40_000, Duration::from_secs(1), |committee, height| {
+        (height == 3).then(|| ValidatorChange::from_parameters(committee, parameters.clone()))
+    });
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (None, 1 << 20);
+    let interval = chain.config.get_checkpoint_interval(chain.genesis.block_interval).get();
+    (chain, interval)
+}
+
+fn get_checkpoint_height(node: &mut Node) -> Option<u64> {
+    node.request_manifest().map(|manifest| manifest.checkpoint.header.height.0)
+}
+
+#[test]
+fn start_writes_the_interrupted_first_checkpoint_of_an_epoch() {
+    let (chain, interval) = build_chain_with_sparse_checkpoints(520);
+    for stop_height in [interval, interval + 7] {
+        let disk = chain.build_disk(interval - 1);
+        let mut node = chain.boot_node(&disk);
+        (interval..=stop_height).try_for_each(|_| node.commit_next_block()).unwrap();
+        drop(node);
+        // The second start interrupts the write again.
+        chain.boot_node(&disk).workers.checkpoint.run_step().unwrap();
+
+        let mut node = chain.boot_node(&disk);
+        assert_eq!(get_checkpoint_height(&mut node), None);
+        node.complete_checkpoint().unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(interval));
+        let mut restored = chain.boot_node(&SimulatedDisk::new());
+        let proof = ChangeProof::from_block(&chain.get_block(3)).unwrap();
+        restored.write_record(BlockRecord::ChangeProof(proof.into())).unwrap();
+        restored.restore_from(&mut node).unwrap();
+        assert_eq!(restored.get_checked_height(), interval);
+
+        let mut node = chain.boot_node(&disk);
+        assert_eq!(node.workers.checkpoint.run_step().unwrap(), None);
+        node.advance_to(4 * interval - 1).unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(interval));
+        node.advance_to(4 * interval).unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(4 * interval));
+    }
+}
+
+#[test]
+fn periodic_checkpoint_replaces_that_of_a_replayed_height() {
+    let (chain, interval) = build_chain_with_sparse_checkpoints(520);
+    for step_count in [0, 1] {
+        let disk = SimulatedDisk::new();
+        let mut node = chain.boot_node(&disk);
+        (1..4 * interval).try_for_each(|_| node.commit_next_block()).unwrap();
+        drop(node);
+
+        let mut node = chain.boot_node(&disk);
+        assert!((0..step_count).all(|_| node.workers.checkpoint.run_step().unwrap().is_some()));
+        node.advance_to(4 * interval).unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(4 * interval));
+        let paths = Vec::from_iter(disk.list_file_sizes().into_iter().map(|(path, _)| path));
+        assert_eq!(paths.iter().filter(|path| path.starts_with("checkpoints/")).count(), 1, "{paths:?}");
+    }
+}
+
+#[test]
+fn first_checkpoint_of_an_epoch_is_not_deferred() {
+    let (chain, interval) = build_chain_with_sparse_checkpoints(520);
+    for start_height in [0, 5] {
+        let mut node = chain.boot_node(&chain.build_disk(start_height));
+        node.run_job(ExecutionJob::DeferCheckpoints(true)).unwrap();
+        node.advance_to(4 * interval).unwrap();
+        assert_eq!(get_checkpoint_height(&mut node), Some(interval));
+    }
+}
