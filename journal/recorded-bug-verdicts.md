@@ -16,7 +16,7 @@ The journal and the documents of `e1ff64c6` recorded 67 bugs and some unchecked 
 | An outage makes a cancel pass accepted payments | FIXED | `cancel_passes_no_accepted_payment_until_a_block_is_2_s_later` |
 | TypeScript passes valid cancels; no trailing cancel; no old ID | FIXED | `abandonment.test.js`, `trailing-cancels.test.js`, `former-ids.test.js` |
 | A dropped renaming leaves the order open | FIXED in one process up to 8,191 unconfirmed renamings, all clients; the rest is OPEN, argued impossible for another process ([former-ids.md](former-ids.md)) | `cancel_removes_the_orders_that_the_caller_means_and_no_others`, `dropped-renaming-leaves-order-open`, `cancel_behind_many_renamings_reaches_each`; `cancel_of_a_new_id_by_another_process_removes_the_old_order` (xfail), `renaming_at_a_far_step_reaches_the_order_of_another_process` (xfail), `eviction_keeps_each_renaming` (xfail), `retry_of_an_executed_renaming_spares_a_later_order` (xfail) |
-| 2.9 to 3.9 GB in an overload; gap with loss | Memory reduced, but OPEN: 2.1 to 3.6 GB on busy cores ([bug-overload-exceeds-memory-limit.md](bug-overload-exceeds-memory-limit.md#open)). The gap of 3.8 s was not isolated; it is OPEN under the overload and lossy-link rows | `resident_memory_follows_the_buffers_of_many_threads`, `overload-exceeds-memory-limit` (xfail); `commit-gap-on-lossy-links` (xfail) |
+| 2.9 to 3.9 GB in an overload; gap with loss | Memory FIXED: 1.8 to 2.1 GB on busy cores ([bug-overload-exceeds-memory-limit.md](bug-overload-exceeds-memory-limit.md)). The gap of 3.8 s was not isolated; it is OPEN under the overload and lossy-link rows | `resident_memory_follows_the_buffers_of_many_threads`, `overload-exceeds-memory-limit`; `commit-gap-on-lossy-links` (xfail) |
 | A relay flood expires transactions | OPEN, attempts in [bug-gossip-flood-expires-transactions.md](bug-gossip-flood-expires-transactions.md) | `gossip-flood-expires-transactions` (xfail) |
 | Private gossip and corrupting relays skip an honest proposer | Corrupting relays FIXED; private gossip is OPEN, [bug-honest-proposer-skipped.md](bug-honest-proposer-skipped.md) | `corrupting_relays_get_no_honest_proposer_skipped`; `large_private_gossip_gets_no_honest_proposer_skipped` (xfail), `validators_that_ignore_their_group_get_no_honest_proposer_skipped` (xfail) |
 | Some of 33 censors keep their turns | OPEN, [censorship.md](censorship.md). The test shows only the sibling case of few origins; none runs 100 validators | `block_that_omits_the_cancels_of_one_origin_is_blamed` (xfail) |

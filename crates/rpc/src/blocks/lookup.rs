@@ -31,30 +31,36 @@ impl BlockStore {
     }
 
     /// Looks for each of `ids` in the stored blocks of its times. `None` means that none of `heights` has it.
-    pub async fn find_inclusions(
+    ///
+    /// `convert_inclusion` gets each inclusion before the next block is loaded, in the order of `ids`. Its value must not
+    /// refer to the block, because no limit counts a block that the caches have evicted.
+    pub async fn find_inclusions<T: Send + 'static>(
         self: &Arc<Self>,
         ids: Vec<(TransactionId, RangeInclusive<Timestamp>)>,
         heights: RangeInclusive<Height>,
         priority: Priority,
-    ) -> Vec<Result<Option<Inclusion>, RpcError>> {
+        mut convert_inclusion: impl FnMut(Inclusion) -> T + Send + 'static,
+    ) -> Vec<Result<Option<T>, RpcError>> {
         let find_in_memory = |id| {
             let location = self.index.find_in_memory(id)?;
-            Some(Ok(Some(match_location(self.get_cached_block(location.height)?, location, id)?)))
+            match_location(self.get_cached_block(location.height)?, location, id)
         };
-        if let Some(inclusions) = ids.iter().map(|(id, _)| find_in_memory(id)).collect() {
-            return inclusions;
+        if let Some(inclusions) = ids.iter().map(|(id, _)| find_in_memory(id)).collect::<Option<Vec<_>>>() {
+            return inclusions.into_iter().map(|inclusion| Ok(Some(convert_inclusion(inclusion)))).collect();
         }
         let id_count = ids.len();
         let read = move |blocks: &Self| {
             let mut load_count = 0;
             let find_inclusion = |(id, times): &(_, _)| {
-                blocks.index.find_location(id, times, &heights, |location| {
+                let inclusion = blocks.index.find_location(id, times, &heights, |location| {
                     blocks.check_location(id, location, &mut load_count)
-                })
+                })?;
+                Ok(inclusion.map(&mut convert_inclusion))
             };
             Ok(ids.iter().map(find_inclusion).collect())
         };
-        self.read_with_priority(priority, read).await.unwrap_or_else(|error| vec![Err(error); id_count])
+        let results = self.read_with_priority(priority, read).await;
+        results.unwrap_or_else(|error| (0..id_count).map(|_| Err(error.clone())).collect())
     }
 
     fn check_location(

@@ -9,6 +9,7 @@ use jonquil_types::{Height, NodePhase, Transaction};
 use super::verdict::{Subject, Verdict};
 use super::{ItemResult, ItemStatus, Submissions, decode_transaction};
 use crate::Refusal;
+use crate::blocks::Inclusion;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::outbox::Priority;
 
@@ -140,29 +141,26 @@ impl Submissions {
             }
             Ok(tip)
         };
+        let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
+        let build_result = move |inclusion: Inclusion| {
+            if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL {
+                let message = format!("the receipts of this call exceed {MAX_RECEIPT_BYTES_PER_CALL} bytes");
+                return Err(RpcError::for_full_response(message));
+            }
+            receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();
+            let needs_header = sent_heights.insert(inclusion.0.summary.height);
+            Ok(ItemStatus::from_inclusion(&inclusion, needs_header, has_outcomes))
+        };
         let (height, verdicts) = match tip {
-            Ok(tip) => (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await),
+            Ok(tip) => (tip.height, self.decide_verdicts(&subjects, tip, Priority::High, build_result).await),
             Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
         };
         let absent =
             resends.iter().zip(&verdicts).filter(|(_, verdict)| matches!(verdict, Ok(Verdict::Absent)));
         let absent_indexes = absent.map(|(resend, _)| resend.index).collect();
-        let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
         for (resend, verdict) in resends.iter().zip(verdicts) {
             results[resend.index] = Some(match verdict {
-                Ok(Verdict::Confirmed(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
-                    let message =
-                        format!("the receipts of this call exceed {MAX_RECEIPT_BYTES_PER_CALL} bytes");
-                    Err(RpcError::for_full_response(message))
-                }
-                Ok(Verdict::Confirmed(inclusion)) => {
-                    receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();
-                    Ok(ItemStatus::from_inclusion(
-                        &inclusion,
-                        sent_heights.insert(inclusion.0.summary.height),
-                        has_outcomes,
-                    ))
-                }
+                Ok(Verdict::Confirmed(result)) => result,
                 Ok(Verdict::Absent) if resend.refusal == AdmissionError::Expired.into() => {
                     let message = format!("the window of the transaction has not ended at height {height}");
                     Err(ErrorKind::NodeBehind.with_message(message))

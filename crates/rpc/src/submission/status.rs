@@ -1,5 +1,7 @@
 //! `getTransaction`.
 
+use std::sync::Arc;
+
 use jonquil_api::{GetTransactionParameters, LookupResult, RpcError, TransactionResult, TransactionStatus};
 use jonquil_types::{Height, Transaction};
 
@@ -10,8 +12,8 @@ use crate::blocks::Inclusion;
 use crate::connection::Connection;
 use crate::memory::Json;
 
-enum Lookup {
-    Confirmed(Inclusion),
+enum Lookup<T> {
+    Confirmed(T),
     Unconfirmed(TransactionResult),
 }
 
@@ -21,8 +23,21 @@ impl Submissions {
         GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
         connection: &Connection,
     ) -> Result<Json, RpcError> {
-        let inclusion = match self.look_up_status(Subject::Id { id, valid_from }, min_height).await? {
-            Lookup::Confirmed(inclusion) => inclusion,
+        let (known_heights, has_outcomes) = (Arc::new(known_heights), connection.get_options().has_outcomes);
+        let build_result = move |inclusion: Inclusion| {
+            let needs_header = !known_heights.contains(&inclusion.0.summary.height);
+            let result = build_confirmed_result(&inclusion, needs_header, has_outcomes);
+            inclusion.0.build_lookup_result(result, inclusion.1, has_outcomes)
+        };
+        let build_inline_result = build_result.clone();
+        let convert_inclusion = move |inclusion: Inclusion| {
+            let position = (inclusion.0.summary.height, inclusion.1);
+            (position, (!has_large_receipt(&inclusion)).then(|| build_inline_result(inclusion)))
+        };
+        let subject = Subject::Id { id, valid_from };
+        let (height, index) = match self.look_up_status(subject, min_height, convert_inclusion).await? {
+            Lookup::Confirmed((position, None)) => position,
+            Lookup::Confirmed((_, Some(result))) => return connection.encode_json(&result),
             Lookup::Unconfirmed(result) => {
                 return connection.encode_json(&LookupResult {
                     result,
@@ -32,17 +47,6 @@ impl Submissions {
                 });
             }
         };
-        let (height, index) = (inclusion.0.summary.height, inclusion.1);
-        let (needs_header, has_outcomes) =
-            (!known_heights.contains(&height), connection.get_options().has_outcomes);
-        let build_result = move |inclusion: Inclusion| {
-            let result = build_confirmed_result(&inclusion, needs_header, has_outcomes);
-            inclusion.0.build_lookup_result(result, index, has_outcomes)
-        };
-        if !has_large_receipt(&inclusion) {
-            return connection.encode_json(&build_result(inclusion));
-        }
-        drop(inclusion);
         let load_result =
             move |loader: &ReceiptLoader| loader.load_inclusion(height, index).map(build_result);
         connection.run_bulk_read(self.encode_result(true, connection, load_result)).await
@@ -54,13 +58,19 @@ impl Submissions {
         transaction: Transaction,
         has_outcomes: bool,
     ) -> ItemResult {
-        Ok(match self.look_up_status(Subject::Unverified(transaction), Height(0)).await? {
-            Lookup::Confirmed(inclusion) => ItemStatus::from_inclusion(&inclusion, true, has_outcomes),
+        let build_status = move |inclusion| ItemStatus::from_inclusion(&inclusion, true, has_outcomes);
+        Ok(match self.look_up_status(Subject::Unverified(transaction), Height(0), build_status).await? {
+            Lookup::Confirmed(status) => status,
             Lookup::Unconfirmed(result) => ItemStatus::Complete(result),
         })
     }
 
-    async fn look_up_status(&self, subject: Subject, min_height: Height) -> Result<Lookup, RpcError> {
+    async fn look_up_status<T: Send + 'static>(
+        &self,
+        subject: Subject,
+        min_height: Height,
+        convert_inclusion: impl Fn(Inclusion) -> T + Clone + Send + Sync + 'static,
+    ) -> Result<Lookup<T>, RpcError> {
         let (id, tip) = (subject.get_id(), self.wait_for_search_tip(min_height).await?);
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
         let is_dispatched = tip.height <= self.tip.get_dispatched_height();
@@ -70,10 +80,10 @@ impl Submissions {
         let is_uncommitted = is_dispatched
             && !self.backend.is_forwarding()
             && window.is_some_and(|it| tip.time < it.expires_at);
-        let result = self.decide_final_verdict(subject, tip).await;
+        let result = self.decide_final_verdict(subject, tip, convert_inclusion).await;
         let height = result.as_ref().map_or(tip.height, |(height, _)| *height);
         let status = match result.map(|(_, verdict)| verdict) {
-            Ok(Verdict::Confirmed(inclusion)) => return Ok(Lookup::Confirmed(inclusion)),
+            Ok(Verdict::Confirmed(value)) => return Ok(Lookup::Confirmed(value)),
             Ok(Verdict::Expired) => TransactionStatus::Expired,
             Ok(Verdict::Absent) if window.is_some() => TransactionStatus::Pending,
             Ok(Verdict::Absent) => TransactionStatus::Unknown,

@@ -20,8 +20,9 @@ pub enum Subject {
     Unverified(Transaction),
 }
 
-pub enum Verdict {
-    Confirmed(Inclusion),
+pub enum Verdict<T> {
+    /// With the value that the caller has built from its inclusion.
+    Confirmed(T),
     /// It is authentic, its window has ended, and no block of that window includes it.
     Expired,
     /// No block up to the tip includes it. After `Submissions::decide_final_verdict`, neither does any block that was
@@ -59,13 +60,16 @@ impl Submissions {
 
     /// As [`Self::decide_verdicts`], but searches again for an absent transaction after a read barrier. Also returns
     /// the last searched height.
-    pub(super) async fn decide_final_verdict(
+    pub(super) async fn decide_final_verdict<T: Send + 'static>(
         &self,
         subject: Subject,
         tip: StateTip,
-    ) -> Result<(Height, Verdict), RpcError> {
+        convert_inclusion: impl Fn(Inclusion) -> T + Clone + Send + Sync + 'static,
+    ) -> Result<(Height, Verdict<T>), RpcError> {
         let (is_accepted, subjects) = (matches!(subject, Subject::Accepted { .. }), [subject]);
-        let verdict = self.decide_verdicts(&subjects, tip, Priority::Normal).await.remove(0)?;
+        let search_blocks =
+            |tip| self.decide_verdicts(&subjects, tip, Priority::Normal, convert_inclusion.clone());
+        let verdict = search_blocks(tip).await.remove(0)?;
         if is_accepted || !matches!(verdict, Verdict::Absent) {
             return Ok((tip.height, verdict));
         }
@@ -77,16 +81,17 @@ impl Submissions {
             return Ok((current.height, verdict));
         }
         let _permit = self.repeated_searches.acquire().await;
-        Ok((current.height, self.decide_verdicts(&subjects, current, Priority::Normal).await.remove(0)?))
+        Ok((current.height, search_blocks(current).await.remove(0)?))
     }
 
-    /// Returns one result for each of `subjects`.
-    pub(super) async fn decide_verdicts(
+    /// Returns one result for each of `subjects`. `BlockStore::find_inclusions` describes `convert_inclusion`.
+    pub(super) async fn decide_verdicts<T: Send + 'static>(
         &self,
         subjects: &[Subject],
         tip: StateTip,
         priority: Priority,
-    ) -> Vec<Result<Verdict, RpcError>> {
+        convert_inclusion: impl FnMut(Inclusion) -> T + Send + 'static,
+    ) -> Vec<Result<Verdict<T>, RpcError>> {
         let height = tip.height.min(self.tip.get_dispatched_height());
         let earliest_height = if height < tip.height {
             let message = format!("this node has processed height {height} of its {} blocks", tip.height);
@@ -100,7 +105,7 @@ impl Submissions {
         };
         let ids = subjects.iter().map(get_search_key).collect();
         let heights = earliest_height.clone().unwrap_or_default()..=height;
-        let inclusions = self.blocks.find_inclusions(ids, heights, priority).await;
+        let inclusions = self.blocks.find_inclusions(ids, heights, priority, convert_inclusion).await;
         let absent_subjects =
             subjects.iter().zip(&inclusions).filter(|(_, inclusion)| matches!(inclusion, Ok(None)));
         let valid_from =
@@ -125,10 +130,10 @@ impl Submissions {
 
     /// Replaces the negative verdict on each transaction with an invalid signature. The original of damaged bytes, or
     /// of a transaction for another chain, may have executed.
-    async fn reject_forgeries(
+    async fn reject_forgeries<T>(
         &self,
         subjects: &[Subject],
-        verdicts: &mut [Result<Verdict, RpcError>],
+        verdicts: &mut [Result<Verdict<T>, RpcError>],
         priority: Priority,
     ) {
         let (transactions, verdicts): (Vec<_>, Vec<_>) = (subjects.iter().zip(verdicts))

@@ -1,6 +1,7 @@
 //! What clients send and do not finish is bounded in bytes and in time.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::SinkExt;
@@ -274,4 +275,39 @@ async fn one_block_encodes_no_more_confirmations_for_a_client_than_it_may_buffer
     chain.commit_block(Vec::new());
     // Each notification has over 16 kB, so the limit is reached within 16 of them.
     wait_until(async || get_counter(&node, "rpc_slow_subscribers") >= 14).await;
+}
+
+#[tokio::test]
+async fn a_waiting_resubmission_retains_no_block_that_the_cache_has_evicted() {
+    /// Above the capacity of the cache of loaded blocks.
+    const EVICTING_BLOCK_COUNT: usize = 800;
+    let chain = Chain::new(1);
+    let (archived, local) = (chain.sign_transfer(1), chain.sign_transfer(2));
+    let [archived_height, local_height] = [&archived, &local].map(|it| chain.commit_block(vec![it.clone()]));
+    let evicting_heights = Vec::from_iter((0..EVICTING_BLOCK_COUNT).map(|_| chain.commit_block(Vec::new())));
+    let node = chain.start_node().await;
+    wait_until(async || node.server.get_feed().get_index_rebuild_height().is_none()).await;
+    chain.set_first_reachable_height(local_height);
+    let block = chain.get_block(local_height).block;
+    // The chain, the block log and this test have one reference each.
+    let is_block_released = async || Arc::strong_count(&block) == 3;
+    wait_until(is_block_released).await;
+
+    let gate = node.backend.archive_gate.lock().await;
+    let mut submitter = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transactions": ([&local, &archived].map(encode_transaction))});
+    node.backend.read_heights.lock().clear();
+    submitter
+        .send_json(json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactions", "params": parameters}))
+        .await;
+    wait_until(async || node.backend.read_heights.lock().contains(&archived_height)).await;
+    assert!(!is_block_released().await, "the lookup has not loaded height {local_height}");
+    let mut reader = RawConnection::connect_to(&node.get_endpoint()).await;
+    for height in evicting_heights {
+        reader.call_until_admitted("getBlock", json!({"height": height, "detail": "full"})).await;
+    }
+    wait_until(is_block_released).await;
+    drop(gate);
+    let response = submitter.receive_json().await;
+    assert_eq!(response["result"][0]["result"]["status"], "confirmed", "{response}");
 }
