@@ -16,9 +16,29 @@ Behind 20 pairs the cancel takes 1.4 to 1.7 s (three makers, on a busy machine).
 
 **Test:** "a run of unpaid cancels" in `abandonment.test.js`, and `checks/reproductions/typescript-cancel-waits-behind-long-unpaid-run`. The verdict of the script depends on speed, so CI does not run it.
 
+## Skips and pauses
+
+Cause 1 took 21 to 23 s behind 400 pairs, mostly in the pauses after refusals. Two changes reduce that to 4.2 to 5.3 s:
+
+- Skips are signed during a pause too, one at a time, until the signer fails. No send waits for a later skip.
+- A skip is kept once its predecessor is confirmed. It had been signed again, beside its open call, which a signer that rejects concurrent calls failed.
+
+The table has the orders of three makers that stay open in `concurrent-skips-expire-cancel-of-exclusive-signer`. Each figure is one run.
+
+| Pairs, and time per signature | Before | Only the first change | Both |
+|---|---|---|---|
+| 150, 60 ms | 10, 0 | 82, 67 | 0 |
+| 40, 200 ms | 19, 7 | 7, 6 | 0 |
+| 15, 800 ms | 12, 16 | 12, 12 | 0 |
+| 70, 200 ms, whose signing outlasts the first windows | 101, 122 | 110, 82 | 41 |
+
+**Cost:** The second call had replaced a first one that never returned. Now any such call blocks the session until its window ends, as about half of twice as many calls did before.
+
+**Tests:** "gets no skip signed again after a confirmation" and "gets its skips signed during the pause" in `abandonment.test.js`.
+
 ## Open
 
-Cause 1 remains: behind 400 pairs the cancel takes 21 to 23 s. The expected failure is "gets its skips sent in one call". Three fixes were built. The first and the third took 1.3 to 2.2 s, but each of the three broke an external signer that works with e1ff64c6.
+Outside a pause, each call still has one more skip, and each flush signs one. The expected failure is "gets its skips sent in one call". Three fixes were built. The first and the third took 1.3 to 2.2 s, but each of the three broke an external signer that works with e1ff64c6.
 Model testers found that, and the scripts are in `checks/reproductions`.
 
 | Attempt | Regression | Script |
@@ -26,5 +46,3 @@ Model testers found that, and the scripts are in `checks/reproductions`.
 | Sign all skips concurrently | A signer that rejects a call while another is open fails all but one, and each doubles its own retry delay. With 250 skips at 20 ms each, 274 of 750 orders stayed open | `concurrent-skips-expire-cancel-of-exclusive-signer` |
 | Sign them one at a time, without waiting for a reply | Each confirmation changes the predecessor of the next skip, which is signed again. With 10 skips at 1.6 s each, 6 of 30 orders stayed open. One call that never returned expired all later cancels | `slow-signer-expires-cancels-behind-skips` |
 | The same, but sign such a skip again beside the others | The same 6 of 30 | The same |
-
-**Not tried:** Keeping a skip whose predecessor has been confirmed, instead of signing it again.

@@ -136,9 +136,14 @@ export class SendQueue {
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
       if (delivery && index === 0) this.#checkTimeout(delivery, now);
-      if (!delivery || now < this.#pausedUntil) break;
+      if (!delivery) break;
       const skips = this.order.getSkips(slot, this.scheduleSends);
       if (!skips) break;
+      // Until the signer fails, skips are signed during a pause too. Otherwise each waits for the refusal of the previous one.
+      if (now < this.#pausedUntil) {
+        if (slot.skip?.failureCount) break;
+        continue;
+      }
       // A node may have accepted the transaction before its predecessor was abandoned.
       delivery.needsResend ||= skips.some((skip) => skip !== delivery.sentSkip);
       if (this.#attempt && delivery.attempt === this.#attempt && !delivery.needsResend) continue;

@@ -117,7 +117,9 @@ export class SessionOrder {
     if (!this.signSkip || !predecessor?.isAbandoned || this.findSuccessorId(predecessor)) return [];
     // The skip names the previous retained transaction, which a proposer could otherwise invalidate with it.
     const after = this.findPredecessor(predecessor)?.validFrom;
-    if (!slot.skip || slot.skip.after !== after || performance.now() >= (slot.skip.retryAt ?? Infinity)) {
+    // The floor satisfies any `after` up to it, so a confirmation needs no second call of the signer.
+    const hasSameCondition = Math.max(slot.skip?.after ?? 0, this.floor) === Math.max(after ?? 0, this.floor);
+    if (!slot.skip || !hasSameCondition || performance.now() >= (slot.skip.retryAt ?? Infinity)) {
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;

@@ -1,5 +1,6 @@
 /** When a session stops waiting for one of its transactions, and when it must not. */
 
+import { setTimeout as sleepFor } from "node:timers/promises";
 import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { Transaction } from "../../dist/index.js";
 import { advanceClock, mockMonotonicClock } from "../support/clock.js";
@@ -137,16 +138,17 @@ describe("a run of unpaid cancels", () => {
   });
 
   /** Submits five refused orders with their cancels. Returns the figures up to the first call with a skip. */
-  async function measureFirstSkips() {
+  async function measureFirstSkips(endpointCount = 1) {
     const skipCounts = [];
-    const node = await startNode(chain, {
+    const overrides = {
       sendTransactions(params) {
         const transactions = params.transactions.map(Transaction.fromBase64);
         skipCounts.push(transactions.filter(({ payload }) => !payload).length);
         return transactions.map((it) => (isUnpaid(it) ? INVALID : PREDECESSOR_MISSING));
       },
-    });
-    const client = createClient([node]);
+    };
+    const nodes = await Promise.all(Array.from({ length: endpointCount }, () => startNode(chain, overrides)));
+    const client = createClient(nodes);
     const session = client.openSession(key);
     const operations = [...Array(5).fill([place, cancel]).flat(), payableCancel];
     const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation)));
@@ -166,9 +168,42 @@ describe("a run of unpaid cancels", () => {
     expect((await measureFirstSkips()).maxOpenCount).toBe(1);
   });
 
-  // Known issue: each call has one more skip, and its refusal causes a failover.
+  /** Submits `count` refused orders with payable cancels. Each later call of the signer first awaits `onSigning`. */
+  async function submitPairs(count, onSigning) {
+    const node = await startNode(chain);
+    // Every order gets its verdict from the first call, whatever precedes it.
+    const checkSessionRule = node.checkSessionRule.bind(node);
+    node.checkSessionRule = (it, accepted) => (isUnpaid(it) ? INVALID : checkSessionRule(it, accepted));
+    const client = createClient([node]);
+    const signer = { address: key.address, signBytes: (bytes) => key.signBytes(bytes) };
+    const session = client.openSession(signer);
+    const operations = Array(count).fill([place, payableCancel]).flat();
+    const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation)));
+    signer.signBytes = (bytes) => Promise.resolve(onSigning()).then(() => key.signBytes(bytes));
+    return transactions.map((transaction) => client.submitTransaction(transaction));
+  }
+
+  test("between refused orders gets no skip signed again after a confirmation", async () => {
+    let callCount = 0;
+    // The second skip names the first cancel, which is confirmed during that call or before it.
+    const outcomes = await submitPairs(2, () => ++callCount === 2 && outcomes[1].then(() => sleepFor(100)));
+    expect(await listStatuses([outcomes[1], outcomes[3]])).toEqual(["confirmed", "confirmed"]);
+    expect(callCount).toBe(2);
+  });
+
+  test("between refused orders gets its skips signed during the pause after a refusal", async () => {
+    // The pause never ends.
+    mockMonotonicClock(true);
+    let callCount = 0;
+    await submitPairs(5, () => callCount++);
+    await waitUntil(() => callCount >= 5);
+    expect(chain.listTransactions()).toEqual([]);
+  });
+
+  // Known issue: outside a pause, each call has one more skip, and its refusal causes a failover.
   test.fails("between refused orders gets its skips sent in one call", async () => {
-    expect((await measureFirstSkips()).skipCount).toBe(5);
+    // Three refusals abandon the orders, and no pause precedes the call to the fourth endpoint.
+    expect((await measureFirstSkips(4)).skipCount).toBe(5);
   });
 });
 
