@@ -16,6 +16,8 @@ A transaction with credit that still waits for an earlier job after 750 ms is re
 The longest answer took 5.5 s at the client, but 1.6 s from the RPC server to the engine's decision, and that one was spent before the engine got the call. The rest was in the sockets, the one RPC thread
 or the load generator, which was itself up to 1.1 s late. A node can refuse only what it has read.
 On 32 idle cores the scenario now takes 1,409 ms, and `checks/known_issues/overload-answer-time` took 1,203 and 1,310 ms, so the second fix did not shorten that.
+On 20 cores at load averages of 90 to 150, four runs took 2.2 to 3.5 s, and the control 7 ms. In the slowest, the RPC threads of all nodes got 1.5 cores while 18 of them were runnable on average.
+Such a run shows the scheduler and not the cause on idle cores, so no further fix was tried.
 
 **Cost.** A call that has already waited in the server is refused sooner, and a slow verifier causes refusals where it caused late acceptances.
 
