@@ -320,7 +320,10 @@ impl Archiver {
 
     /// Lists the bundles with heights that neither the block log nor the catalog has, unless an import is in progress.
     pub fn start_import(&mut self) -> io::Result<()> {
-        let (mut missing_heights, mut height) = (RangeSet::new(), self.blocks.get_synced_height());
+        // The blocks of a start are durable, although no height counts as synced before the first write.
+        let synced_height = Some(self.blocks.get_synced_height()).filter(|height| *height > Height(0));
+        let mut height = synced_height.or_else(|| self.blocks.get_last_height()).unwrap_or_default();
+        let mut missing_heights = RangeSet::new();
         while let last_height @ Height(1..) = self.blocks.find_missing_height(height) {
             height = self.blocks.find_available_height(last_height - 1);
             missing_heights.insert(height + 1..last_height + 1);

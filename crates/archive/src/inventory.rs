@@ -76,6 +76,20 @@ impl Archiver {
         Ok(&heights & &ids.into_iter().map(BundleId::get_heights).collect())
     }
 
+    /// Returns whether a location lists a bundle below the lowest stored or archived height that the catalog has never had,
+    /// as after a stop during the first import. Fails only if no location is listed and identified.
+    pub fn has_older_unrecorded_bundle(&self) -> io::Result<bool> {
+        let lowest_heights = [self.blocks.get_lowest_height(), self.archive.catalog.get_lowest_height()];
+        let Some(lowest_height @ Height(2..)) = lowest_heights.into_iter().flatten().min() else {
+            return Ok(false);
+        };
+        let (heights, mut ids) = (RangeSet::from_iter([Height(1)..lowest_height]), BTreeSet::new());
+        let list_location = |location| self.archive.collect_bundles(location, &heights, &mut ids);
+        let results = self.archive.locations.iter().map(|location| &**location).map(list_location);
+        results.reduce(Result::or).transpose()?;
+        Ok(ids.into_iter().any(|id| !matches!(self.archive.catalog.read_digest(id.0), Ok(Some(_)))))
+    }
+
     fn check_next_bundles(&mut self) -> io::Result<()> {
         let first_index = self.inventory.unchecked_bundles.len().saturating_sub(CONCURRENT_PROBE_COUNT);
         for id in self.probe_bundles(&self.inventory.unchecked_bundles[first_index..]) {

@@ -546,6 +546,43 @@ fn only_an_old_disk_finds_a_later_bundle() {
 }
 
 #[test]
+fn interrupted_import_is_found_and_resumes_before_the_first_write() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    chain.start_node(&chain.build_disk(1), &locations).upload_bundles().unwrap();
+    let disk = chain.build_disk(LAST_HEIGHT as usize);
+    let mut node = chain.start_node(&disk, &locations);
+    node.archiver.bind_locations().unwrap();
+    node.archiver.start_import().unwrap();
+    assert!(node.archiver.import_next_bundle().unwrap());
+    drop(node);
+    let find_bundle = |locations: &[MemoryLocation]| {
+        chain.start_node(&disk, locations).archiver.has_older_unrecorded_bundle().ok()
+    };
+    assert_eq!(find_bundle(&[MemoryLocation::default(), locations[1].clone()]), Some(true));
+    assert_eq!(find_bundle(&[MemoryLocation::default()]), None);
+
+    let log = BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap();
+    let catalog = BundleCatalog::open_catalog(disk.to_shared()).unwrap();
+    let archive = Arc::new(Archive::new(vec![Box::new(locations[0].clone())], catalog));
+    let mut archiver = Archiver::new(archive, log.get_reader().clone(), Box::new(|_| Some(Vec::new())), 0);
+    archiver.start_import().unwrap();
+    while archiver.import_next_bundle().unwrap() {}
+    assert!(!archiver.has_older_unrecorded_bundle().unwrap());
+}
+
+#[test]
+fn outage_of_one_archive_suggests_no_interrupted_import() {
+    let (chain, locations) = (Chain::new(1), create_locations());
+    let disk = chain.build_disk(BUNDLE_BLOCK_COUNT as usize + 1);
+    chain.start_node(&disk, &locations).upload_bundles().unwrap();
+    for index in 0..locations.len() {
+        let mut locations = locations.clone();
+        locations[index] = MemoryLocation::default();
+        assert!(!chain.start_node(&disk, &locations).archiver.has_older_unrecorded_bundle().unwrap());
+    }
+}
+
+#[test]
 fn listing_fails_unless_every_location_is_identified() {
     let (chain, [volume, other]) = (Chain::new(1), create_locations());
     let disk = chain.build_disk(1);

@@ -83,6 +83,7 @@ impl ArchiveService {
         let archive = self.archive.clone();
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         import_progress.set_catalog_unconfirmed(true);
+        import_progress.set_may_resume_import(true);
         import_progress.set_upload_wait(Some(get_bundle_heights));
         import_progress.attach_removal_check(is_former_validator);
         let archive = self.archive.clone();
@@ -141,6 +142,12 @@ fn run_archiver(
                 let number = import_progress.start_search();
                 // The import from the other archives proceeds, but a search counts only if it covers all.
                 let import = it.start_import();
+                // A failure repeats in the listing below, which reports it.
+                if import_progress.may_resume_import()
+                    && matches!(it.has_older_unrecorded_bundle(), Ok(false))
+                {
+                    import_progress.set_may_resume_import(false);
+                }
                 import_progress.set_unrecorded_heights(it.list_unrecorded_heights()?);
                 import?;
                 search_number.set(Some(number));

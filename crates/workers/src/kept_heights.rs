@@ -32,6 +32,8 @@ pub struct ImportProgress {
     scanned_height: AtomicU64,
     /// Whether the archives may lack heights that count as archived.
     is_catalog_unconfirmed: AtomicBool,
+    /// Whether a stop may have interrupted the first import, so that the lowest archived height is not final.
+    may_resume_import: AtomicBool,
     has_finished_search: AtomicBool,
     /// Returns whether the node has left the validator set.
     removal_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -86,6 +88,15 @@ impl ImportProgress {
     /// The backfill is pending while it is set. Clear it after the lost heights have left the catalog.
     pub fn set_catalog_unconfirmed(&self, is_unconfirmed: bool) {
         self.is_catalog_unconfirmed.store(is_unconfirmed, SeqCst);
+    }
+
+    /// While it is set, the backfill of a node that does not extend its history is pending until the import has ended.
+    pub fn set_may_resume_import(&self, may_resume: bool) {
+        self.may_resume_import.store(may_resume, SeqCst);
+    }
+
+    pub fn may_resume_import(&self) -> bool {
+        self.may_resume_import.load(SeqCst)
     }
 
     /// With a `layout`, the backfill is pending until the archive has each complete bundle with a fetched block. `None`
@@ -208,6 +219,7 @@ impl HeightPolicy {
         let (last_height, is_imported) =
             (self.blocks.get_last_height().unwrap_or_default(), self.import_progress.is_finished());
         let is_catalog_unconfirmed = self.import_progress.is_catalog_unconfirmed.load(SeqCst);
+        let resumes_import = !is_imported && self.import_progress.may_resume_import();
         let available = self.blocks.get_available_heights();
         let archived = self.archived_heights.get().map(|get_heights| get_heights());
         let (stored_height, earliest_height) =
@@ -247,7 +259,7 @@ impl HeightPolicy {
         // Only that import tells where the archive starts, and so which heights are gaps.
         let awaits_archive = is_catalog_unconfirmed
             || self.awaits_uploads
-            || self.is_first_import && archive_start > Height(1)
+            || (self.is_first_import || resumes_import) && archive_start > Height(1)
             || !subtract_heights(&missing, if is_imported { &fetchable } else { &archived }).is_empty();
         let optional =
             &(&missing & &archived) & &build_range(Height(1), self.find_required_height(earliest_height) - 1);

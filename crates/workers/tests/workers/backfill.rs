@@ -599,6 +599,26 @@ fn follower_with_a_new_disk_awaits_its_whole_first_import() {
 }
 
 #[test]
+fn restarted_follower_awaits_the_rest_of_its_first_import() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let mut node = chain.boot_node(&disk);
+    node.workers.backfill.limit_to_stored_range();
+    let progress = node.workers.backfill.attach_archive(|| build_heights(&[(20, LAST_HEIGHT)]));
+    backfill_from(&mut node, &mut chain.boot_node(&peer_disk)).unwrap();
+    let mut assert_report = |awaits_archive| {
+        let report = node.workers.backfill.handle_job(BackfillJob::Seek(Height(0))).unwrap();
+        assert_eq!((report.missing_count, report.awaits_archive), (0, awaits_archive));
+    };
+    for may_resume in [false, true] {
+        progress.set_may_resume_import(may_resume);
+        assert_report(may_resume);
+    }
+    progress.finish_search(progress.start_search());
+    assert_report(false);
+}
+
+#[test]
 fn backfill_awaits_the_upload_of_each_complete_bundle_with_a_fetched_block() {
     let get_bundle_heights = |height: Height| {
         let first_height = Height((height.0 - 1) / 16 * 16 + 1);
