@@ -10,6 +10,6 @@
 
 **Rejected:** To allocate only the added bytes, because a file size limit can also stop a write within the old length. To refuse every overwrite, because a save would then always fail for a mount point, in a read-only directory, or for another user's file.
 
-**Cost:** One more write and sync. The user must be able to read the file. The overwrite is still not atomic: a concurrent reader may see a mixture, and a power loss or a disk that fails both later writes may leave one.
+**Cost:** One more write and sync. A [write-only file](bug-install-locks-out-config-reader.md) has less protection. The overwrite is still not atomic: a concurrent reader may see a mixture, and a power loss or a disk that fails both later writes may leave one.
 
 **Test:** `set_changes_under_load_without_a_halt`, and the script `failed-save-destroys-checkpoint-with-acl`, which needs root.

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use futures_util::future::join;
 use jonquil_client::ActivityReport;
 use jonquil_client::changes::describe_change_offline;
 use jonquil_client::set_proposals::{SetProposal, list_warnings};
-use jonquil_node::{is_key_file, load_keyless_home, replace_json_file, write_json_file};
+use jonquil_node::{is_key_file, load_keyless_home, overwrite_file, replace_file, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{Committee, PublicKey, ValidatorHistory};
 use serde_json::{Value, json};
@@ -119,51 +119,21 @@ async fn read_history(session: &Session) -> Result<(Arc<ValidatorHistory>, bool)
     }
 }
 
-/// Returns whether a new file at `path` would have the owner, the group, the ACL and the links of `file`.
-fn is_access_kept_by_rename(path: &Path, file: &File) -> io::Result<bool> {
-    let has_acl = |file| rustix::fs::fgetxattr(file, "system.posix_acl_access", &mut [0_u8; 0][..]).is_ok();
-    let (metadata, new_file) =
-        (file.metadata()?, tempfile::tempfile_in(path.canonicalize()?.with_file_name("."))?);
-    Ok(metadata.nlink() == 1
-        && !has_acl(file)
-        && !has_acl(&new_file)
-        && fchown(&new_file, Some(metadata.uid()), Some(metadata.gid())).is_ok())
-}
-
-/// Replaces the JSON in `file` in place. It first writes `old_text` again, padded with spaces to the length of `new_text`,
-/// so that a full disk or a size limit fails a write that changes no value. Any failure writes `old_text` back.
-fn overwrite_json(file: &File, old_text: &[u8], new_text: &[u8]) -> io::Result<()> {
-    let write_text = |text: &[u8]| {
-        file.write_all_at(text, 0)?;
-        file.set_len(text.len() as u64)?;
-        file.sync_all()
-    };
-    let mut padded_text = old_text.to_vec();
-    padded_text.resize(old_text.len().max(new_text.len()), b' ');
-    write_text(&padded_text).and_then(|()| write_text(new_text)).inspect_err(|_| _ = write_text(old_text))
-}
-
 /// Replaces an existing checkpoint atomically, because a client that loses it must trust the genesis again. If a reader
-/// could lose its access that way, the file is overwritten.
+/// could lose its access that way, or has a hard link, the file is overwritten.
 fn save_checkpoint(path: &Path, committee: &Committee) -> Result<()> {
     let open_file = || File::options().write(true).open(path).ok();
     let Some(file) = (path.is_file() && !is_key_file(path)).then(open_file).flatten() else {
         return write_json_file(path, committee);
     };
-    let is_replaceable = is_access_kept_by_rename(path, &file).unwrap_or(false);
-    let overwrite_file = || {
-        let text = serde_json::to_string_pretty(committee)? + "\n";
-        std::fs::read(path)
-            .and_then(|old_text| overwrite_json(&file, &old_text, text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))
-    };
-    if !is_replaceable {
-        return overwrite_file();
+    let text = serde_json::to_string_pretty(committee)? + "\n";
+    if file.metadata()?.nlink() > 1 {
+        return overwrite_file(path, &text);
     }
-    replace_json_file(path, committee).or_else(|error| match error.downcast_ref().map(io::Error::kind) {
-        // The directory cannot be read for its fsync, or the file is a mount point.
+    replace_file(path, &text).or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        // The directory is read-only or cannot be read for its fsync, or the file is a mount point.
         Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::ResourceBusy) => {
-            overwrite_file()
+            overwrite_file(path, &text)
         }
         _ => Err(error),
     })

@@ -2,13 +2,14 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jonquil_engine::BootState;
 use jonquil_storage::{Disk, FileSystemDisk, VoteLog};
 use jonquil_types::{Genesis, PublicKey, SigningKey, SigningState, ValidatorHistory, ValidatorRecord};
+use rustix::process::{Resource, getrlimit};
 use tempfile::NamedTempFile;
 
 use crate::{NodeConfig, read_key_file, write_key_file};
@@ -168,9 +169,56 @@ pub fn create_file(path: &Path, text: &str) -> Result<()> {
     write_file().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Atomically and durably writes a file that a start reads. An existing file keeps its mode and its owner, and a
-/// symbolic link its target.
+/// Returns whether a new file at `path` would have the owner, the group and the ACL of the existing one.
+fn is_access_kept_by_rename(path: &Path) -> io::Result<bool> {
+    const ACL_NAME: &str = "system.posix_acl_access";
+    let (metadata, new_file) =
+        (fs::metadata(path)?, tempfile::tempfile_in(path.canonicalize()?.with_file_name("."))?);
+    Ok(rustix::fs::getxattr(path, ACL_NAME, &mut [0_u8; 0][..]).is_err()
+        && rustix::fs::fgetxattr(&new_file, ACL_NAME, &mut [0_u8; 0][..]).is_err()
+        && fchown(&new_file, Some(metadata.uid()), Some(metadata.gid())).is_ok())
+}
+
+/// Replaces the JSON or TOML of an existing file in place. It first writes the old text again, padded with spaces to the
+/// length of `text`, so that a full disk or a size limit fails a write that changes no value. Any failure writes the old
+/// text back. A write-only file only gets the padding.
+pub fn overwrite_file(path: &Path, text: &str) -> Result<()> {
+    let write_file = || -> io::Result<()> {
+        let file = File::options().write(true).open(path)?;
+        let write_bytes = |offset: u64, bytes: &[u8]| {
+            file.write_all_at(bytes, offset)?;
+            file.set_len(offset + bytes.len() as u64)?;
+            file.sync_all()
+        };
+        let (offset, old_bytes) = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                // The limit would also stop a write within the old length, which nothing could undo.
+                if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < text.len() as u64) {
+                    return Err(io::ErrorKind::FileTooLarge.into());
+                }
+                (file.metadata()?.len(), Vec::new())
+            }
+            result => (0, result?),
+        };
+        let mut padded_bytes = old_bytes.clone();
+        padded_bytes.resize(old_bytes.len().max(text.len().saturating_sub(offset as usize)), b' ');
+        write_bytes(offset, &padded_bytes)
+            .and_then(|()| write_bytes(0, text.as_bytes()))
+            .inspect_err(|_| _ = write_bytes(offset, &old_bytes))
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Atomically and durably writes a file that a start reads. An existing file keeps its mode, and a symbolic link its
+/// target. If a new file could not have the same owner, group and ACL, it calls [`overwrite_file`], unless everyone may read
+/// the file and this user may not write it.
 pub fn replace_file(path: &Path, text: &str) -> Result<()> {
+    if path.is_file() && !is_access_kept_by_rename(path).unwrap_or(false) {
+        let is_public = fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o444 == 0o444);
+        if !is_public || File::options().write(true).open(path).is_ok() {
+            return overwrite_file(path, text);
+        }
+    }
     let write_file = || -> io::Result<()> {
         let old_metadata = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
         let path = if old_metadata.is_some() { fs::canonicalize(path)? } else { std::path::absolute(path)? };
@@ -196,6 +244,30 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replacement_keeps_the_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, name) = (directory.path().join("config.toml"), "system.posix_acl_access");
+        fs::write(&path, "key = 100").unwrap();
+        // Each entry has a tag, permissions and an ID. The second is that of `setfacl -m u:USER:r`.
+        let user_id = fs::metadata(&path).unwrap().uid();
+        let entries: [(u16, u16, u32); 5] =
+            [(1, 6, !0), (2, 4, user_id), (4, 0, !0), (16, 4, !0), (32, 0, !0)];
+        let acl = jonquil_types::encode_value(&(2_u32, entries));
+        match rustix::fs::setxattr(&path, name, &acl, rustix::fs::XattrFlags::empty()) {
+            Err(rustix::io::Errno::NOTSUP) => {
+                return eprintln!("skipped: {} supports no ACL", path.display());
+            }
+            result => result.unwrap(),
+        }
+        for text in ["key = 1", "key = 10000"] {
+            replace_file(&path, text).unwrap();
+            let mut stored_acl = vec![0; acl.len()];
+            rustix::fs::getxattr(&path, name, &mut stored_acl[..]).unwrap();
+            assert_eq!((fs::read_to_string(&path).unwrap().as_str(), &stored_acl), (text, &acl));
+        }
+    }
 
     #[test]
     fn replacement_changes_no_other_file() {
