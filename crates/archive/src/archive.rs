@@ -83,6 +83,13 @@ impl Archive {
         self.catalog.find_included_height(height)
     }
 
+    /// Returns the first height of the lowest bundle that this node has ever recorded, if all its heights have been lost.
+    pub fn find_lost_start_height(&self) -> io::Result<Option<Height>> {
+        let id = self.catalog.find_lowest_bundle().map_err(io::Error::other)?.map(BundleId);
+        let heights = id.map(BundleId::get_heights).filter(|it| !self.catalog.get_heights().overlaps(it));
+        Ok(heights.map(|heights| heights.start))
+    }
+
     /// Returns whether the repair of a bundle has failed with a read error, and has not succeeded since.
     pub fn has_unreadable_heights(&self) -> bool {
         !self.unreadable_heights.lock().is_empty()

@@ -621,6 +621,25 @@ fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
 }
 
 #[test]
+fn start_of_the_lost_bundles_outlasts_a_restart() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let disk = chain.build_disk(1);
+    let find_start_height =
+        || chain.start_node(&disk, &locations).history.archive.unwrap().find_lost_start_height().unwrap();
+    assert_eq!(find_start_height(), None);
+    chain.start_node(&disk, &locations).delete_segments().unwrap();
+    assert_eq!(find_start_height(), None);
+
+    let objects = locations[0].take_bundles();
+    chain.start_node(&disk, &locations).confirm_catalog();
+    assert_eq!(find_start_height(), Some(Height(1)));
+
+    locations[0].objects.lock().extend(objects);
+    chain.start_node(&disk, &locations).import_bundles();
+    assert_eq!(find_start_height(), None);
+}
+
+#[test]
 fn listed_bundle_is_confirmed_only_with_its_manifest_and_its_data() {
     let faults: [fn(&MemoryLocation, String); 4] = [
         |location, path| {

@@ -166,6 +166,17 @@ impl BundleCatalog {
             .remove(&bundle_index))
     }
 
+    /// Returns the index of the lowest bundle that has a digest. A bundle keeps that when its heights are lost.
+    pub fn find_lowest_bundle(&self) -> StorageResult<Option<u64>> {
+        let mut file_heights = self.file_heights.lock();
+        for file_index in Vec::from_iter(file_heights.keys().copied()) {
+            if let Some(bundle_index) = self.read_digests(file_index, &mut file_heights)?.into_keys().next() {
+                return Ok(Some(bundle_index));
+            }
+        }
+        Ok(None)
+    }
+
     /// Durably sets the digest of a bundle, and which of the heights in its `span` it has.
     pub fn insert_bundle(
         &self,

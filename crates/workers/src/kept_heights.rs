@@ -34,6 +34,8 @@ pub struct ImportProgress {
     is_catalog_unconfirmed: AtomicBool,
     /// Whether a stop may have interrupted the first import, so that the lowest archived height is not final.
     may_resume_import: AtomicBool,
+    /// Where the archived heights began before a loss that an earlier process has found.
+    lost_start_height: OnceLock<Height>,
     has_finished_search: AtomicBool,
     /// Returns whether the node has left the validator set.
     removal_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -97,6 +99,12 @@ impl ImportProgress {
 
     pub fn may_resume_import(&self) -> bool {
         self.may_resume_import.load(SeqCst)
+    }
+
+    /// The heights from `height` on count as gaps, also for a node that does not extend its history. Only the first call
+    /// counts.
+    pub fn set_lost_start_height(&self, height: Height) {
+        self.lost_start_height.get_or_init(|| height);
     }
 
     /// With a `layout`, the backfill is pending until the archive has each complete bundle with a fetched block. `None`
@@ -239,6 +247,7 @@ impl HeightPolicy {
             return KeptHeights { fetchable: local.clone(), local, missing, ..KeptHeights::default() };
         };
         let lowest_heights = stored_height.into_iter().chain(archived.first().map(|range| range.start));
+        let lowest_heights = lowest_heights.chain(self.import_progress.lost_start_height.get().copied());
         self.lowest_height = lowest_heights.fold(self.lowest_height, Height::min);
         let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
         let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);

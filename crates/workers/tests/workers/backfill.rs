@@ -619,6 +619,21 @@ fn restarted_follower_awaits_the_rest_of_its_first_import() {
 }
 
 #[test]
+fn follower_misses_the_heights_that_its_archive_lost_before_the_start() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let mut node = chain.boot_node(&disk);
+    node.workers.backfill.limit_to_stored_range();
+    let progress = node.workers.backfill.attach_archive(|| build_heights(&[(20, LAST_HEIGHT)]));
+    backfill_from(&mut node, &mut chain.boot_node(&peer_disk)).unwrap();
+    let mut count_missing_heights =
+        || node.workers.backfill.handle_job(BackfillJob::Seek(Height(0))).unwrap().missing_count;
+    assert_eq!(count_missing_heights(), 0);
+    progress.set_lost_start_height(Height(5));
+    assert_eq!(count_missing_heights(), 15);
+}
+
+#[test]
 fn backfill_awaits_the_upload_of_each_complete_bundle_with_a_fetched_block() {
     let get_bundle_heights = |height: Height| {
         let first_height = Height((height.0 - 1) / 16 * 16 + 1);
