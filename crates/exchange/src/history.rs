@@ -102,19 +102,22 @@ impl LinkedReceipt {
     /// Returns the account that has paid the charges of `transaction`, whose receipt this is: its sponsor, or else the
     /// account that it has acted for.
     pub fn get_payer(&self, transaction: &Transaction) -> Address {
-        let request = Request::new(transaction);
-        self.sponsor_link
-            .and(request.get_sponsor())
-            .unwrap_or_else(|| request.get_accounts(self.receipt.get_failure_reason()).0)
+        let (request, failure) = (Request::new(transaction), self.receipt.get_failure_reason());
+        let (sender, recipient) = request.get_accounts(failure);
+        // A failed transaction has a recipient link only for the account of an authorized trade key.
+        let account = self.recipient_link.and(failure).and(recipient).unwrap_or(sender);
+        self.sponsor_link.and(request.get_sponsor()).unwrap_or(account)
     }
 
-    /// Returns `None` unless the charges of `transaction`, whose receipt this is, have a part for `address`.
+    /// Returns `None` unless the charges of `transaction`, whose receipt this is, have a part for `address`. Only the
+    /// sender and a linked sponsor have one: a payer that is neither has paid nothing.
     pub fn find_charge_role(&self, transaction: &Transaction, address: Address) -> Option<ChargeRole> {
-        if self.get_payer(transaction) == address {
+        let request = Request::new(transaction);
+        let sender = request.get_accounts(self.receipt.get_failure_reason()).0;
+        if self.sponsor_link.and(request.get_sponsor()).unwrap_or(sender) == address {
             return Some(ChargeRole::Payer);
         }
-        let get_sender = || Request::new(transaction).get_accounts(self.receipt.get_failure_reason()).0;
-        (self.sponsor_link.is_some() && get_sender() == address).then_some(ChargeRole::SponsoredAccount)
+        (self.sponsor_link.is_some() && sender == address).then_some(ChargeRole::SponsoredAccount)
     }
 
     /// Returns `None` unless `transaction`, whose receipt this is, is in the history of `address`.

@@ -173,6 +173,25 @@ fn rules_version_5_takes_former_ids_for_a_malformed_payload_of_the_signer() {
 }
 
 #[test]
+fn payer_of_an_unpaid_cancel_is_the_account_only_if_the_trade_key_is_authorized() {
+    for (rules_version, grant_id, expected_payer) in
+        [(RulesVersion::V6, 1, ACCOUNT), (RulesVersion::V6, 2, 2), (RulesVersion::V5, 1, 2)]
+    {
+        let mut chain = Chain::new(1, [(ACCOUNT, 0, 1)]);
+        chain.rules_version = rules_version;
+        chain.commit_operations([(ACCOUNT, Operation::GrantKey { key: get_address(2) })]);
+        let delegation = Some(Delegation { account: get_address(ACCOUNT), grant_id });
+        let payload = encode_payload(Payload { delegation, ..build_cancel(2).into() }, &[FORMER_ID]);
+        let transaction = build_timed_transaction(2, 30, &payload);
+        let expected_reason =
+            if grant_id == 1 { FailureReason::InsufficientFee } else { FailureReason::UnauthorizedKey };
+        let block = chain.build_raw_block(vec![transaction.clone()]);
+        assert_eq!(chain.commit_block(&block), [expected_reason.into()]);
+        assert_eq!(chain.list_linked_receipts()[0].get_payer(&transaction), get_address(expected_payer));
+    }
+}
+
+#[test]
 fn former_ids_cost_1_each_and_must_name_an_order_or_a_cancel() {
     let payload = encode_payload(build_cancel(2), &[FORMER_ID; MAX_FORMER_IDS]);
     assert_eq!((check_payload(&payload), compute_cost(&payload)), (Ok(()), 222));

@@ -77,13 +77,14 @@ export const HISTORY_LIST: AccountList<AccountBatch, AccountEntry> = {
     return verifyReceipts(header, batch.confirmations).map((confirmation, batchIndex) => {
       const { index } = confirmation;
       const transaction = verifyTransaction(confirmation, batch.transactions[batchIndex]);
-      const { payer, sender, links } = resolveLinks(transaction, confirmation);
+      const { chargedAccount, sender, links } = resolveLinks(transaction, confirmation);
       const link = links.get(address);
       assertVerified(link, `transaction ${transaction.id} is not in the history of ${address}`);
       const topic = getChargesTopic(index);
+      const isCharged = chargedAccount === address;
       const charges =
-        payer === address || sender === address
-          ? decodeCharges(verifyTopic(header, topic, chargePages.get(topic)), index, payer === address)
+        isCharged || sender === address
+          ? decodeCharges(verifyTopic(header, topic, chargePages.get(topic)), index, isCharged)
           : { fee: 0n, deposit: 0n, refund: 0n };
       return {
         position: { height: header.height, index },
@@ -171,18 +172,21 @@ function findAccounts(
   };
 }
 
-/** Returns the account that has paid the charges, and the link of each account whose history has the transaction. */
+/** Returns the payer, the account whose history has the charges, and the link of each account with the transaction. */
 function resolveLinks(transaction: Transaction, confirmation: Confirmation) {
   const { senderLink, recipientLink, sponsorLink } = linkedReceiptCoder.decode(confirmation.receiptBytes);
   const { sender, recipient, sponsor } = findAccounts(transaction, confirmation.failureReason);
-  const payer = sponsorLink && sponsor ? sponsor : sender;
+  const chargedAccount = sponsorLink && sponsor ? sponsor : sender;
+  // A failed transaction has a recipient link only for the account of an authorized trade key, which has paid nothing.
+  const account = confirmation.failureReason && recipientLink && recipient ? recipient : sender;
+  const payer = sponsorLink && sponsor ? sponsor : account;
   // Of two roles of one account, the later entry applies.
   const links = new Map([
     [recipient, recipientLink],
     [sender, senderLink],
-    [payer, sponsorLink ?? senderLink],
+    [chargedAccount, sponsorLink ?? senderLink],
   ]);
-  return { payer, sender, links };
+  return { payer, chargedAccount, sender, links };
 }
 
 /** Verifies the other members of an answer of `getTransaction`. */

@@ -41,6 +41,14 @@ function buildTree(leaves, indexes = []) {
   };
 }
 
+const TOPIC_RANGE = joinBytes(encodeU32(0), encodeU32(0xffffffff), hashBytes());
+const EVENTS_TREE = buildTree([hashBytes([0], TOPIC_RANGE)], [0]);
+/** Proves that a topic of any block has no events. */
+export const EMPTY_TOPIC = {
+  events: "",
+  proof: joinBytes(TOPIC_RANGE, encodeU32(0), encodeU32(1), EVENTS_TREE.proof).toString("base64"),
+};
+
 /** The state has only the accumulator, so one leaf proves every range. */
 function buildState(accumulatorRoot) {
   const [key, value] = [joinBytes([255], "blocks"), joinBytes(encodeU64(0), accumulatorRoot)];
@@ -126,7 +134,7 @@ export class MockChain {
     );
     const state = buildState(buildTree(this.leaves).root);
     const receiptLeaves = ids.map((id) => hashBytes([0], id, receipt));
-    const result = joinBytes(state.root, buildTree(receiptLeaves).root, ZERO_HASH);
+    const result = joinBytes(state.root, buildTree(receiptLeaves).root, EVENTS_TREE.root);
     const [blockId, resultHash] = [hashValue("header", header), hashValue("result", result)];
     const vote = joinBytes(encodeU64(height), encodeU32(0), [1, 1], blockId, resultHash);
     const certificate = joinBytes(vote, this.signMessage("vote", vote));

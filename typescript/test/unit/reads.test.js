@@ -14,7 +14,7 @@ import { Reader } from "../../dist/reader.js";
 import { iterateBook } from "../../dist/streams/book.js";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { collectItems, collectUpdates, waitUntil } from "../support/helpers.js";
-import { generateValidator, MockChain } from "../support/mock-chain.js";
+import { EMPTY_TOPIC, generateValidator, MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 
 const { address } = await SigningKey.deriveTestAccount(1);
@@ -399,4 +399,26 @@ describe("a stream", () => {
     client.close();
     await expect(closed).rejects.toThrow(ClientClosedError);
   });
+});
+
+test.each([
+  { hasRecipientLink: true, name: "its account if the receipt links that" },
+  { hasRecipientLink: false, name: "the key if the receipt does not link its account" },
+])("the payer of a trade key's unpaid cancel with a sponsor is $name", async ({ hasRecipientLink }) => {
+  const [tradeKey, sponsor] = await Promise.all([2, 3].map((index) => SigningKey.deriveTestAccount(index)));
+  const node = await startNode(chain, {
+    getTransaction(params) {
+      return { ...this.getTransaction(params), charges: EMPTY_TOPIC };
+    },
+  });
+  const client = createClient([node]);
+  const options = { delegation: { account: address, grantId: 1n }, sponsor: sponsor.address };
+  const session = client.openSession(tradeKey, options);
+  const transaction = await session.signOperation({ op: "cancel", market: 0, orderId: 1n });
+  const recipientLink = hasRecipientLink ? [1, ...Array(12).fill(0), 1] : [0];
+  // A failure with `insufficient_fee`, and no sender link.
+  chain.commitBlock([transaction], { receipt: Buffer.from([1, 0, 0, ...recipientLink]) });
+  expect((await client.getTransaction(transaction.id)).payer).toBe(
+    hasRecipientLink ? address : tradeKey.address,
+  );
 });
