@@ -458,6 +458,36 @@ fn cancel_of_a_new_id_by_another_process_removes_the_old_order() {
     require_removal(run, order_id);
 }
 
+/// Known issue: the state and the cancel are as in `cancel_after_a_repricing_of_the_new_id_removes_both_orders`.
+#[test]
+#[should_panic(expected = "the old order is removed")]
+fn new_id_reused_by_another_process_spares_the_old_order() {
+    let run = &mut Run::new(0);
+    let order_id = rename_order(run, 1, 0);
+    let order = run.build_order(order_id, 1, TimeInForce::Gtc);
+    run.now = run.now + Duration::from_millis(10);
+    run.execute_payload(&Payload::from(order).to_bytes(), jonquil_client::build_default_window(run.now));
+    assert_eq!(run.list_orders().len(), 2);
+    confirm_default_operation(run, build_cancel(order_id));
+    assert_eq!(Vec::from_iter(run.list_orders().into_values()), [1], "the old order is removed");
+}
+
+#[test]
+fn cancel_after_a_repricing_of_the_new_id_removes_both_orders() {
+    let run = &mut Run::new(0);
+    for order_id in [1, 2] {
+        let order = run.build_order(order_id, 1, TimeInForce::Gtc);
+        confirm_default_operation(run, order);
+    }
+    // This batch never executes, so the repricing applies to the original order 2.
+    let items = vec![build_cancel(2), run.build_replacement(1, 2, 1)];
+    run.sign_operation(Operation::Batch { mode: jonquil_exchange::BatchMode::PerItem, items });
+    let repricing = run.build_replacement(2, 2, 1);
+    confirm_default_operation(run, repricing);
+    assert_eq!(run.list_orders().len(), 2);
+    require_removal(run, 2);
+}
+
 #[test]
 fn failed_renaming_trails_only_a_place_that_is_ahead() {
     for (is_alias, expected_count) in [(true, 0), (false, 1)] {
