@@ -488,6 +488,20 @@ fn cancel_after_a_repricing_of_the_new_id_removes_both_orders() {
     require_removal(run, 2);
 }
 
+/// Known issue: the cancel-all has the higher `valid_from`, and no transaction can invalidate it before that time.
+#[test]
+#[should_panic(expected = "the later order is removed")]
+fn cancel_all_that_is_ahead_spares_a_later_order() {
+    let run = &mut Run::new(1);
+    let index = run.sign_operation(Operation::CancelAll { market: None, from_order_id: 0 });
+    run.now = run.now - Duration::from_secs(12);
+    let order = run.build_order(1, 1, TimeInForce::Gtc);
+    confirm_default_operation(run, order);
+    assert_eq!(run.list_orders().len(), 1);
+    run.execute_signed(index);
+    assert_eq!(run.list_orders().len(), 1, "the later order is removed");
+}
+
 #[test]
 fn failed_renaming_trails_only_a_place_that_is_ahead() {
     for (is_alias, expected_count) in [(true, 0), (false, 1)] {
