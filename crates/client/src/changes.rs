@@ -241,16 +241,37 @@ impl Client {
     ) -> Result<Committee> {
         let change: ValidatorChange = read_json_file(change_path)?;
         let history = self.get_validator_history().await?;
-        let committee = history.find_committee(change.epoch).unwrap_or(history.get_latest());
-        let signed = assemble_change(change, approval_paths, committee)?;
-        let proof = self.submit_validator_change(&signed).await?;
-        let (epoch, height) = (committee.epoch, proof.header.height);
-        ensure!(
-            proof.change == signed.change,
-            "another change ended epoch {epoch} at height {height}; propose again"
-        );
-        let next = proof.change.build_next_committee(committee, height)?;
-        if let Some(parameters) = &proof.change.parameters {
+        let (epoch, trusted) = (change.epoch, &history.get_committees()[0]);
+        let (height, next) = if epoch < trusted.epoch {
+            ensure!(
+                epoch + 1 == trusted.epoch,
+                "it is unknown whether this change ended epoch {epoch}, because the checkpoint is of epoch {}; repeat \
+                 with an earlier checkpoint, or without one",
+                trusted.epoch
+            );
+            // This refuses a change with fields that its hash omits.
+            describe_change(&change)?;
+            let height = trusted.first_height - 1;
+            (
+                height,
+                (change.compute_next_epoch_id(height) == trusted.epoch_id).then(|| Committee::clone(trusted)),
+            )
+        } else {
+            let committee = history.find_committee(epoch).unwrap_or(history.get_latest());
+            let signed = assemble_change(change.clone(), approval_paths, committee)?;
+            let proof = self.submit_validator_change(&signed).await?;
+            let height = proof.header.height;
+            (
+                height,
+                (proof.change == change)
+                    .then(|| change.build_next_committee(committee, height))
+                    .transpose()?,
+            )
+        };
+        let next = next.with_context(|| {
+            format!("another change ended epoch {epoch} at height {height}; propose again")
+        })?;
+        if let Some(parameters) = &change.parameters {
             self.raise_highest_height(height);
             ensure!(
                 self.verify_applied_settings(parameters, &next).await?,

@@ -352,6 +352,11 @@ impl ValidatorChange {
         })
     }
 
+    /// Returns the `epoch_id` of the epoch that begins if the block at `height` commits this change.
+    pub fn compute_next_epoch_id(&self, height: Height) -> ChainId {
+        ChainId(hash_value("epoch", &(self, height)).0)
+    }
+
     /// Returns the committee that follows `committee` if the block at `height` commits this change. It has no
     /// `proofs_hash`.
     pub fn build_next_committee(
@@ -363,7 +368,7 @@ impl ValidatorChange {
         Ok(Committee {
             chain_id: committee.chain_id,
             epoch: self.epoch + 1,
-            epoch_id: ChainId(hash_value("epoch", &(self, height)).0),
+            epoch_id: self.compute_next_epoch_id(height),
             first_height: height + 1,
             validators: self.build_next_set(committee)?,
             block_interval: block_interval.or(committee.block_interval),

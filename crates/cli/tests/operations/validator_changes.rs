@@ -58,6 +58,8 @@ fn set_changes_under_load_without_a_halt() {
     let rival = sign_change(workspace, "rival", "--remove validator-3", &homes[1..]);
     let set = workspace.run_json(&sign_change(workspace, "add", addition, &homes[1..]));
     workspace.assert_failure(&rival, "another change ended epoch 0");
+    workspace.run_json("validators list --save-checkpoint epoch-1.json");
+    workspace.assert_failure(&format!("{rival} --checkpoint epoch-1.json"), "another change ended epoch 0");
     wait_for_vote(&added, &set);
     let status = workspace.run_json(&format!("status {added_endpoint}"));
     assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
@@ -104,6 +106,11 @@ fn set_changes_under_load_without_a_halt() {
     listed.as_object_mut().unwrap().remove("activity").unwrap();
     assert_eq!(listed, set);
     assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
+    assert_eq!(workspace.run_json(&format!("{rotation} --checkpoint checkpoint.json")), set);
+    workspace.assert_failure(
+        &format!("{rival} --checkpoint checkpoint.json"),
+        "unknown whether this change ended",
+    );
     rotated.start_node(workspace);
     wait_for_vote(&rotated, &set);
     wait_until("the removed validators are refused", || {
