@@ -6,10 +6,10 @@
 
 **Cause:** Its gaps begin at the lowest height that it has stored or archived, and only the process remembered that height after the loss.
 
-**Fix:** The catalog already keeps the digest of a lost bundle. If the lowest bundle with a digest has no archived height, a start counts the gaps from the first height of that bundle.
+**Fix:** Before the catalog removes lost heights, it atomically and durably records the lowest in the new file `archived/lost.height`. A start and `recover blocks` count the gaps from there. A missing or damaged file gives the earlier behaviour.
+
+**Rejected:** To derive that height from the digests that the catalog keeps for lost bundles. That passed the script, but is exact only to a bundle: a restart could still forget 255 heights, or ask for as many that the follower never had.
 
 **Test:** `start_of_the_lost_bundles_outlasts_a_restart`, `follower_misses_the_heights_that_its_archive_lost_before_the_start`, and the script `restart-ends-refill-of-follower-archive`.
 
-**Cost:** If the follower's history began within that bundle, it asks for up to 255 heights that it never had. A restart no longer makes it forget heights that no upstream has; deleting `data/archived` does.
-
-**Limit:** If the lowest bundle has kept or regained only its upper heights, a restart still forgets the lower ones, which are at most 255. `recover blocks` copies the lost heights of such a follower, but counts as missing only those above its lowest remaining one.
+**Cost:** One more file, which exists only after a loss. A restart no longer makes a follower forget heights that no upstream has; deleting that file does.

@@ -83,11 +83,9 @@ impl Archive {
         self.catalog.find_included_height(height)
     }
 
-    /// Returns the first height of the lowest bundle that this node has ever recorded, if all its heights have been lost.
-    pub fn find_lost_start_height(&self) -> io::Result<Option<Height>> {
-        let id = self.catalog.find_lowest_bundle().map_err(io::Error::other)?.map(BundleId);
-        let heights = id.map(BundleId::get_heights).filter(|it| !self.catalog.get_heights().overlaps(it));
-        Ok(heights.map(|heights| heights.start))
+    /// Returns the lowest archived height that this node has ever found lost.
+    pub fn get_lowest_lost_height(&self) -> Option<Height> {
+        self.catalog.get_lowest_lost_height()
     }
 
     /// Returns whether the repair of a bundle has failed with a read error, and has not succeeded since.

@@ -623,20 +623,24 @@ fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
 #[test]
 fn start_of_the_lost_bundles_outlasts_a_restart() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
-    let disk = chain.build_disk(1);
-    let find_start_height =
-        || chain.start_node(&disk, &locations).history.archive.unwrap().find_lost_start_height().unwrap();
-    assert_eq!(find_start_height(), None);
+    let disk = chain.build_disk(10);
+    let get_lost_height =
+        || chain.start_node(&disk, &locations).history.archive.unwrap().get_lowest_lost_height();
     chain.start_node(&disk, &locations).delete_segments().unwrap();
-    assert_eq!(find_start_height(), None);
+    assert_eq!(get_lost_height(), None);
 
     let objects = locations[0].take_bundles();
     chain.start_node(&disk, &locations).confirm_catalog();
-    assert_eq!(find_start_height(), Some(Height(1)));
+    assert_eq!(get_lost_height(), Some(Height(10)));
 
     locations[0].objects.lock().extend(objects);
     chain.start_node(&disk, &locations).import_bundles();
-    assert_eq!(find_start_height(), None);
+    locations[0].objects.lock().retain(|path, _| !path.contains("257/"));
+    let mut node = chain.start_node(&disk, &locations);
+    node.confirm_catalog();
+    assert_eq!(node.history.find_missing_height(Height(257)), Height(257));
+    drop(node);
+    assert_eq!(get_lost_height(), Some(Height(10)));
 }
 
 #[test]

@@ -84,9 +84,8 @@ impl ArchiveService {
         let import_progress = workers.backfill.attach_archive(move || archive.get_readable_heights());
         import_progress.set_catalog_unconfirmed(true);
         import_progress.set_may_resume_import(true);
-        match self.archive.find_lost_start_height() {
-            Ok(height) => height.into_iter().for_each(|height| import_progress.set_lost_start_height(height)),
-            Err(error) => tracing::warn!("cannot read the lowest bundle in data/archived: {error}"),
+        if let Some(height) = self.archive.get_lowest_lost_height() {
+            import_progress.set_lost_start_height(height);
         }
         import_progress.set_upload_wait(Some(get_bundle_heights));
         import_progress.attach_removal_check(is_former_validator);

@@ -28,6 +28,9 @@ const SEQUENCE_FORMAT: FileFormat = FileFormat { magic: *b"JQAS", version: 1 };
 /// Has whether every bundle must be checked.
 const CHECK_PATH: &str = "archived/check.required";
 const CHECK_FORMAT: FileFormat = FileFormat { magic: *b"JQAC", version: 1 };
+/// Has the lowest height that a bundle has ever lost.
+const LOSS_PATH: &str = "archived/lost.height";
+const LOSS_FORMAT: FileFormat = FileFormat { magic: *b"JQAL", version: 1 };
 const FILE_BUNDLE_COUNT: u64 = 1024;
 
 type HeightList = Vec<Range<Height>>;
@@ -42,6 +45,7 @@ pub struct BundleCatalog {
     has_written_markers: parking_lot::Mutex<bool>,
     marker_sequence: RwLock<u64>,
     is_full_check_required: RwLock<bool>,
+    lowest_lost_height: RwLock<Option<Height>>,
 }
 
 fn format_path(file_index: u64) -> String {
@@ -65,7 +69,9 @@ impl BundleCatalog {
         let stored_id = discard_damage(FrameReader::read_file(&*disk, MARKER_PATH, MARKER_FORMAT))?;
         let sequence = discard_damage(FrameReader::read_file(&*disk, SEQUENCE_PATH, SEQUENCE_FORMAT))?;
         let is_required = discard_damage(FrameReader::read_file(&*disk, CHECK_PATH, CHECK_FORMAT))?;
+        let lowest_lost_height = discard_damage(FrameReader::read_file(&*disk, LOSS_PATH, LOSS_FORMAT))?;
         Ok(Self {
+            lowest_lost_height: lowest_lost_height.into(),
             is_full_check_required: is_required.unwrap_or(false).into(),
             marker_sequence: sequence.unwrap_or(0).into(),
             marker_id: stored_id.unwrap_or_else(|| disk.generate_secret()),
@@ -129,6 +135,11 @@ impl BundleCatalog {
         self.heights.read().first().map(|heights| heights.start)
     }
 
+    /// Returns the lowest height that [`Self::insert_bundle`] has ever removed, also if it is archived again.
+    pub fn get_lowest_lost_height(&self) -> Option<Height> {
+        *self.lowest_lost_height.read()
+    }
+
     /// Returns the highest archived height up to `height`, or 0 if there is none.
     pub fn find_included_height(&self, height: Height) -> Height {
         find_included_height(&self.heights.read(), height)
@@ -166,17 +177,6 @@ impl BundleCatalog {
             .remove(&bundle_index))
     }
 
-    /// Returns the index of the lowest bundle that has a digest. A bundle keeps that when its heights are lost.
-    pub fn find_lowest_bundle(&self) -> StorageResult<Option<u64>> {
-        let mut file_heights = self.file_heights.lock();
-        for file_index in Vec::from_iter(file_heights.keys().copied()) {
-            if let Some(bundle_index) = self.read_digests(file_index, &mut file_heights)?.into_keys().next() {
-                return Ok(Some(bundle_index));
-            }
-        }
-        Ok(None)
-    }
-
     /// Durably sets the digest of a bundle, and which of the heights in its `span` it has.
     pub fn insert_bundle(
         &self,
@@ -188,6 +188,14 @@ impl BundleCatalog {
         let mut digests = self.read_digests(file_index, &mut file_heights)?;
         digests.insert(bundle_index, digest);
         let lost_heights = Vec::from_iter(heights.gaps(&span));
+        let removed_heights = &*self.heights.read() & &RangeSet::from_iter(lost_heights.iter().cloned());
+        if let Some(&Range { start: height, .. }) = removed_heights.first()
+            && self.get_lowest_lost_height().is_none_or(|lowest_height| height < lowest_height)
+        {
+            // First, so that no crash forgets where the archived heights began.
+            FrameWriter::replace_file(&*self.disk, LOSS_PATH, LOSS_FORMAT, &height)?;
+            *self.lowest_lost_height.write() = Some(height);
+        }
         heights.extend(file_heights.get(&file_index).into_iter().flatten().cloned());
         lost_heights.iter().for_each(|lost| heights.remove(lost.clone()));
         let (heights, mut writer) = (

@@ -28,7 +28,7 @@ pub struct ImportReport {
 
 /// Durably copies to `disk` the blocks and receipts that it lacks below its highest block, and that `source` has.
 /// `trusted_height` is that of `BackfillWorker::set_trusted_height`. Without `extends_history`, older blocks are copied
-/// too, but no height below the lowest stored or archived one counts as missing. `find_lost_heights` takes the heights
+/// too, but no height below the lowest stored, archived or lost one counts as missing. `find_lost_heights` takes the heights
 /// that only the archive has and those of `source`, and returns the ones that the archive cannot supply.
 pub fn import_blocks(
     disk: Arc<dyn Disk>,
@@ -60,6 +60,9 @@ pub fn import_blocks(
         let remote_heights =
             subtract_heights(&catalog.get_heights(), &log.get_reader().get_available_heights());
         let lost_heights = find_lost_heights(&remote_heights, &source.get_available_heights());
+        if let Some(height) = catalog.get_lowest_lost_height() {
+            worker.get_import_progress().set_lost_start_height(height);
+        }
         worker.attach_archive(move || subtract_heights(&catalog.get_heights(), &lost_heights));
         worker.ignore_upload_backlog();
     }

@@ -34,7 +34,7 @@ pub struct ImportProgress {
     is_catalog_unconfirmed: AtomicBool,
     /// Whether a stop may have interrupted the first import, so that the lowest archived height is not final.
     may_resume_import: AtomicBool,
-    /// Where the archived heights began before a loss that an earlier process has found.
+    /// The lowest archived height that an earlier process has found lost.
     lost_start_height: OnceLock<Height>,
     has_finished_search: AtomicBool,
     /// Returns whether the node has left the validator set.
