@@ -348,3 +348,50 @@ fn silent_holder_delays_a_validator_without_group_members_by_one_round_trip_to_t
         network.assert_ready(&block, (1..4).filter(|node| *node != silent));
     }
 }
+
+#[test]
+fn validator_without_group_members_repairs_its_own_gossip_lag_without_the_proposer() {
+    for (proposer, lagging) in (0..16).map(|index| (index / 4, index % 4)).filter(|pair| pair.0 != pair.1) {
+        let (mut network, block) = (Network::new(4), build_block(get_transactions(10)));
+        network.fill_mempools(get_transactions(10), |node, position| node != lagging || position != 0);
+        network.sends_heartbeats.fill(true);
+        network.propose_block(proposer, &block);
+        network.run_for_millis(1000);
+        network.assert_ready(&block, [lagging]);
+        assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0, "{proposer} to {lagging}");
+    }
+}
+
+/// Only the proposer has `missing_count` of 10 transactions. Returns when validator 1 has the block, if the holder of the fragment, which is
+/// validator 2, sends no reply. The announcement takes 32 ms, and the round trip to the proposer 64 ms.
+fn measure_repair_with_faulty_holder(
+    missing_count: usize,
+    configure_network: impl FnOnce(&mut Network),
+) -> u128 {
+    let (mut network, block) = (Network::new(4), build_block(get_transactions(10)));
+    network.fill_mempools(get_transactions(10), |_, position| position >= missing_count);
+    network.nodes[2].is_crashed = true;
+    network.sends_heartbeats.fill(true);
+    configure_network(&mut network);
+    network.propose_block(0, &block);
+    network.run_for_millis(1000);
+    network.assert_ready(&block, [1]).as_millis()
+}
+
+#[test]
+fn validator_without_group_members_asks_the_proposer_for_most_of_a_block_or_after_a_peer_has_failed() {
+    let ready_times_ms = [
+        measure_repair_with_faulty_holder(6, |_| {}),
+        measure_repair_with_faulty_holder(1, |network| network.sends_heartbeats[2] = false),
+        measure_repair_with_faulty_holder(1, |_| {}),
+        measure_repair_with_faulty_holder(1, |network| network.nodes[3].is_crashed = true),
+    ];
+    // The escalation, the silence timeout, the reply of validator 3, and the hedge timeout of the holder.
+    let request_times_ms = [32 + 30, 100, 32 + 30 + 98, 32 + 229];
+    for (ready_ms, request_ms) in ready_times_ms.into_iter().zip(request_times_ms) {
+        assert!(
+            (request_ms + 64..request_ms + 74).contains(&ready_ms),
+            "ready_times_ms is {ready_times_ms:?}"
+        );
+    }
+}
