@@ -18,7 +18,25 @@ Both cases are open. A transaction over 4 s before its `valid_from` is gossiped 
 
 **Test:** The script `rolling-restart-expires-scheduled-payments`.
 
-## Options
+## A transfer to the restarted validator
+
+A prototype needed no new message. When a peer's `Challenge` showed a start and the peer voted again, each other validator sent it the post-dated transactions of one part of the signers,
+as a chain of signed gossip batches beside its ordinary ones, at up to 24 MB/s from all together.
+
+| Script, with 120,000 payments | Without it | With it |
+|---|---|---|
+| Seven restarts, 20 shared cores | All executed, the last after 11.7 s | All executed, the last after 1.4 s |
+| Seven restarts, 6 shared cores | All expired | All executed, the last after 3.8 s |
+| Eight restarts, 8 shared cores | Not run | 1,110 expired |
+| A replacement of the whole set, with 20 payments | All lost | All lost |
+
+Each case ran once. In each run of the prototype with restarts, a round still failed, and a restarted validator was suspended.
+
+It was not kept. Nothing acknowledges or repeats a part, so a sender that restarts next leaves its part incomplete, and the pools then differ. By reading, that can bring back the
+[blame for restarted proposers](bug-restarted-proposer-blamed-for-scheduled-payments.md): a transferred transaction that arrives over 2 s after the observer's start no longer excuses a proposer that lacks it.
+Also by reading, a faulty validator can repeat the transfer to itself with each new challenge, and matured transactions in a transfer delay their sender's current gossip. No test covered those cases.
+
+## Other options
 
 None was built, and the arguments are from reading.
 
