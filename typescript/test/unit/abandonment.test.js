@@ -164,9 +164,14 @@ describe("a run of unpaid cancels", () => {
     return { maxOpenCount, skipCount: skipCounts.find(Boolean) };
   }
 
-  test("between refused orders gets its skips signed one at a time", async () => {
-    expect((await measureFirstSkips()).maxOpenCount).toBe(1);
-  });
+  test.each([1, 4])(
+    "between refused orders gets its skips signed one at a time, with an endpoint count of %i",
+    async (endpointCount) => {
+      // With one endpoint, the skips are signed during a pause, which must end. With four, no pause precedes them.
+      mockMonotonicClock(endpointCount > 1);
+      expect((await measureFirstSkips(endpointCount)).maxOpenCount).toBe(1);
+    },
+  );
 
   /** Submits `count` refused orders with payable cancels. Each later call of the signer first awaits `onSigning`. */
   async function submitPairs(count, onSigning) {
@@ -198,6 +203,16 @@ describe("a run of unpaid cancels", () => {
     await submitPairs(5, () => callCount++);
     await waitUntil(() => callCount >= 5);
     expect(chain.listTransactions()).toEqual([]);
+  });
+
+  test("between refused orders gets no later skip signed during the pause once the signer fails", async () => {
+    // Neither the pause nor the retry delay of the signer ends.
+    mockMonotonicClock(true);
+    let callCount = 0;
+    await submitPairs(5, () => Promise.reject(new Error(`signer call ${++callCount} failed`)));
+    await waitUntil(() => callCount > 0);
+    await sleepFor(200);
+    expect(callCount).toBe(1);
   });
 
   // Known issue: outside a pause, each call has one more skip, and its refusal causes a failover.
