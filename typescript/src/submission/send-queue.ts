@@ -53,6 +53,8 @@ const MAX_INVALID_RUN_LENGTH = 32;
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
 /** A rate limit causes no failover to an endpoint whose last error is this recent. That bounds the load if all refuse. */
 const MIN_ERROR_AGE_MS = 1000;
+/** A removal waits this long for a rate limit to end. The rest of `MAX_REMOVAL_WAIT_MS` is for the next endpoint. */
+const RATE_LIMIT_FAILOVER_DELAY_MS = MAX_REMOVAL_WAIT_MS / 2;
 
 export class SendQueue {
   readonly order = new SessionOrder();
@@ -226,7 +228,11 @@ export class SendQueue {
   #leaveRateLimitedEndpoint(retained: Slot[], now: number): void {
     if (!this.#attempt?.isRateLimited) return;
     const index = retained.findIndex((slot) => !slot.isRemoval && slot.submission?.isAccepted === false);
-    if (index < 0 || index > retained.findLastIndex((slot) => slot.isRemoval && slot.submission)) return;
+    const removalIndex = retained.findLastIndex(
+      ({ isRemoval, submission }) =>
+        isRemoval && submission && now - submission.submittedAt >= RATE_LIMIT_FAILOVER_DELAY_MS,
+    );
+    if (index < 0 || index > removalIndex) return;
     // A failover restarts the resend timeout, so without a confirmation none returns to a tried endpoint.
     const excluded = new Set(this.#tried);
     for (const [endpoint, time] of this.#errorTimes)

@@ -120,7 +120,8 @@ describe("a rate limit before a cancel", () => {
   test("moves the session to an endpoint with capacity", async () => {
     const nodes = [await startLimitedNode(), await startLimitedNode(), await startNode(chain)];
     const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
-    // The clock is frozen, so no timeout causes the failover.
+    // The clock is frozen below 400 ms, so no timeout causes the failover.
+    advanceMonotonicClock(250);
     expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
     expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
   });
@@ -128,6 +129,7 @@ describe("a rate limit before a cancel", () => {
   test("causes one send to each endpoint if all limit the rate, and the cancel then passes", async () => {
     const nodes = [await startLimitedNode(), await startLimitedNode()];
     const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
+    advanceMonotonicClock(250);
     await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
     await sleepFor(200);
     expect(nodes.map((node) => node.countCalls("sendTransactions"))).toEqual([1, 1]);
@@ -136,6 +138,33 @@ describe("a rate limit before a cancel", () => {
       "expired",
       "confirmed",
     ]);
+  });
+
+  /** The limit ends after `durationMs`, and the standby is silent. Waits for a commit or a failover. */
+  async function submitDuringRateLimit(durationMs) {
+    const limited = await startLimitedNode();
+    const standby = await startNode(chain, { subscribeConfirmations: () => new Promise(() => {}) });
+    const client = createClient([limited, standby]);
+    await submitOperations(client, [transfer, cancel]);
+    await waitUntil(() => limited.countCalls("sendTransactions") > 0);
+    // This answer follows the refusal on the same connection, so the pause has begun.
+    await client.getBlock();
+    limited.interceptTransaction = () => undefined;
+    advanceMonotonicClock(durationMs);
+    await waitUntil(
+      () => listExecutedOperations().length > 0 || standby.countCalls("subscribeConfirmations"),
+    );
+  }
+
+  test("expires no payment at a silent standby if it ends after 150 ms", async () => {
+    await submitDuringRateLimit(150);
+    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
+  });
+
+  // Known issue: after 200 ms, the session fails over without evidence that the standby answers.
+  test.fails("expires no payment at a silent standby if it ends after 300 ms", async () => {
+    await submitDuringRateLimit(300);
+    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
   });
 });
 
