@@ -9,7 +9,7 @@ With `option redispatch 1`, a killed backend failed no read.
 
 **Fix:** A client with one endpoint repeats a read once after a failed handshake, 200 ms later.
 
-**Cost:** If that endpoint is down, the read fails 200 ms later, or 4.2 s later if it is silent.
+**Cost:** If that endpoint is down, the read fails 200 ms later. If it is silent, the wait doubles: a model tester measured 8.2 s instead of 4.0 s for a state read or stream, and 36 s instead of 18 s for a history, whose first page has the bulk timeout.
 
 **Limits:** The second connection can reach the dead backend too. A client with several endpoints dials each once, because a repetition would double its wait in an outage. A false answer is not repeated at the same endpoint, which counts as faulty.
 
