@@ -34,7 +34,7 @@ The table has the orders of three makers that stay open in `concurrent-skips-exp
 
 **Cost:** The second call had replaced a first one that never returned. Now any such call blocks the session until its window ends, as about half of twice as many calls did before.
 
-**Tests:** "gets no skip signed again after a confirmation" and "gets its skips signed during the pause" in `abandonment.test.js`.
+**Tests:** "gets no skip signed again after a confirmation", "gets its skips signed during the pause", "signed one at a time" and "once the signer fails" in `abandonment.test.js`.
 
 ## Open
 
@@ -46,3 +46,15 @@ Model testers found that, and the scripts are in `checks/reproductions`.
 | Sign all skips concurrently | A signer that rejects a call while another is open fails all but one, and each doubles its own retry delay. With 250 skips at 20 ms each, 274 of 750 orders stayed open | `concurrent-skips-expire-cancel-of-exclusive-signer` |
 | Sign them one at a time, without waiting for a reply | Each confirmation changes the predecessor of the next skip, which is signed again. With 10 skips at 1.6 s each, 6 of 30 orders stayed open. One call that never returned expired all later cancels | `slow-signer-expires-cancels-behind-skips` |
 | The same, but sign such a skip again beside the others | The same 6 of 30 | The same |
+
+### A signer call that never returns
+
+A call for a skip has no timeout, and the session sends nothing behind it until the window of its transaction ends. Later cancels expire with it. A model tester saw that in 12 of 12 cases, against 6 of 12 before skips were kept after a confirmation.
+No fix was tried. The expected failure is "if one signer call never returns".
+
+### A window that ends during a signer call
+
+The session then requests the next skip beside the open call. A signer that rejects concurrent calls fails it, and the retry waits 200 ms or more.
+With `PAIR_COUNT=70 SIGNING_MS=200`, `concurrent-skips-expire-cancel-of-exclusive-signer` had 5 to 32 rejections per maker, and 45 of 210 orders stayed open. With `--control`, whose signer queues such calls, 39 did (one run each).
+So the rejections explain few of them: signing the pairs takes 28 s, and the first windows of 25 s end before their skips can be signed.
+No fix was tried. The expected failure is "if a window ends during a call", which shows the concurrent call.

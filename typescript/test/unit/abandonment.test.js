@@ -174,7 +174,7 @@ describe("a run of unpaid cancels", () => {
   );
 
   /** Submits `count` refused orders with payable cancels. Each later call of the signer first awaits `onSigning`. */
-  async function submitPairs(count, onSigning) {
+  async function submitPairs(count, onSigning, firstPairOptions = {}) {
     const node = await startNode(chain);
     // Every order gets its verdict from the first call, whatever precedes it.
     const checkSessionRule = node.checkSessionRule.bind(node);
@@ -183,7 +183,11 @@ describe("a run of unpaid cancels", () => {
     const signer = { address: key.address, signBytes: (bytes) => key.signBytes(bytes) };
     const session = client.openSession(signer);
     const operations = Array(count).fill([place, payableCancel]).flat();
-    const transactions = await Promise.all(operations.map((operation) => session.signOperation(operation)));
+    const transactions = await Promise.all(
+      operations.map((operation, index) =>
+        session.signOperation(operation, index < 2 ? firstPairOptions : {}),
+      ),
+    );
     signer.signBytes = (bytes) => Promise.resolve(onSigning()).then(() => key.signBytes(bytes));
     return transactions.map((transaction) => client.submitTransaction(transaction));
   }
@@ -211,6 +215,35 @@ describe("a run of unpaid cancels", () => {
     let callCount = 0;
     await submitPairs(5, () => Promise.reject(new Error(`signer call ${++callCount} failed`)));
     await waitUntil(() => callCount > 0);
+    await sleepFor(200);
+    expect(callCount).toBe(1);
+  });
+
+  // Known issue: a call of the signer has no timeout, and no later transaction is sent while it is open.
+  test.fails("between refused orders gets later cancels confirmed if one signer call never returns", async () => {
+    const advanceMonotonicClock = mockMonotonicClock();
+    let callCount = 0;
+    const outcomes = await submitPairs(2, () => ++callCount === 1 && new Promise(() => {}));
+    await waitUntil(() => callCount > 0);
+    // The windows last 25 s.
+    for (let elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 2000) {
+      advanceMonotonicClock(2000);
+      advanceClock(2000);
+      chain.commitBlock();
+      await sleepFor(50);
+    }
+    expect((await outcomes[3]).status).toBe("confirmed");
+  });
+
+  // Known issue: the next skip does not wait for the open call, so a signer that rejects concurrent calls fails it.
+  test.fails("between refused orders gets no concurrent signer call if a window ends during a call", async () => {
+    let callCount = 0;
+    const firstCall = new Promise(() => {});
+    const outcomes = await submitPairs(2, () => ++callCount === 1 && firstCall, { lifetimeMs: 1000 });
+    await waitUntil(() => callCount > 0);
+    advanceClock(1100);
+    chain.commitBlock();
+    await outcomes[1];
     await sleepFor(200);
     expect(callCount).toBe(1);
   });
