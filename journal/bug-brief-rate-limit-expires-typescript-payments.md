@@ -12,16 +12,30 @@
 
 **Tests.** "if it ends after 150 ms" in `submission.test.js`, and `checks/reproductions/brief-rate-limit-expires-payments-at-slow-standby`.
 
+## Silent standby
+
+With that fix alone, a limit that ended after 200 to 400 ms still caused a failover, without evidence that the standby answers.
+
+**Fix.** Once a removal waits behind a rate-limited transaction, the session sends `getBlock` to each candidate. It fails over only to one that has answered within the last second. An open connection would be no evidence, because its node may have stopped since.
+The 200 ms wait stays, because a distant standby answers too.
+
+**Result.** Expired payments of that script in four bursts (`BURST_SIZE`), in one run each on a busy machine. The first endpoint alone cannot admit 150 within 400 ms. With the probe, none expired in bursts of 110 or with a healthy standby.
+
+| Standby | Burst | Commit e1ff64c6 | Wait only | Wait and probe |
+|---|---|---|---|---|
+| Paused | 130 | 0 | 31 | 0 |
+| Paused | 150 | 79 | 104 | 75 |
+| Round trip of 200 ms | 130 | 0 | 1 | 1 |
+| Round trip of 200 ms | 150 | 74 | 1 | 21 |
+
+**Cost.** A session opens a connection to each candidate, and leaves for a distant one later, as in the last row. Under a lasting limit of two transactions a second with that standby, 3 of 40 payments expired instead of 2.
+
+**Test.** "at a silent standby if it ends after 300 ms" in `submission.test.js`.
+
 ## Open
 
-The fix narrows the regression, and does not remove it. A limit that ends after 200 to 400 ms still causes a failover, without evidence that the standby answers.
-The table has the expired payments of that script with four bursts of 130, in one run each. Only the first burst was affected.
+A standby that has answered the probe can still be too distant to accept the payments in time, as in the third row, or can stop within that second.
 
-| Standby | Commit e1ff64c6 | Now |
-|---|---|---|
-| Paused | 0 | 30, and the cancel takes 1.5 s instead of 0.4 s |
-| Round trip of 200 ms | 0 | 1, and the cancel takes 1.0 s |
+**Tried.** Measuring the round trip, and failing over only if two fit in the rest of the 400 ms. The session then stayed at the first endpoint in every burst of 150 (71 to 74 expired), and the lasting limit expired 7 to 9 of 40 payments.
 
-**Not tried.** Opening the standby's connection at the first refusal, and failing over only once it has answered.
-
-**Expected failure.** "if it ends after 300 ms" in `submission.test.js`.
+**Expected failure.** "at a slow standby if it ends after 300 ms" in `submission.test.js`.

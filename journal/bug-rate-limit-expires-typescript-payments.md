@@ -20,6 +20,6 @@ The table is of a failover without that wait. With it, a second endpoint without
 | Is killed | 98 | 97 |
 | Is paused | 101 | 80 |
 
-**Cost.** If the next endpoint is silent and not yet suspended, the cancel waits there for the resend timeout.
+**Cost.** If the next endpoint becomes silent after its [probe](bug-brief-rate-limit-expires-typescript-payments.md#silent-standby), the cancel waits there for the resend timeout.
 
 **Tests.** "a rate limit before a cancel" in `submission.test.js`, and `checks/reproductions/rate-limited-follower-expires-typescript-payments`.

@@ -55,6 +55,8 @@ const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
 const MIN_ERROR_AGE_MS = 1000;
 /** A removal waits this long for a rate limit to end. The rest of `MAX_REMOVAL_WAIT_MS` is for the next endpoint. */
 const RATE_LIMIT_FAILOVER_DELAY_MS = MAX_REMOVAL_WAIT_MS / 2;
+/** An answered probe is repeated at this age, because the endpoint may have stopped since. */
+const MAX_PROBE_AGE_MS = 1000;
 
 export class SendQueue {
   readonly order = new SessionOrder();
@@ -63,6 +65,8 @@ export class SendQueue {
   readonly #working = new Set<Endpoint>();
   /** When each endpoint last failed or refused a send. */
   readonly #errorTimes = new Map<Endpoint, number>();
+  /** When each endpoint answered its last probe, or `Infinity` while that is pending. */
+  readonly #probeAnswerTimes = new Map<Endpoint, number>();
   #attempt?: Attempt;
   #pausedUntil = 0;
   #feesCheckedAt = 0;
@@ -228,21 +232,36 @@ export class SendQueue {
   #leaveRateLimitedEndpoint(retained: Slot[], now: number): void {
     if (!this.#attempt?.isRateLimited) return;
     const index = retained.findIndex((slot) => !slot.isRemoval && slot.submission?.isAccepted === false);
-    const removalIndex = retained.findLastIndex(
-      ({ isRemoval, submission }) =>
-        isRemoval && submission && now - submission.submittedAt >= RATE_LIMIT_FAILOVER_DELAY_MS,
-    );
-    if (index < 0 || index > removalIndex) return;
+    const removals = retained.slice(index).flatMap((slot) => (slot.isRemoval && slot.submission) || []);
+    if (index < 0 || removals.length === 0) return;
     // A failover restarts the resend timeout, so without a confirmation none returns to a tried endpoint.
     const excluded = new Set(this.#tried);
     for (const [endpoint, time] of this.#errorTimes)
       if (now - time < MIN_ERROR_AGE_MS) excluded.add(endpoint);
+    for (const endpoint of this.reader.pool.endpoints)
+      if (!excluded.has(endpoint) && !this.#probeStandby(endpoint, now)) excluded.add(endpoint);
+    if (removals.every(({ submittedAt }) => now - submittedAt < RATE_LIMIT_FAILOVER_DELAY_MS)) return;
     if (this.reader.pool.isExhausted(excluded)) return;
     const endpoint = this.reader.pool.selectEndpoint(excluded);
     if (endpoint.suspendedUntil !== undefined) return;
     this.#tried.add(endpoint);
     this.#attempt = { endpoint };
     this.#pausedUntil = 0;
+  }
+
+  /** Returns whether `endpoint` has answered a probe within `MAX_PROBE_AGE_MS`. If not, starts one unless one is pending. */
+  #probeStandby(endpoint: Endpoint, now: number): boolean {
+    const answeredAt = this.#probeAnswerTimes.get(endpoint) ?? -Infinity;
+    if (now - answeredAt < MAX_PROBE_AGE_MS) return answeredAt !== Infinity;
+    this.#probeAnswerTimes.set(endpoint, Infinity);
+    endpoint.callMethod("getBlock", {}).then(
+      () => this.#probeAnswerTimes.set(endpoint, performance.now()),
+      () => {
+        this.#probeAnswerTimes.delete(endpoint);
+        this.#errorTimes.set(endpoint, performance.now());
+      },
+    );
+    return false;
   }
 
   /** Resends the first accepted transactions that an overdue removal waits for. Only that shows that they cannot pay. */

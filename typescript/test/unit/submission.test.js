@@ -140,14 +140,19 @@ describe("a rate limit before a cancel", () => {
     ]);
   });
 
-  /** The limit ends after `durationMs`, and the standby is silent. Waits for a commit or a failover. */
-  async function submitDuringRateLimit(durationMs) {
+  /** The limit ends after `durationMs`, and the standby answers at most `getBlock`. Waits for a commit or a failover. */
+  async function submitDuringRateLimit(durationMs, { answersProbe = false } = {}) {
     const limited = await startLimitedNode();
-    const standby = await startNode(chain, { subscribeConfirmations: () => new Promise(() => {}) });
+    const withholdAnswer = () => new Promise(() => {});
+    const standby = await startNode(chain, {
+      getBlock: answersProbe ? undefined : withholdAnswer,
+      subscribeConfirmations: withholdAnswer,
+    });
     const client = createClient([limited, standby]);
     await submitOperations(client, [transfer, cancel]);
     await waitUntil(() => limited.countCalls("sendTransactions") > 0);
-    // This answer follows the refusal on the same connection, so the pause has begun.
+    if (answersProbe) await waitUntil(() => standby.countCalls("getBlock") > 0);
+    // This answer follows the refusal and any answer of the standby, so the pause has begun.
     await client.getBlock();
     limited.interceptTransaction = () => undefined;
     advanceMonotonicClock(durationMs);
@@ -156,14 +161,22 @@ describe("a rate limit before a cancel", () => {
     );
   }
 
-  test("expires no payment at a silent standby if it ends after 150 ms", async () => {
-    await submitDuringRateLimit(150);
+  test.each([150, 300])(
+    "expires no payment at a silent standby if it ends after %i ms",
+    async (durationMs) => {
+      await submitDuringRateLimit(durationMs);
+      expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
+    },
+  );
+
+  test("expires no payment at a slow standby if it ends after 150 ms", async () => {
+    await submitDuringRateLimit(150, { answersProbe: true });
     expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
   });
 
-  // Known issue: after 200 ms, the session fails over without evidence that the standby answers.
-  test.fails("expires no payment at a silent standby if it ends after 300 ms", async () => {
-    await submitDuringRateLimit(300);
+  // Known issue: an answered probe does not show that the standby accepts the payments in time.
+  test.fails("expires no payment at a slow standby if it ends after 300 ms", async () => {
+    await submitDuringRateLimit(300, { answersProbe: true });
     expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
   });
 });
