@@ -10,6 +10,6 @@
 
 **Rejected:** To derive that height from the digests that the catalog keeps for lost bundles. That passed the script, but is exact only to a bundle: a restart could still forget 255 heights, or ask for as many that the follower never had.
 
-**Test:** `start_of_the_lost_bundles_outlasts_a_restart`, `follower_misses_the_heights_that_its_archive_lost_before_the_start`, and the script `restart-ends-refill-of-follower-archive`.
+**Test:** `start_of_the_lost_bundles_outlasts_a_restart`, `follower_misses_the_heights_that_its_archive_lost_before_the_start`, `import_of_a_follower_counts_the_lost_heights_of_its_archive_as_missing`, and the script `restart-ends-refill-of-follower-archive`.
 
 **Cost:** One more file, which exists only after a loss. A restart no longer makes a follower forget heights that no upstream has; deleting that file does.

@@ -741,6 +741,31 @@ fn import_of_a_follower_copies_older_blocks_but_counts_none_as_missing() {
 }
 
 #[test]
+fn import_of_a_follower_counts_the_lost_heights_of_its_archive_as_missing() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let catalog = BundleCatalog::open_catalog(disk.to_shared()).unwrap();
+    // The archive loses the heights 5 to 19.
+    for first_height in [5, 20] {
+        let heights = build_heights(&[(first_height, LAST_HEIGHT)]);
+        catalog.insert_bundle((0, Height(1)..Height(257)), Hash::default(), heights).unwrap();
+    }
+    let count_missing_heights = |source: &SimulatedDisk| {
+        let (disk, source) = (disk.to_shared(), source.to_shared());
+        import_blocks(disk, source, &chain.genesis, &chain.config, Height(0), false, |_, _| RangeSet::new())
+            .unwrap()
+            .missing_count
+    };
+    let pruned_disk = peer_disk.take_snapshot();
+    let pruned_blocks = chain.boot_node(&pruned_disk).workers.block_reader;
+    pruned_blocks.remove_blocks_below(Height(20)).unwrap();
+    let lowest_height = pruned_blocks.get_lowest_height().unwrap().0;
+    assert!(lowest_height > 5);
+    assert_eq!(count_missing_heights(&pruned_disk), lowest_height - 5);
+    assert_eq!(count_missing_heights(&peer_disk), 0);
+}
+
+#[test]
 fn import_fills_the_gaps_of_the_archive() {
     let mut chain = Chain::new(LAST_HEIGHT, 10);
     let (peer_disk, disk) = build_disks_with_retention(&mut chain);
