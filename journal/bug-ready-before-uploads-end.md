@@ -18,4 +18,4 @@
 
 **Cost:** A new node is ready later, and not while all its uploads fail. An old node that gets its first archive is unready until it has uploaded all blocks up to the last that it once backfilled.
 
-**Limit:** A new node whose upload fails after its first success is ready early: in the script `ready-after-restart-with-failing-uploads`, its archive lacked 512 of the first 1,024 heights. A wait through failed uploads in the node's first process [caused a worse bug](bug-upload-wait-outlasts-archive-fault.md). A fix would need a durable record that the first fill has not ended. Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.
+**Limit:** A failed upload [also ended the wait of a new node](bug-failed-upload-ends-first-fill.md). Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.

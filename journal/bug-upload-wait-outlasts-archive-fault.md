@@ -10,6 +10,6 @@
 
 **Rejected:** To count a node as new until its backfill has once been complete. A node with an empty disk has no missing block before its restore either.
 
-**Cost:** A new node whose upload fails after its first success is ready before its archive is filled, also without a restart. Its disk keeps those blocks until they are uploaded.
+**Cost:** A new node whose upload fails after its first success was ready before its archive was filled, until [a later fix](bug-failed-upload-ends-first-fill.md).
 
 **Test:** The scripts `never-restarted-validator-unready-in-archive-outage` and `unreadable-bundle-blocks-readiness`. The second needs root.

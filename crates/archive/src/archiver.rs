@@ -69,6 +69,32 @@ impl Archiver {
         self.archive.bind_locations()
     }
 
+    /// Durably marks the first fill as pending if neither the block log nor the catalog has a block. Call it at a start,
+    /// before the node can commit or restore.
+    pub fn begin_first_fill(&self) -> io::Result<()> {
+        if self.blocks.get_last_height().is_some() || self.archive.catalog.get_lowest_height().is_some() {
+            return Ok(());
+        }
+        self.archive.catalog.set_first_fill_pending(true).map_err(io::Error::other)
+    }
+
+    /// Durably ends a pending first fill if `is_backfill_finished` returns true.
+    pub fn end_first_fill(&self, is_backfill_finished: impl FnOnce() -> bool) -> io::Result<()> {
+        if !self.archive.catalog.is_first_fill_pending() || !is_backfill_finished() {
+            return Ok(());
+        }
+        self.archive.catalog.set_first_fill_pending(false).map_err(io::Error::other)
+    }
+
+    /// Returns whether the backfill must wait for its uploads. A fault of the archives must not keep a node unready
+    /// that has only restored or repaired blocks since its first fill.
+    pub fn must_await_uploads(&self, has_upload_failed: bool) -> bool {
+        let catalog = &self.archive.catalog;
+        catalog.get_lowest_height().is_none()
+            || (!has_upload_failed || catalog.is_first_fill_pending())
+                && !self.archive.has_unreadable_heights()
+    }
+
     /// Uploads the lowest bundle that the block log completes. Returns whether there was one.
     pub fn upload_next_bundle(&self) -> io::Result<bool> {
         let (archived_heights, synced_height) =

@@ -621,6 +621,35 @@ fn catalog_is_unconfirmed_until_the_heights_of_a_lost_archive_have_left_it() {
 }
 
 #[test]
+fn failed_upload_ends_the_wait_only_after_the_first_fill() {
+    let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
+    let empty_disk = SimulatedDisk::new();
+    chain.start_node(&empty_disk, &locations).archiver.begin_first_fill().unwrap();
+    assert!(BundleCatalog::open_catalog(empty_disk.to_shared()).unwrap().is_first_fill_pending());
+
+    // A disk with blocks and without the record is that of an upgraded node.
+    for is_new_node in [false, true] {
+        let disk = chain.build_disk(1);
+        BundleCatalog::open_catalog(disk.to_shared()).unwrap().set_first_fill_pending(is_new_node).unwrap();
+        let restart_archiver = || {
+            let archiver = chain.start_node(&disk, &locations).archiver;
+            archiver.begin_first_fill().unwrap();
+            archiver
+        };
+        let archiver = restart_archiver();
+        assert!(archiver.must_await_uploads(true), "the catalog is empty");
+        assert!(archiver.upload_next_bundle().unwrap());
+        archiver.end_first_fill(|| false).unwrap();
+        drop(archiver);
+        assert_eq!(restart_archiver().must_await_uploads(true), is_new_node);
+
+        restart_archiver().end_first_fill(|| true).unwrap();
+        let archiver = restart_archiver();
+        assert!(!archiver.must_await_uploads(true) && archiver.must_await_uploads(false));
+    }
+}
+
+#[test]
 fn start_of_the_lost_bundles_outlasts_a_restart() {
     let (chain, locations) = (Chain::new(1), [MemoryLocation::default()]);
     let disk = chain.build_disk(10);

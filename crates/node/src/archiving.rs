@@ -12,11 +12,13 @@ use jonquil_archive::{Archive, Archiver, BundleId, HistoryReader, LocationRuntim
 use jonquil_exchange::Exchange;
 use jonquil_rpc::index::RunArchive;
 use jonquil_storage::{BlockReader, BundleCatalog, Disk};
-use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Hash, Height};
+use jonquil_types::metrics::BackfillMetrics;
+use jonquil_types::{CertifiedBlock, CertifiedHeader, EngineStatus, ExecutionOutput, Hash, Height};
 use jonquil_workers::{BlockArchive, ImportProgress, Workers};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Home;
+use crate::published_status::PublishedStatus;
 use crate::threads::{ThreadPriority, ThreadSet};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,12 +67,14 @@ impl ArchiveService {
         HistoryReader { blocks: workers.block_reader.clone(), archive: service.map(|it| it.archive.clone()) }
     }
 
-    /// `is_nonmember` returns whether the node has a validator's key that the newest known set lacks.
+    /// `is_nonmember` returns whether the node has a validator's key that the newest known set lacks. `status` is
+    /// where the engine will publish its status.
     pub(crate) fn spawn_archiver(
         &self,
         threads: &mut ThreadSet,
         workers: &Workers<Exchange>,
         is_nonmember: impl Fn() -> bool + Send + Sync + 'static,
+        status: Arc<RwLock<PublishedStatus>>,
     ) -> Result<()> {
         let blocks = workers.block_reader.clone();
         // A node without a block has yet to restore.
@@ -78,6 +82,9 @@ impl ArchiveService {
         let check_headers = Box::new(workers.backfill.create_header_check());
         let archiver =
             Archiver::new(self.archive.clone(), workers.block_reader.clone(), check_headers, rand::random());
+        if let Err(error) = archiver.begin_first_fill() {
+            tracing::warn!("cannot write data/archived/fill.pending: {error}");
+        }
         let (deletion_height, stop_signal) = (workers.deletion_height.clone(), self.stop_channel.1.clone());
         workers.backfill.attach_archived_blocks(PeerArchive(self.archive.clone()));
         let archive = self.archive.clone();
@@ -91,7 +98,7 @@ impl ArchiveService {
         import_progress.attach_removal_check(is_former_validator);
         let archive = self.archive.clone();
         threads.spawn_thread("archiver", ThreadPriority::Idle, move || {
-            run_archiver(archiver, &archive, &import_progress, &deletion_height, &stop_signal);
+            run_archiver(archiver, &archive, &import_progress, &deletion_height, &status, &stop_signal);
             Ok(())
         })
     }
@@ -107,12 +114,20 @@ fn get_bundle_heights(height: Height) -> Range<Height> {
     BundleId::for_height(height).get_heights()
 }
 
+/// A node without a block has no missing height, although it has yet to restore.
+fn is_backfill_finished(status: &EngineStatus) -> bool {
+    status.phase.is_caught_up()
+        && status.height > Height(0)
+        && BackfillMetrics::from_counters(&status.counters).is_some_and(|it| it.backfill_pending == 0)
+}
+
 /// The tasks take turns, and each has its own delay, so that a failing one holds up no other.
 fn run_archiver(
     mut archiver: Archiver,
     archive: &Archive,
     import_progress: &ImportProgress,
     deletion_height: &Mutex<Height>,
+    status: &RwLock<PublishedStatus>,
     stop_signal: &Receiver<()>,
 ) {
     type Task<'a> = &'a dyn Fn(&mut Archiver) -> io::Result<Duration>;
@@ -120,7 +135,7 @@ fn run_archiver(
     let select_delay = |has_more_work, delay| if has_more_work { Duration::ZERO } else { delay };
     // The number of the running search is set only while that search has had no error.
     let (is_import_idle, search_number) = (Cell::new(true), Cell::new(None));
-    let tasks: [(&str, Task); 8] = [
+    let tasks: [(&str, Task); 9] = [
         // First, because the inventory probes every bundle of an archive that has no marker yet.
         ("identify the archives", &|it| it.bind_locations().map(|()| IDENTITY_CHECK_INTERVAL)),
         ("find the archived blocks", &|it| {
@@ -130,9 +145,7 @@ fn run_archiver(
         }),
         ("upload blocks", &|it| {
             let result = it.upload_next_bundle();
-            // A fault of the archives must not keep a node unready that has only restored or repaired blocks.
-            let is_catalog_empty = archive.find_archived_height(Height(u64::MAX)) == Height(0);
-            let awaits_uploads = is_catalog_empty || result.is_ok() && !archive.has_unreadable_heights();
+            let awaits_uploads = it.must_await_uploads(result.is_err());
             import_progress.set_upload_wait(awaits_uploads.then_some(get_bundle_heights));
             Ok(select_delay(result?, POLL_INTERVAL))
         }),
@@ -169,6 +182,10 @@ fn run_archiver(
         }),
         ("repair the archive", &|it| Ok(select_delay(it.repair_next_damage()?, POLL_INTERVAL))),
         ("audit the archive", &|it| Ok(select_delay(it.audit_next_bundle()?, AUDIT_INTERVAL))),
+        ("write data/archived/fill.pending", &|it| {
+            it.end_first_fill(|| is_backfill_finished(&status.read().get_status(Height(u64::MAX))))
+                .map(|()| POLL_INTERVAL)
+        }),
     ];
     let mut due_times = tasks.map(|_| started_at);
     loop {
@@ -228,5 +245,24 @@ impl RunArchive for IndexArchive {
     ) -> io::Result<Vec<u8>> {
         jonquil_rpc::begin_archive_read();
         self.0.read_index_run(digest, range, is_intact)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::NodePhase::{Active, Syncing};
+
+    use super::*;
+
+    #[test]
+    fn backfill_is_finished_only_on_a_current_node_with_a_block() {
+        for (phase, height, backfill_pending, expected) in
+            [(Active, 9, 0, true), (Active, 9, 1, false), (Active, 0, 0, false), (Syncing, 9, 0, false)]
+        {
+            let mut status = EngineStatus { phase, height: Height(height), ..Default::default() };
+            assert!(!is_backfill_finished(&status), "the status has no counters");
+            BackfillMetrics { backfill_pending, ..Default::default() }.add_counters(&mut status.counters);
+            assert_eq!(is_backfill_finished(&status), expected, "{phase:?}, {height}, {backfill_pending}");
+        }
     }
 }

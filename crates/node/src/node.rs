@@ -178,7 +178,7 @@ impl NodeBase {
             node.open_rpc_port(Duration::ZERO)?;
         }
         if let Some(service) = &node.archive_service {
-            service.spawn_archiver(&mut node.threads, workers, is_nonmember)?;
+            service.spawn_archiver(&mut node.threads, workers, is_nonmember, observers.status.clone())?;
         }
         Ok((node, observers))
     }

@@ -31,6 +31,9 @@ const CHECK_FORMAT: FileFormat = FileFormat { magic: *b"JQAC", version: 1 };
 /// Has the lowest height that a bundle has ever lost.
 const LOSS_PATH: &str = "archived/lost.height";
 const LOSS_FORMAT: FileFormat = FileFormat { magic: *b"JQAL", version: 1 };
+/// Has whether the first backfill of a node that started with an empty disk is unfinished.
+const FILL_PATH: &str = "archived/fill.pending";
+const FILL_FORMAT: FileFormat = FileFormat { magic: *b"JQAF", version: 1 };
 const FILE_BUNDLE_COUNT: u64 = 1024;
 
 type HeightList = Vec<Range<Height>>;
@@ -46,6 +49,7 @@ pub struct BundleCatalog {
     marker_sequence: RwLock<u64>,
     is_full_check_required: RwLock<bool>,
     lowest_lost_height: RwLock<Option<Height>>,
+    is_first_fill_pending: RwLock<bool>,
 }
 
 fn format_path(file_index: u64) -> String {
@@ -70,7 +74,9 @@ impl BundleCatalog {
         let sequence = discard_damage(FrameReader::read_file(&*disk, SEQUENCE_PATH, SEQUENCE_FORMAT))?;
         let is_required = discard_damage(FrameReader::read_file(&*disk, CHECK_PATH, CHECK_FORMAT))?;
         let lowest_lost_height = discard_damage(FrameReader::read_file(&*disk, LOSS_PATH, LOSS_FORMAT))?;
+        let is_fill_pending = discard_damage(FrameReader::read_file(&*disk, FILL_PATH, FILL_FORMAT))?;
         Ok(Self {
+            is_first_fill_pending: is_fill_pending.unwrap_or(false).into(),
             lowest_lost_height: lowest_lost_height.into(),
             is_full_check_required: is_required.unwrap_or(false).into(),
             marker_sequence: sequence.unwrap_or(0).into(),
@@ -123,6 +129,20 @@ impl BundleCatalog {
         if self.is_full_check_required() != is_required {
             FrameWriter::replace_file(&*self.disk, CHECK_PATH, CHECK_FORMAT, &is_required)?;
             *self.is_full_check_required.write() = is_required;
+        }
+        Ok(())
+    }
+
+    /// Whether the node has started with an empty disk, and its backfill has been pending ever since.
+    pub fn is_first_fill_pending(&self) -> bool {
+        *self.is_first_fill_pending.read()
+    }
+
+    /// Durably sets the result of [`Self::is_first_fill_pending`].
+    pub fn set_first_fill_pending(&self, is_pending: bool) -> StorageResult<()> {
+        if self.is_first_fill_pending() != is_pending {
+            FrameWriter::replace_file(&*self.disk, FILL_PATH, FILL_FORMAT, &is_pending)?;
+            *self.is_first_fill_pending.write() = is_pending;
         }
         Ok(())
     }
