@@ -13,31 +13,18 @@ A validator without other group members asks the holder first, so it waited for 
 
 **Cost:** In groups of one or two, a small repair that takes over 30 ms is also requested from the proposer and three other groups.
 
-## Repairs from the proposer
+## Open
 
-**Found by:** A model's run of the `gossip-lag` scenario at its defaults, which allows 2% of the repairs from the proposer. The tests of the scenario run with `--ignore-speed`, and so missed it.
+That cost breaks a limit of the `gossip-lag` scenario at its defaults: at most 2% of the repairs may come from the proposer. With four validators, 141 to 231 of about 1,250 did in four runs, against none in two with e1ff64c6.
+With seven, 659 did against 12, in one run each. With 12 validators the scenario's limit holds. The tests of the scenario run with `--ignore-speed`, and so missed it.
 
-**Symptom:** With four validators, 134 to 231 of about 1,250 repairs came from the proposer in five runs, against none in two with e1ff64c6. With seven, 659 did against 12, in one run each.
+The fix stays, because these requests fail no round, and the delay did. The expected failure is `checks/known_issues/small-set-repairs-from-proposer`.
 
-**Cause:** The cost above. The proposer answers first whenever it is the nearest peer.
-
-**Fix:** Such a repair still escalates to the other groups after 30 ms. It includes the proposer only if an asked peer has answered without the content, has timed out or has been silent for 100 ms, or if most of the block is missing.
-In a small set each validator sends a vote or a heartbeat every 60 ms, so silence tells a frozen holder from a distant one.
-
-| Three runs each, on a busy machine | Result | Limit |
-|---|---|---|
-| `gossip-lag`, repairs from the proposer | 0, 0, 0 | About 25 |
-| The same with seven validators | 36 to 49 | About 88 |
-| `proposer-freeze`, failed rounds in five freezes | 5, 5, 5; before the fix 5 or 6 | |
-
-**Failed:**
-
-| Rule | Result |
+| Rule tried | Result |
 |---|---|
-| Silence measured by votes alone | Live validators had gaps of up to 240 ms, and 2 of 8 runs with four validators exceeded the limit |
+| Include the proposer only if most of the block is missing, or an asked peer has answered without the content, timed out or been silent for 100 ms (de5711ff, reverted) | `gossip-lag` passed with 0 repairs from the proposer. But a model tester found that one Byzantine validator of four then gets an honest proposer skipped, as in e1ff64c6: it proposed 15 of 509 blocks |
+| The same, with silence measured by votes alone | Live validators had gaps of up to 240 ms, and 2 of 8 runs exceeded the limit |
 | Omit the proposer only after an escalation that showed the validator's own lag | 624 to 681 repairs from the proposer with seven validators |
-| No exception for a mostly missing block | A validator alone in its group asked later for a censor's private blocks. The censor's last turn was later too, which failed seed 1 of `late_censor_that_fails_its_rounds_gets_no_turn_after_its_second_suspension` |
 
-**Test:** `validator_without_group_members_repairs_its_own_gossip_lag_without_the_proposer`, `validator_without_group_members_asks_the_proposer_for_most_of_a_block_or_after_a_peer_has_failed` and `checks/reproductions/small-set-repairs-from-proposer`.
-
-**Cost:** The request to the proposer is up to 70 ms later if a holder has just frozen. If a holder sends heartbeats and no replies, it waits for another peer's reply or for the holder's timeout, about 230 ms.
+Content that only the proposer has must be requested from it at once, since a complaint about a slow block allows one round trip to the proposer and 60 ms. A validator that is alone in its group cannot tell that case from its own gossip lag.
+`checks/reproductions/private-gossip-skips-proposer-of-four` guards against that regression.

@@ -37,13 +37,7 @@ fn measure_block(criterion: &mut Criterion) {
         proposal,
         encoded,
         Round(0),
-        &mut Context {
-            now,
-            mempool,
-            reachable: &reachable,
-            get_last_heard_time: &|_| now.monotonic,
-            actions: &mut actions,
-        },
+        &mut Context { now, mempool, reachable: &reachable, actions: &mut actions },
     );
     // Every second shard of the last group, so that half of those that decode are recovery shards.
     let bundles: Vec<(_, PropagationMessage)> = actions
@@ -59,13 +53,7 @@ fn measure_block(criterion: &mut Criterion) {
         (Propagator::new(PropagationConfig::default(), topology.clone(), to_index(76), 0), bundles.clone())
     };
     let mut reconstruct_block = |(mut propagator, bundles): (Propagator, Vec<_>)| {
-        let context = &mut Context {
-            now,
-            mempool,
-            reachable: &reachable,
-            get_last_heard_time: &|_| now.monotonic,
-            actions: &mut Vec::new(),
-        };
+        let context = &mut Context { now, mempool, reachable: &reachable, actions: &mut Vec::new() };
         propagator.admit_proposal(&proposal, context);
         bundles.into_iter().for_each(|(from, message)| propagator.handle_message(from, message, context));
         assert!(matches!(context.actions.last(), Some(PropagationAction::BlockReady(_))));

@@ -352,10 +352,6 @@ impl Assembly {
         partials.map(|partial| partial.missing_mask.count_ones()).sum()
     }
 
-    pub fn lacks_most_slots(&self) -> bool {
-        2 * self.count_missing_slots() > self.header.transaction_count
-    }
-
     pub fn take_changes(&mut self) -> Changes {
         std::mem::take(&mut self.changes)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_mempool::Mempool;
-use jonquil_types::{Block, BlockId, Height, MonotonicTime, Now, Transaction, ValidatorIndex};
+use jonquil_types::{Block, BlockId, Height, Now, Transaction, ValidatorIndex};
 
 use crate::PropagationMessage;
 
@@ -12,8 +12,6 @@ pub struct Context<'a> {
     pub mempool: &'a mut Mempool,
     /// The flags are indexed by validator, and the own one is true.
     pub reachable: &'a [bool],
-    /// Returns when the last message of any kind arrived from a peer.
-    pub get_last_heard_time: &'a dyn Fn(ValidatorIndex) -> MonotonicTime,
     pub actions: &'a mut Vec<PropagationAction>,
 }
 

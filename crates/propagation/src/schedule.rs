@@ -10,8 +10,6 @@
 //!
 //! Each of those peers may be Byzantine, and promise what it never sends. A small deficit that the group shares is
 //! therefore also *escalated*: requested from the proposer and from other groups at once, whatever is outstanding.
-//! A validator without a member to ask cannot tell a shared deficit from its own. It escalates to the other groups at the
-//! same time, and to the proposer only once a peer has failed, or if it lacks most of the block.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,8 +28,6 @@ const PROPOSER_DELAY: Duration = Duration::from_millis(100);
 /// The time from the first request to the first escalation, in which late gossip usually arrives. Each further
 /// escalation doubles the age of the repair.
 pub const ESCALATION_DELAY: Duration = Duration::from_millis(30);
-/// A peer without a message for this long may be frozen. In a small set, each sends a vote or a heartbeat every 60 ms.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A deficit is small if it fits the proposer's budget with transactions of this size.
 const TYPICAL_TRANSACTION_BYTES: usize = 256;
 /// The nearest other groups of which each escalation asks one member.
@@ -112,9 +108,6 @@ pub(crate) struct RepairSchedule {
     started_at: Option<MonotonicTime>,
     /// The time from `started_at` to the next escalation.
     escalation_age: Duration,
-    is_escalated: bool,
-    /// A peer has answered without the content since the first escalation.
-    has_empty_reply: bool,
     /// The records are indexed by validator.
     peers: Vec<PeerRecord>,
     fragments: BTreeMap<usize, FragmentSchedule>,
@@ -149,18 +142,10 @@ impl FragmentSchedule {
     /// Whether the group lacks the content too, so that the cause is not this validator's gossip lag.
     fn is_shared_miss(&self) -> bool {
         self.attempts.len() >= 2 + usize::from(self.hedge_at.is_some())
+            // A small group has no two other members to ask.
+            || self.attempts.iter().any(|attempt| attempt.tier == Tier::Remote)
             || self.remote_deferred_until.is_some()
             || self.pass_count > 0
-    }
-
-    /// A small group has no two other members to ask, so its repair leaves it before [`Self::is_shared_miss`] holds.
-    fn has_left_group(&self) -> bool {
-        self.attempts.iter().any(|attempt| attempt.tier == Tier::Remote)
-    }
-
-    /// Whether a request has timed out, or was answered without the content.
-    fn has_failed_attempt(&self) -> bool {
-        self.attempts.len() > usize::from(self.hedge_at.is_some())
     }
 
     fn get_backoff_factor(&self) -> u32 {
@@ -189,8 +174,6 @@ impl RepairSchedule {
             is_required: false,
             started_at: None,
             escalation_age: ESCALATION_DELAY,
-            is_escalated: false,
-            has_empty_reply: false,
             peers,
             fragments: BTreeMap::new(),
         }
@@ -237,8 +220,6 @@ impl RepairSchedule {
         now: MonotonicTime,
     ) -> Option<Duration> {
         let fragment = self.fragments.get_mut(&index)?;
-        let has_deficit = assembly.get_deficit(index).is_some_and(|(stage, _)| stage == fragment.stage);
-        self.has_empty_reply |= self.is_escalated && has_deficit;
         let is_open = |attempt: &Attempt| attempt.peer == peer && attempt.sent_at.is_some();
         let position = fragment.attempts.iter().position(is_open)?;
         if position + 1 == fragment.attempts.len() {
@@ -251,7 +232,7 @@ impl RepairSchedule {
             fragment.group_deferred_until = fragment.group_deferred_until.or(deferred_until);
         } else {
             fragment.remote_deferred_until = fragment.remote_deferred_until.or(deferred_until);
-            if has_deficit {
+            if assembly.get_deficit(index).is_some_and(|(stage, _)| stage == fragment.stage) {
                 self.record_failure(peer);
             }
         }
@@ -313,55 +294,29 @@ impl RepairSchedule {
         environment: &mut Environment,
         context: &Context,
     ) {
-        if environment.config.repair_from_proposer_only || age < ESCALATION_DELAY {
+        if age < self.escalation_age || environment.config.repair_from_proposer_only {
             return;
         }
-        let is_due = age >= self.escalation_age;
         if assembly.count_missing_slots() as usize * TYPICAL_TRANSACTION_BYTES
             > compute_budget_share(0, environment)
         {
-            if is_due {
-                // The holders get a whole round trip, or the part from the farthest one would always be escalated.
-                self.escalation_age = age + DEFERRAL_TIMEOUT;
-            }
-            return;
-        }
-        let mut peers = Vec::new();
-        if is_due && self.fragments.values().any(|it| it.is_shared_miss() || it.has_left_group()) {
-            (self.escalation_age, self.is_escalated) = (2 * age, true);
+            // The holders get a whole round trip, or the part from the farthest one would always be escalated.
+            self.escalation_age = age + DEFERRAL_TIMEOUT;
+        } else if self.fragments.values().any(FragmentSchedule::is_shared_miss) {
+            self.escalation_age = 2 * age;
             environment.statistics.repair_escalations += 1;
-            peers = self.list_escalation_peers(environment, context);
-        }
-        peers.extend(self.find_escalation_proposer(assembly, environment, context));
-        for peer in peers {
-            self.peers[peer.to_usize()].was_asked = true;
-            // A second request would cancel the promise of the peer.
-            let is_new = |fragment: &FragmentSchedule| fragment.attempts.iter().all(|it| it.peer != peer);
-            for (&index, _) in self.fragments.iter().filter(|(_, fragment)| is_new(fragment)) {
-                let Some((stage, slot_mask)) = assembly.get_deficit(index) else { continue };
-                let (index, needs_ids) = (index as u16, stage == Stage::AwaitingIds);
-                let request = FragmentRequest { index, slot_mask, needs_ids, can_defer: false };
-                requests.entry(peer).or_default().push(request);
+            for peer in self.list_escalation_peers(environment, context) {
+                self.peers[peer.to_usize()].was_asked = true;
+                // A second request would cancel the promise of the peer.
+                let is_new = |fragment: &FragmentSchedule| fragment.attempts.iter().all(|it| it.peer != peer);
+                for (&index, _) in self.fragments.iter().filter(|(_, fragment)| is_new(fragment)) {
+                    let Some((stage, slot_mask)) = assembly.get_deficit(index) else { continue };
+                    let (index, needs_ids) = (index as u16, stage == Stage::AwaitingIds);
+                    let request = FragmentRequest { index, slot_mask, needs_ids, can_defer: false };
+                    requests.entry(peer).or_default().push(request);
+                }
             }
         }
-    }
-
-    /// Returns the proposer if an escalated repair has not asked it yet, and the other peers may not deliver.
-    fn find_escalation_proposer(
-        &self,
-        assembly: &Assembly,
-        environment: &Environment,
-        context: &Context,
-    ) -> Option<ValidatorIndex> {
-        let is_usable = |peer: &ValidatorIndex| environment.is_peer(*peer) && context.is_reachable(*peer);
-        let proposer =
-            self.proposer.filter(|peer| self.is_escalated && is_usable(peer) && !self.was_asked(*peer))?;
-        let is_silent = |peer| context.now.monotonic - (context.get_last_heard_time)(peer) >= SILENCE_TIMEOUT;
-        (self.has_empty_reply
-            || assembly.lacks_most_slots()
-            || self.fragments.values().any(|it| it.is_shared_miss() || it.has_failed_attempt())
-            || environment.iter_validators().any(|peer| self.was_asked(peer) && is_silent(peer)))
-        .then_some(proposer)
     }
 
     fn list_escalation_peers(&self, environment: &Environment, context: &Context) -> Vec<ValidatorIndex> {
@@ -380,6 +335,8 @@ impl RepairSchedule {
             groups.filter(|group| !environment.is_group_member(group[0])).filter_map(choose_member).collect();
         peers.sort_by_key(|peer| environment.get_round_trip(*peer));
         peers.truncate(ESCALATION_GROUP_COUNT);
+        let is_usable = |peer: &ValidatorIndex| environment.is_peer(*peer) && context.is_reachable(*peer);
+        peers.extend(self.proposer.filter(|peer| is_usable(peer) && !self.was_asked(*peer)));
         peers
     }
 

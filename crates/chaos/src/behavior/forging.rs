@@ -104,13 +104,7 @@ impl Forger {
         let mut actions = Vec::new();
         call(
             &mut self.propagator,
-            &mut Context {
-                now,
-                mempool: &mut self.mempool,
-                reachable,
-                get_last_heard_time: &|_| now.monotonic,
-                actions: &mut actions,
-            },
+            &mut Context { now, mempool: &mut self.mempool, reachable, actions: &mut actions },
         );
         let to_outgoing = |action| match action {
             PropagationAction::Send { to, message } => Some(Outgoing::new(to, Message::Propagation(message))),
@@ -215,7 +209,6 @@ impl ByzantineEngine {
             let reachable = if bodies == Bodies::Broadcast { context.reachable } else { &[] };
             let now = Now { monotonic: context.now.monotonic + FRAGMENT_LEAD, ..context.now };
             propagator.handle_timeout(&mut Context {
-                get_last_heard_time: &|_| now.monotonic,
                 now,
                 reachable,
                 mempool: context.mempool,

@@ -28,10 +28,9 @@ impl BlockPipeline {
         }
         let mut actions = Vec::new();
         let (now, reachable) = (context.now, context.peers.get_reachable());
-        let get_last_heard_time = &|peer| context.peers.get_last_heard_time(peer);
         call(
             &mut self.propagator,
-            &mut PropagationContext { now, mempool, reachable, get_last_heard_time, actions: &mut actions },
+            &mut PropagationContext { now, mempool, reachable, actions: &mut actions },
         );
         for action in actions {
             self.perform_propagation_action(action, mempool, context);

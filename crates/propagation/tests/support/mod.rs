@@ -65,8 +65,6 @@ pub struct Network {
     pub nodes: Vec<Node>,
     pub topology: Arc<Topology>,
     pub reachable: Vec<bool>,
-    /// Indexed by validator: whether it has always just been heard. Otherwise it was last heard at time 0.
-    pub sends_heartbeats: Vec<bool>,
     pub filter: LinkFilter,
     pub round: Round,
     pub is_voting_enabled: bool,
@@ -105,7 +103,6 @@ impl Network {
             nodes: (0..validator_count).map(build_node).collect(),
             topology,
             reachable: vec![true; validator_count],
-            sends_heartbeats: vec![false; validator_count],
             filter: Box::new(|_, _, message| deliver_message(message)),
             round: Round(0),
             is_voting_enabled: true,
@@ -182,19 +179,7 @@ impl Network {
     pub fn call_propagator(&mut self, node: usize, call: impl FnOnce(&mut Propagator, &mut Context)) {
         let (now, mut actions) = (self.get_now(), Vec::new());
         let Node { propagator, mempool, .. } = &mut self.nodes[node];
-        let get_last_heard_time = &|peer: ValidatorIndex| {
-            if self.sends_heartbeats[peer.to_usize()] { now.monotonic } else { MonotonicTime(0) }
-        };
-        call(
-            propagator,
-            &mut Context {
-                now,
-                mempool,
-                reachable: &self.reachable,
-                get_last_heard_time,
-                actions: &mut actions,
-            },
-        );
+        call(propagator, &mut Context { now, mempool, reachable: &self.reachable, actions: &mut actions });
         actions.into_iter().for_each(|action| self.perform_action(node, action));
     }
 
