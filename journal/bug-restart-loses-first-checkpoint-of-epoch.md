@@ -16,4 +16,4 @@
 
 **Cost:** Such a replay saves the old records, as commits do during any checkpoint. A node that catches up writes up to one more checkpoint for each change. If that checkpoint has filled the disk, the node exits again soon after each start, instead of at its next checkpoint, until the operator adds space.
 
-**Limit:** As before, a selected height is skipped while the checkpoint of an earlier one is still being written.
+**Regression:** A catch-up across two changes [skipped the checkpoint of the last epoch](bug-catch-up-skips-checkpoint-of-last-epoch.md).

@@ -29,6 +29,8 @@ pub struct CheckpointJob {
     pub(crate) certified: Arc<CertifiedHeader>,
     /// Set for the state of a restored snapshot.
     pub(crate) restored_history_start: Option<Height>,
+    /// Whether `ExecutionWorker::lacks_epoch_checkpoint` was set for this state.
+    pub(crate) is_first_of_epoch: bool,
 }
 
 /// Derives the checkpoint interval from the chain, so that all nodes write checkpoints at the same heights.
@@ -70,6 +72,9 @@ pub struct CheckpointWorker {
     active: Option<ActiveCheckpoint>,
     /// A state from the replay of the start. The first `run_step` starts its checkpoint, and any other job replaces it.
     pub(crate) replayed_job: Option<CheckpointJob>,
+    /// The newest job with `is_first_of_epoch` that arrived while another was active. It waits for that one and for its
+    /// retention, so that frequent changes can starve neither.
+    queued_job: Option<CheckpointJob>,
     event: Option<Event>,
 }
 
@@ -94,11 +99,13 @@ impl CheckpointWorker {
             history_start,
             active: None,
             replayed_job: None,
+            queued_job: None,
             event: None,
         }
     }
 
-    /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
+    /// While a checkpoint is being written, a restored `job` replaces it, the first of an epoch is queued, and any other
+    /// is skipped.
     pub fn start_checkpoint(&mut self, job: CheckpointJob) -> Result<(), WorkerError> {
         self.replayed_job = None;
         self.active
@@ -116,7 +123,10 @@ impl CheckpointWorker {
             self.active.take().map(|active| active.writer.abort_file()).transpose()?;
         }
         if self.active.is_none() {
+            self.queued_job = None;
             self.activate_job(job, false)?;
+        } else if job.is_first_of_epoch {
+            self.queued_job = Some(job);
         }
         Ok(())
     }
@@ -132,7 +142,12 @@ impl CheckpointWorker {
     pub fn run_step(&mut self) -> Result<Option<Duration>, WorkerError> {
         self.replayed_job.take().map(|job| self.activate_job(job, true)).transpose()?;
         match self.continue_checkpoint()? {
-            None => Ok(self.retention.run_step()?.then_some(Duration::ZERO)),
+            None if self.retention.run_step()? => Ok(Some(Duration::ZERO)),
+            None => {
+                let Some(job) = self.queued_job.take() else { return Ok(None) };
+                self.activate_job(job, false)?;
+                Ok(Some(Duration::ZERO))
+            }
             pause => Ok(pause),
         }
     }

@@ -174,8 +174,8 @@ impl<A: Application> ExecutionWorker<A> {
                 outcomes.push(ExecutionOutcome::Committed(committed));
                 outcomes.extend(has_new_parameters.then(|| self.report_fee()));
                 if self.is_checkpoint_due(certified.header.height) {
-                    (self.checkpoint_height, self.lacks_epoch_checkpoint) = (certified.header.height, false);
                     outcomes.push(ExecutionOutcome::Checkpoint(self.create_checkpoint_job(certified)));
+                    (self.checkpoint_height, self.lacks_epoch_checkpoint) = (block.get_height(), false);
                 }
                 self.update_checkpoint_interval(&block);
             }
@@ -226,7 +226,12 @@ impl<A: Application> ExecutionWorker<A> {
     /// `certified` is the header of the committed state.
     fn create_checkpoint_job(&self, certified: Arc<CertifiedHeader>) -> CheckpointJob {
         let snapshot = self.committed.read_committed().state.begin_snapshot();
-        CheckpointJob { snapshot, certified, restored_history_start: None }
+        CheckpointJob {
+            snapshot,
+            certified,
+            restored_history_start: None,
+            is_first_of_epoch: self.lacks_epoch_checkpoint,
+        }
     }
 
     fn has_fixed_interval(&self) -> bool {
@@ -332,6 +337,7 @@ impl<A: Application> ExecutionWorker<A> {
             snapshot,
             certified,
             restored_history_start: Some(manifest.history_header.height),
+            is_first_of_epoch: false,
         })
     }
 }

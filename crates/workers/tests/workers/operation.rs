@@ -305,3 +305,29 @@ fn first_checkpoint_of_an_epoch_is_not_deferred() {
         assert_eq!(get_checkpoint_height(&mut node), Some(interval));
     }
 }
+
+#[test]
+fn first_checkpoint_of_the_newest_epoch_follows_the_active_one() {
+    let parameters = ParameterChange { block_interval_us: Some(200_000), settings: Vec::new() };
+    let mut chain = Chain::with_changes(520, 40_000, Duration::from_secs(1), |committee, height| {
+        [3, 131, 259]
+            .contains(&height)
+            .then(|| ValidatorChange::from_parameters(committee, parameters.clone()))
+    });
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (None, 1 << 20);
+    assert_eq!(chain.config.get_checkpoint_interval(chain.genesis.block_interval).get(), 128);
+    let disk = SimulatedDisk::new();
+    let mut node = chain.boot_node(&disk);
+    node.run_job(ExecutionJob::DeferCheckpoints(true)).unwrap();
+    (0..520).try_for_each(|_| node.commit_next_block()).unwrap();
+
+    let mut heights = Vec::new();
+    while node.workers.checkpoint.run_step().unwrap().is_some() {
+        heights.extend(get_checkpoint_height(&mut node));
+    }
+    heights.extend(get_checkpoint_height(&mut node));
+    heights.dedup();
+    assert_eq!(heights, [128, 384]);
+    drop(node);
+    assert_eq!(chain.boot_node(&disk).get_checked_height(), 520);
+}
