@@ -166,6 +166,9 @@ impl BackfillWorker {
         &self,
         get_archived_heights: impl Fn() -> RangeSet<Height> + Send + Sync + 'static,
     ) -> Arc<ImportProgress> {
+        self.policy
+            .initial_archived_height
+            .get_or_init(|| get_archived_heights().first().map(|range| range.start));
         self.policy.archived_heights.get_or_init(|| Box::new(get_archived_heights));
         self.get_import_progress()
     }

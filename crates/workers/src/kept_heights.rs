@@ -146,6 +146,8 @@ pub(crate) struct HeightPolicy {
     /// because an import needs the tiles, and may fill the gaps without the peers' bandwidth.
     pub(crate) is_fetching_tiles: bool,
     pub(crate) archived_heights: OnceLock<ArchivedHeights>,
+    /// The lowest of `archived_heights` when that was set. The archiver may find it lost before the first `compute_heights`.
+    pub(crate) initial_archived_height: OnceLock<Option<Height>>,
     pub(crate) import_progress: Arc<ImportProgress>,
     /// The lowest height that this process has found stored or archived. A later loss must not raise it.
     lowest_height: Height,
@@ -213,6 +215,7 @@ impl HeightPolicy {
             limits_upload_backlog: true,
             is_fetching_tiles: false,
             archived_heights: OnceLock::new(),
+            initial_archived_height: OnceLock::new(),
             import_progress: Arc::default(),
             lowest_height: Height(u64::MAX),
             is_first_import: false,
@@ -248,6 +251,7 @@ impl HeightPolicy {
         };
         let lowest_heights = stored_height.into_iter().chain(archived.first().map(|range| range.start));
         let lowest_heights = lowest_heights.chain(self.import_progress.lost_start_height.get().copied());
+        let lowest_heights = lowest_heights.chain(self.initial_archived_height.get().copied().flatten());
         self.lowest_height = lowest_heights.fold(self.lowest_height, Height::min);
         let archive_start = if self.extends_history { Height(1) } else { self.lowest_height };
         let gaps = subtract_heights(&build_range(archive_start, first_height - 1), &archived);

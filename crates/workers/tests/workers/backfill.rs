@@ -634,6 +634,21 @@ fn follower_misses_the_heights_that_its_archive_lost_before_the_start() {
 }
 
 #[test]
+fn follower_misses_the_heights_that_its_archive_loses_before_the_first_job() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    let (peer_disk, disk) = build_disks_with_retention(&mut chain);
+    let mut node = chain.boot_node(&disk);
+    node.workers.backfill.limit_to_stored_range();
+    let archived = Arc::new(Mutex::new(build_heights(&[(5, LAST_HEIGHT)])));
+    let shared_heights = archived.clone();
+    node.workers.backfill.attach_archive(move || shared_heights.lock().clone());
+    archived.lock().remove(Height(5)..Height(20));
+    backfill_from(&mut node, &mut chain.boot_node(&peer_disk)).unwrap();
+    let available_heights = node.workers.block_reader.get_available_heights();
+    assert_eq!(available_heights.first(), Some(&(Height(5)..Height(20))));
+}
+
+#[test]
 fn backfill_awaits_the_upload_of_each_complete_bundle_with_a_fetched_block() {
     let get_bundle_heights = |height: Height| {
         let first_height = Height((height.0 - 1) / 16 * 16 + 1);
