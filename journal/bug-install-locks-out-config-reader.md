@@ -12,4 +12,4 @@
 
 **Test:** `replacement_keeps_the_acl`, and the script `rewritten-file-loses-its-access`, which needs root. 4 of its 5 cases failed before.
 
-**Cost:** Such an overwrite of a home's file is not atomic. The command fails if it can neither keep the access nor write the file, unless everyone may read it. An I/O error during the last write of a write-only file can leave a mixture.
+**Cost:** Such an overwrite of a home's file is not atomic. The command fails if it can neither keep the access nor write the file, unless everyone may read it or [only root would lose its ownership](bug-install-refuses-config-of-root.md). An I/O error during the last write of a write-only file can leave a mixture.

@@ -169,14 +169,23 @@ pub fn create_file(path: &Path, text: &str) -> Result<()> {
     write_file().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Returns whether a new file at `path` would have the owner, the group and the ACL of the existing one.
-fn is_access_kept_by_rename(path: &Path) -> io::Result<bool> {
+/// Returns whether a new file at `path` would have the group and the ACL of the existing one, and with `checks_owner` its
+/// owner.
+fn is_access_kept_by_rename(path: &Path, checks_owner: bool) -> io::Result<bool> {
     const ACL_NAME: &str = "system.posix_acl_access";
     let (metadata, new_file) =
         (fs::metadata(path)?, tempfile::tempfile_in(path.canonicalize()?.with_file_name("."))?);
     Ok(rustix::fs::getxattr(path, ACL_NAME, &mut [0_u8; 0][..]).is_err()
         && rustix::fs::fgetxattr(&new_file, ACL_NAME, &mut [0_u8; 0][..]).is_err()
-        && fchown(&new_file, Some(metadata.uid()), Some(metadata.gid())).is_ok())
+        && fchown(&new_file, checks_owner.then(|| metadata.uid()), Some(metadata.gid())).is_ok())
+}
+
+/// Returns whether every reader of the existing file could read a new one of the same mode that this user owns.
+fn is_read_access_kept_by_rename(path: &Path) -> io::Result<bool> {
+    let metadata = fs::metadata(path)?;
+    // Root reads any file, and this user gets the permissions of the owner.
+    let is_owner_replaceable = metadata.uid() == 0 && metadata.mode() & 0o400 != 0;
+    Ok(metadata.mode() & 0o444 == 0o444 || is_owner_replaceable && is_access_kept_by_rename(path, false)?)
 }
 
 /// Replaces the JSON or TOML of an existing file in place. It first writes the old text again, padded with spaces to the
@@ -210,12 +219,12 @@ pub fn overwrite_file(path: &Path, text: &str) -> Result<()> {
 }
 
 /// Atomically and durably writes a file that a start reads. An existing file keeps its mode, and a symbolic link its
-/// target. If a new file could not have the same owner, group and ACL, it calls [`overwrite_file`], unless everyone may read
-/// the file and this user may not write it.
+/// target. If a new file could not have the same owner, group and ACL, it calls [`overwrite_file`], unless this user may not
+/// write the file and no reader would lose its access.
 pub fn replace_file(path: &Path, text: &str) -> Result<()> {
-    if path.is_file() && !is_access_kept_by_rename(path).unwrap_or(false) {
-        let is_public = fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o444 == 0o444);
-        if !is_public || File::options().write(true).open(path).is_ok() {
+    if path.is_file() && !is_access_kept_by_rename(path, true).unwrap_or(false) {
+        let keeps_readers = is_read_access_kept_by_rename(path).unwrap_or(false);
+        if !keeps_readers || File::options().write(true).open(path).is_ok() {
             return overwrite_file(path, text);
         }
     }
