@@ -12,4 +12,4 @@
 
 **Test:** `start_of_the_lost_bundles_outlasts_a_restart`, `follower_misses_the_heights_that_its_archive_lost_before_the_start`, `import_of_a_follower_counts_the_lost_heights_of_its_archive_as_missing`, and the script `restart-ends-refill-of-follower-archive`.
 
-**Cost:** One more file, which exists only after a loss. A restart no longer makes a follower forget heights that no upstream has; deleting that file does.
+**Cost:** One more file, which exists only after a loss. A restart no longer makes a follower forget heights that no upstream has; deleting that file does. The file never expires and denials are not stored, so after a permanent loss each start waits for all upstreams again: while one is down, `/readyz` is 503 `backfilling`. A model tester of the archive showed this, and that deleting the file ends it.
