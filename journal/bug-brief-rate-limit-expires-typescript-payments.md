@@ -29,13 +29,15 @@ The 200 ms wait stays, because a distant standby answers too.
 | Round trip of 200 ms | 150 | 74 | 1 | 21 |
 
 **Cost.** A session opens a connection to each candidate, and leaves for a distant one later, as in the last row. Under a lasting limit of two transactions a second with that standby, 3 of 40 payments expired instead of 2.
+Each session sends its own probe. In one run, 999 sessions sent about 490 per burst, and a follower admits 500 requests a second by default. With a first endpoint of 300 transactions a second, 324 probes were rate-limited. No harm was shown.
 
 **Test.** "at a silent standby if it ends after 300 ms" in `submission.test.js`.
 
 ## Open
 
 A standby that has answered the probe can still be too distant to accept the payments in time, as in the third row, or can stop within that second.
+One that answers `pending` and drops the transactions expires nothing, but holds the session until the resend timeout: each cancel took 1.55 s instead of 0.36 s.
 
 **Tried.** Measuring the round trip, and failing over only if two fit in the rest of the 400 ms. The session then stayed at the first endpoint in every burst of 150 (71 to 74 expired), and the lasting limit expired 7 to 9 of 40 payments.
 
-**Expected failure.** "at a slow standby if it ends after 300 ms" in `submission.test.js`.
+**Expected failures.** "at a slow standby if it ends after 300 ms" and "at a standby that drops transactions" in `submission.test.js`.

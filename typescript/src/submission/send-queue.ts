@@ -69,6 +69,8 @@ export class SendQueue {
   readonly #probeAnswerTimes = new Map<Endpoint, number>();
   #attempt?: Attempt;
   #pausedUntil = 0;
+  /** A rate limit has caused a failover since the last confirmation, so the next round of attempts needs no pause. */
+  #hasLeftRateLimit = false;
   #feesCheckedAt = 0;
   #timedOutAt = 0;
   #timeoutFactor = 1;
@@ -246,6 +248,7 @@ export class SendQueue {
     if (endpoint.suspendedUntil !== undefined) return;
     this.#tried.add(endpoint);
     this.#attempt = { endpoint };
+    this.#hasLeftRateLimit = true;
     this.#pausedUntil = 0;
   }
 
@@ -296,8 +299,12 @@ export class SendQueue {
   }
 
   #endAttempt(): void {
+    const [now, isExhausted] = [performance.now(), this.reader.pool.isExhausted(this.#tried)];
+    // A disconnection counts too, so that `MIN_ERROR_AGE_MS` bounds the rounds without a pause.
+    if (this.#attempt && this.#hasLeftRateLimit) this.#errorTimes.set(this.#attempt.endpoint, now);
     this.#attempt = undefined;
-    this.#pausedUntil = this.reader.pool.isExhausted(this.#tried) ? performance.now() + RETRY_DELAY_MS : 0;
+    this.#pausedUntil = isExhausted && !this.#hasLeftRateLimit ? now + RETRY_DELAY_MS : 0;
+    if (isExhausted) this.#hasLeftRateLimit = false;
   }
 
   #recordConfirmation(slot: Slot, delivery: Delivery): void {
@@ -307,6 +314,7 @@ export class SendQueue {
     // A backlog keeps its longer timeout, or an honest node would get all of it again after each short one.
     if (delivery.submittedAt > this.#timedOutAt) this.#timeoutFactor = 1;
     this.#tried.clear();
+    this.#hasLeftRateLimit = false;
     if (!this.#attempt) return;
     this.#tried.add(this.#attempt.endpoint);
     this.#attempt.expiredSentAt = undefined;

@@ -179,6 +179,136 @@ describe("a rate limit before a cancel", () => {
     await submitDuringRateLimit(300, { answersProbe: true });
     expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
   });
+
+  // Known issue: the session stays at a standby that has answered `pending` until the resend timeout.
+  test.fails("delays no cancel at a standby that drops transactions", async () => {
+    const nodes = [await startLimitedNode(), await startInterceptingNode(() => PENDING)];
+    nodes[1].checkSessionRule = () => undefined;
+    await submitOperations(createClient(nodes), [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
+    nodes[0].interceptTransaction = () => undefined;
+    advanceMonotonicClock(140);
+    await sleepFor(200);
+    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
+  });
+
+  const MEMPOOL_FULL = { error: buildRpcError("MempoolFull") };
+
+  /** Waits for `expectedCounts` calls of `sendTransactions`, and checks that the next flushes add none. */
+  async function expectSendCounts(nodes, expectedCounts) {
+    const listCounts = () => nodes.map((node) => node.countCalls("sendTransactions"));
+    await waitUntil(() => listCounts().every((count, index) => count >= expectedCounts[index]));
+    await sleepFor(200);
+    expect(listCounts()).toEqual(expectedCounts);
+  }
+
+  test.each([
+    ["a stalled standby", [{ error: buildRpcError("ChainStalled") }]],
+    ["a refusing standby", [INVALID]],
+    ["two refusing standbys", [INVALID, INVALID]],
+  ])("returns without a pause from %s", async (_, refusals) => {
+    const limited = await startLimitedNode();
+    const startStandby = (refusal) =>
+      startInterceptingNode(() => {
+        limited.interceptTransaction = () => undefined;
+        return refusal;
+      });
+    const client = createClient([limited, ...(await Promise.all(refusals.map(startStandby)))]);
+    const outcomes = await submitOperations(client, [transfer, cancel]);
+    advanceMonotonicClock(250);
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test.each(["refuses", "disconnects"])("causes no resend loop if the standby %s", async (fault) => {
+    const sendTransactions = ({ transactions }, { socket }) => {
+      if (fault === "disconnects") setImmediate(() => socket.close());
+      return transactions.map(() => (fault === "refuses" ? MEMPOOL_FULL : PENDING));
+    };
+    const nodes = [await startLimitedNode(), await startNode(chain, { sendTransactions })];
+    await submitOperations(createClient(nodes), [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await expectSendCounts(nodes, [2, 1]);
+  });
+
+  test("omits only one pause if all endpoints then refuse", async () => {
+    const nodes = [await startLimitedNode()];
+    const refuseTransaction = () => {
+      nodes[0].interceptTransaction = () => MEMPOOL_FULL;
+      return MEMPOOL_FULL;
+    };
+    nodes.push(await startInterceptingNode(refuseTransaction));
+    await submitOperations(createClient(nodes), [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await expectSendCounts(nodes, [2, 2]);
+  });
+
+  test("omits no pause after a confirmation", async () => {
+    const nodes = [await startLimitedNode(), await startNode(chain)];
+    const client = createClient(nodes);
+    const session = client.openSession(key);
+    const outcomes = await submitOperations(client, [transfer, cancel], { session });
+    advanceMonotonicClock(250);
+    await Promise.all(outcomes);
+    for (const node of nodes) node.interceptTransaction = () => MEMPOOL_FULL;
+    await submitOperations(client, [transfer], { session });
+    await expectSendCounts(nodes, [2, 2]);
+  });
+
+  test("causes one probe of a silent standby", async () => {
+    const nodes = [
+      await startLimitedNode(),
+      await startNode(chain, { getBlock: () => new Promise(() => {}) }),
+    ];
+    await submitOperations(createClient(nodes), [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await waitUntil(() => nodes[1].countCalls("getBlock") > 0);
+    await expectSendCounts(nodes, [1, 0]);
+    expect(nodes[1].countCalls("getBlock")).toBe(1);
+  });
+
+  test("causes no failover to a standby whose probe is outdated", async () => {
+    const [limited, standby] = [await startLimitedNode(), await startNode(chain)];
+    const client = createClient([limited, standby]);
+    const session = client.openSession(key);
+    const outcomes = await submitOperations(client, [transfer, cancel], { session });
+    await waitUntil(() => standby.countCalls("getBlock") > 0);
+    limited.interceptTransaction = () => undefined;
+    advanceMonotonicClock(100);
+    await Promise.all(outcomes);
+    advanceMonotonicClock(1000);
+    standby.overrides.getBlock = () => new Promise(() => {});
+    limited.interceptTransaction = () => RATE_LIMITED;
+    await submitOperations(client, [transfer, cancel], { session });
+    advanceMonotonicClock(250);
+    await expectSendCounts([limited, standby], [3, 0]);
+  });
+
+  test("causes no failover to an endpoint that was tried since the last confirmation", async () => {
+    const nodes = [await startInterceptingNode(() => MEMPOOL_FULL), await startLimitedNode()];
+    nodes.push(await startNode(chain, { getBlock: () => new Promise(() => {}) }));
+    const client = createClient(nodes);
+    const session = client.openSession(key);
+    await submitOperations(client, [transfer], { session });
+    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
+    advanceMonotonicClock(1000);
+    await submitOperations(client, [cancel], { session });
+    advanceMonotonicClock(250);
+    await waitUntil(() => nodes[2].countCalls("getBlock") > 0);
+    await expectSendCounts([nodes[0]], [1]);
+  });
+
+  test("causes no failover to a suspended endpoint", async () => {
+    const getBlock = () => Promise.reject(buildRpcError("ChainStalled"));
+    const nodes = [await startNode(chain, { getBlock }), await startLimitedNode()];
+    const client = createClient(nodes);
+    chain.commitBlock();
+    await client.getBlock();
+    nodes[0].overrides.getBlock = undefined;
+    await submitOperations(client, [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await expectSendCounts(nodes, [0, 1]);
+  });
 });
 
 describe("refused", () => {
