@@ -28,3 +28,5 @@ The fix stays, because these requests fail no round, and the delay did. The expe
 
 Content that only the proposer has must be requested from it at once, since a complaint about a slow block allows one round trip to the proposer and 60 ms. A validator that is alone in its group cannot tell that case from its own gossip lag.
 `checks/reproductions/private-gossip-skips-proposer-of-four` guards against that regression.
+
+`gossip-lag --validators 7 --shared-misses` misses the same limit, with 266 repairs against 34 in one run.
