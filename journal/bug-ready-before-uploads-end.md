@@ -18,4 +18,4 @@
 
 **Cost:** A new node is ready later, and not while all its uploads fail. An old node that gets its first archive is unready until it has uploaded all blocks up to the last that it once backfilled.
 
-**Limit:** A failed upload [also ended the wait of a new node](bug-failed-upload-ends-first-fill.md). Blocks that a node executes itself, as on a chain below `snapshot_threshold`, are not awaited.
+**Limit:** A failed upload [also ended the wait of a new node](bug-failed-upload-ends-first-fill.md). Blocks that a node executes itself are not awaited. It does that on a chain below `snapshot_threshold`, and a model tester saw it at twice that height too.
