@@ -10,6 +10,6 @@
 
 **Wrong guess.** That alone permits a resend loop without pauses, if the standby accepts and disconnects, because only errors counted for `MIN_ERROR_AGE_MS`. The end of such an attempt now counts too, so each standby causes at most one omitted pause a second.
 
-**Limit.** The session tries the remaining endpoints before it returns, so a silent third one still holds it. This follows from the code and was not measured.
+**Three endpoints.** Another model tester found that the session then tried a silent third endpoint before it returned, and all 28 payments expired. The failover now counts each endpoint that it has excluded as tried.
 
-**Tests.** "returns without a pause" and "causes no resend loop" in `submission.test.js`, and `checks/reproductions/rate-limit-fails-over-to-partitioned-standby`, also with `STANDBY=refusing`.
+**Tests.** "returns without a pause", "causes no resend loop" and "without trying a silent one" in `submission.test.js`. The scripts `rate-limit-fails-over-to-partitioned-standby`, also with `STANDBY=refusing`, and `refusing-standby-leads-to-silent-endpoint` need idle cores, as their bursts take about 290 of the 400 ms.

@@ -246,7 +246,8 @@ export class SendQueue {
     if (this.reader.pool.isExhausted(excluded)) return;
     const endpoint = this.reader.pool.selectEndpoint(excluded);
     if (endpoint.suspendedUntil !== undefined) return;
-    this.#tried.add(endpoint);
+    // If the standby fails, the session returns instead of trying an endpoint that is excluded here.
+    for (const it of [...excluded, endpoint]) this.#tried.add(it);
     this.#attempt = { endpoint };
     this.#hasLeftRateLimit = true;
     this.#pausedUntil = 0;

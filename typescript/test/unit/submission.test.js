@@ -220,6 +220,20 @@ describe("a rate limit before a cancel", () => {
     expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
   });
 
+  test("returns from a refusing standby without trying a silent one", async () => {
+    const limited = await startLimitedNode();
+    const refusing = await startInterceptingNode(() => {
+      limited.interceptTransaction = () => undefined;
+      return INVALID;
+    });
+    const withholdAnswer = () => new Promise(() => {});
+    const silent = await startNode(chain, { getBlock: withholdAnswer, sendTransactions: withholdAnswer });
+    const outcomes = await submitOperations(createClient([limited, refusing, silent]), [transfer, cancel]);
+    advanceMonotonicClock(250);
+    await expectSendCounts([limited, refusing, silent], [2, 1, 0]);
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
   test.each(["refuses", "disconnects"])("causes no resend loop if the standby %s", async (fault) => {
     const sendTransactions = ({ transactions }, { socket }) => {
       if (fault === "disconnects") setImmediate(() => socket.close());
