@@ -29,7 +29,7 @@ from upgrade_nodes import (
 from validator_sets import verify_change_proof
 
 ACCOUNTS = ("alice", "bob", "fees")
-LATEST_RULES_VERSION = 6
+LATEST_RULES_VERSION = 7
 # Each with the first rules version in which it removes an aliased order.
 ALIAS_CANCEL_COMMANDS = {"cancel --order-id": 3, "cancel-all --from-order-id": 4}
 FEE = 3

@@ -27,7 +27,7 @@ use crate::introduction::{Introductions, build_introduction_protocol};
 use crate::tls::{PinnedKeys, TlsIdentity};
 
 /// Changes with the framing or with the encoding of any peer message.
-pub(crate) const WIRE_VERSION: u32 = 6;
+pub(crate) const WIRE_VERSION: u32 = 7;
 /// It fills a packet of the full size, also with jumbo frames. A path that drops those would otherwise connect again
 /// after each timeout, and count as a working link.
 const PADDING: [u8; 9216] = [0; 9216];

@@ -71,8 +71,9 @@ impl RulesVersion {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The version of every new block, and the highest that this build can execute.
-    pub const LATEST: Self = Self::V6;
+    pub const LATEST: Self = Self::V7;
 
     fn to_entry(self) -> Option<ReputationEntry> {
         let entry =

@@ -195,7 +195,7 @@ impl Run {
         let height = self.state.get_height() + 1;
         let block = Block::new(
             BlockPosition { height, parent_id: self.block_id, time: START_TIME, ..Default::default() },
-            BlockMetadata { rules_version: RulesVersion::LATEST, ..Default::default() },
+            BlockMetadata { rules_version: RulesVersion::V6, ..Default::default() },
             vec![transaction],
         );
         let (overlay, output) = execute_block::<Exchange>(&self.state, &block).unwrap();
