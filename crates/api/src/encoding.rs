@@ -54,6 +54,13 @@ impl<T: BorshSerialize + BorshDeserialize> Encoded<T> {
     }
 }
 
+impl<T> Encoded<T> {
+    /// Returns the length of the base64 text.
+    pub fn get_size(&self) -> usize {
+        self.0.0.len()
+    }
+}
+
 impl Encoded<(Arc<Block>, Receipts)> {
     /// As [`Self::from_value`], without a copy of `receipts`.
     pub fn from_contents(block: &Block, receipts: &Receipts) -> Self {

@@ -4,6 +4,7 @@
 
 mod accounts;
 mod block_proofs;
+mod certificates;
 pub mod coalescing;
 mod encoding;
 mod error;
@@ -18,6 +19,7 @@ mod validators;
 
 pub use accounts::*;
 pub use block_proofs::*;
+pub use certificates::*;
 pub use encoding::{Base64, DecodeError, Encoded};
 pub use error::{ErrorData, ErrorKind, RetryHint, RpcError, format_truncated};
 pub use history_range::*;

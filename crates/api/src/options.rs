@@ -1,8 +1,12 @@
 //! The options of a connection. They are in the query of its URL, where a node ignores what it does not know.
 
+use std::time::Duration;
+
 const OMIT_OUTCOMES: (&str, &str) = ("outcomes", "false");
 const SPLIT_CONFIRMATIONS: (&str, &str) = ("splitConfirmations", "true");
 const EARLY_RECEIPTS: (&str, &str) = ("earlyReceipts", "true");
+const CERTIFICATES_ONCE: (&str, &str) = ("certificatesOnce", "true");
+const READ_TIMEOUT: &str = "readTimeoutMs";
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ConnectionOptions {
@@ -16,6 +20,11 @@ pub struct ConnectionOptions {
     /// commit out of the latency. Off by default, because a client could mistake an unproven receipt for a
     /// confirmation; set it in a client that verifies proofs. See `journal/early-receipts.md`.
     pub has_early_receipts: bool,
+    /// Sends each certified header once, in a notification of its own, so that a lag does not enlarge the answers. Off
+    /// by default, because the client must store those headers. See `journal/client-recovery.md`.
+    pub sends_certificates_once: bool,
+    /// A read that has waited in the node for longer is refused.
+    pub read_timeout: Option<Duration>,
 }
 
 impl ConnectionOptions {
@@ -23,11 +32,15 @@ impl ConnectionOptions {
     pub const LIBRARY_QUERY: [(&str, &str); 3] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS];
 
     pub fn from_query(query: &str) -> Self {
-        let has_pair = |pair| query.split('&').any(|option| option.split_once('=') == Some(pair));
+        let pairs = query.split('&').filter_map(|option| option.split_once('='));
+        let has_pair = |expected| pairs.clone().any(|pair| pair == expected);
+        let read_timeout_ms = pairs.clone().find(|pair| pair.0 == READ_TIMEOUT);
         Self {
             has_outcomes: !has_pair(OMIT_OUTCOMES),
             splits_confirmations: has_pair(SPLIT_CONFIRMATIONS),
             has_early_receipts: has_pair(EARLY_RECEIPTS),
+            sends_certificates_once: has_pair(CERTIFICATES_ONCE),
+            read_timeout: read_timeout_ms.and_then(|pair| pair.1.parse().ok()).map(Duration::from_millis),
         }
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Base64, DecodedTransaction, Encoded, ProvenTopic, RpcError, TransactionContent};
 
-/// Absent if the request listed the height in `knownHeights`.
+/// Absent if the request listed the height in `knownHeights`, or if the connection has `certificatesOnce`.
 pub type OptionalHeader = Option<Encoded<CertifiedHeader>>;
 
 /// The receipts of some transactions of one block, with one Merkle proof for all of them.

@@ -6,10 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use foldhash::HashMap;
 use futures_util::future::{AbortHandle, AbortRegistration};
 use jonquil_api::methods::{CONFIRMATIONS, SubscriptionMethods};
-use jonquil_api::{ConnectionOptions, ErrorKind, Notification, RpcError};
+use jonquil_api::{
+    ConnectionOptions, DetachedHeader, ErrorKind, Notification, Provable, RpcError, WATCH_DURATION,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::limits::{
     MAX_CONFIRMATION_BACKLOG_BYTES, MAX_CONNECTION_DECODINGS, MAX_CONNECTION_SUBSCRIPTIONS,
@@ -34,6 +37,7 @@ pub struct Connection {
     /// Set by each HTTP request, the last of which may open a WebSocket.
     options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
+    light_watch_started_at: Mutex<Option<Instant>>,
     sequences: watch::Sender<Sequences>,
     bulk_read_lock: tokio::sync::Mutex<()>,
     permit: ConnectionPermit,
@@ -78,6 +82,7 @@ impl Connection {
             rate_gaps: Mutex::default(),
             options: Mutex::default(),
             subscriptions: Mutex::default(),
+            light_watch_started_at: Mutex::default(),
             sequences: watch::Sender::default(),
             bulk_read_lock: tokio::sync::Mutex::default(),
             permit,
@@ -98,6 +103,20 @@ impl Connection {
 
     pub fn encode_json(&self, value: &impl Serialize) -> Result<Json, RpcError> {
         self.memory.get_pool().encode_json(value)
+    }
+
+    /// Removes the certified header from `value` if the connection has `certificatesOnce`. Pass the result to
+    /// [`Message::push_header`].
+    pub fn detach_header(&self, value: &mut impl Provable) -> Option<DetachedHeader> {
+        self.get_options().sends_certificates_once.then(|| value.detach_header())?
+    }
+
+    pub fn set_light_watch(&self, is_light: bool) {
+        *self.light_watch_started_at.lock() = is_light.then(Instant::now);
+    }
+
+    pub fn has_light_watch(&self) -> bool {
+        self.light_watch_started_at.lock().is_some_and(|time| time.elapsed() < WATCH_DURATION)
     }
 
     pub fn create_message(&self) -> Message {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use jonquil_api::DetachedHeader;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -17,6 +18,8 @@ pub struct InputBuffer {
 /// A response or a notification. It refers to encoded values, so that connections share them.
 pub struct Message {
     parts: SmallVec<[Json; 3]>,
+    /// The client must have these before it gets the message.
+    headers: SmallVec<[DetachedHeader; 1]>,
     charge: Charge,
     /// The room that its request takes in the input window of a WebSocket.
     pub window_permit: Option<OwnedSemaphorePermit>,
@@ -43,7 +46,7 @@ impl InputBuffer {
 impl Message {
     pub fn new(mut charge: Charge) -> Self {
         charge.add_bytes(2 * size_of::<Self>());
-        Self { parts: SmallVec::new(), charge, window_permit: None }
+        Self { parts: SmallVec::new(), headers: SmallVec::new(), charge, window_permit: None }
     }
 
     pub fn push_bytes(&mut self, bytes: impl Into<Bytes>) {
@@ -55,6 +58,17 @@ impl Message {
     pub fn push_json(&mut self, json: Json) {
         self.charge.add_json(&json);
         self.parts.push(json);
+    }
+
+    pub fn push_header(&mut self, header: Option<DetachedHeader>) {
+        if let Some(header) = header {
+            self.charge.add_bytes(header.certified_header.get_size());
+            self.headers.push(header);
+        }
+    }
+
+    pub fn pop_header(&mut self) -> Option<DetachedHeader> {
+        self.headers.pop()
     }
 
     pub fn get_parts(&self) -> &[Json] {

@@ -5,12 +5,14 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all};
 use jonquil_api::limits::MAX_REQUEST_BYTES;
-use jonquil_api::{ErrorKind, RpcError};
+use jonquil_api::{DetachedHeader, ErrorKind, Provable, RpcError};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
 use crate::barrier::share_barrier;
 use crate::call_group::{add_response_bytes, check_response_size, run_in_group};
@@ -46,6 +48,7 @@ pub struct Request {
     calls: Vec<Call>,
     is_batch: bool,
     byte_count: usize,
+    received_at: Instant,
     _charge: Charge,
 }
 
@@ -89,7 +92,22 @@ pub type StreamTask = BoxFuture<'static, ()>;
 
 pub struct CallResult {
     pub json: Json,
+    pub header: Option<DetachedHeader>,
     pub stream: Option<StreamTask>,
+}
+
+impl CallResult {
+    pub fn from_json(json: Json) -> Self {
+        Self { json, header: None, stream: None }
+    }
+
+    pub fn from_provable(
+        mut value: impl Provable + Serialize,
+        connection: &Connection,
+    ) -> Result<Self, RpcError> {
+        let header = connection.detach_header(&mut value);
+        Ok(Self { json: connection.encode_json(&value)?, header, stream: None })
+    }
 }
 
 impl CallError {
@@ -272,9 +290,10 @@ impl Answer {
             if self.result.is_ok() { "result" } else { "error" },
         );
         response.push_bytes([separator, r#"{"jsonrpc":"2.0","id":"#, id, ",\"", member, "\":"].concat());
-        let CallResult { json, stream } =
+        let CallResult { json, header, stream } =
             self.result.map_err(|error| response.push_bytes(error.encode_object())).ok()?;
         response.push_json(json);
+        response.push_header(header);
         stream
     }
 }
@@ -288,7 +307,7 @@ impl Request {
         let (byte_count, mut charge) =
             (text_bytes + calls.len() * CALL_OVERHEAD_BYTES, connection.memory.create_charge());
         charge.add_bytes(byte_count);
-        Self { calls, is_batch, byte_count, _charge: charge }
+        Self { calls, is_batch, byte_count, received_at: Instant::now(), _charge: charge }
     }
 
     /// Returns the bytes that are charged for the request until it is answered.
@@ -298,10 +317,23 @@ impl Request {
 
     pub fn get_priority(&self) -> Priority {
         let mut targets = self.calls.iter().flat_map(|call| &call.target);
-        if targets.any(|(route, _)| route.priority == Priority::High) {
+        if targets.any(|(route, parameters)| route.priority == Priority::High || (route.is_probe)(parameters))
+        {
             Priority::High
         } else {
             Priority::Normal
+        }
+    }
+
+    /// Replaces the calls with errors if the request has waited for longer than `read_timeout`.
+    pub fn refuse_if_older(&mut self, read_timeout: Duration) {
+        let age = self.received_at.elapsed();
+        for call in self.calls.iter_mut().filter(|_| age > read_timeout) {
+            if call.target.as_ref().is_ok_and(|(route, _)| route.is_rate_limited) {
+                let message =
+                    format!("the read has waited {} ms, which exceeds readTimeoutMs", age.as_millis());
+                call.target = Err(ErrorKind::RateLimited.with_message(message).into());
+            }
         }
     }
 

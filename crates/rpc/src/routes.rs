@@ -6,7 +6,10 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 use futures_util::future::{Abortable, BoxFuture};
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{ErrorKind, GetTransactionParameters, RpcError};
+use jonquil_api::{
+    BlockDetail, ErrorKind, GetBlockParameters, GetTransactionParameters, Provable, RpcError,
+    WatchCertificatesParameters,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -38,6 +41,8 @@ type StartCall =
 
 pub struct Route {
     pub priority: Priority,
+    /// Takes the text of the parameters. A probe has high priority, so that it measures the node and not the queue.
+    pub is_probe: fn(&str) -> bool,
     pub needs_websocket: bool,
     /// False for a call that only releases resources, since a client cannot be expected to repeat it.
     pub is_rate_limited: bool,
@@ -70,13 +75,13 @@ impl<T: Serialize> HandlerOutput for Result<T, RpcError> {
 
 impl HandlerOutput for Result<Json, RpcError> {
     fn into_result(self, _: &Connection) -> Result<CallResult, CallError> {
-        Ok(CallResult { json: self?, stream: None })
+        Ok(CallResult::from_json(self?))
     }
 }
 
-impl HandlerOutput for Result<CallResult, CallError> {
-    fn into_result(self, _: &Connection) -> Self {
-        self
+impl<E: Into<CallError>> HandlerOutput for Result<CallResult, E> {
+    fn into_result(self, _: &Connection) -> Result<CallResult, CallError> {
+        self.map_err(E::into)
     }
 }
 
@@ -94,6 +99,7 @@ impl RouteTable {
         });
         let route = Route {
             priority: Priority::Normal,
+            is_probe: |_| false,
             needs_websocket: false,
             is_rate_limited: true,
             has_sequence: false,
@@ -102,6 +108,18 @@ impl RouteTable {
             start_call,
         };
         self.0.entry(name).insert_entry(route).into_mut()
+    }
+
+    fn add_state_read<P: DeserializeOwned, T: Provable + Serialize, F>(
+        &mut self,
+        name: &'static str,
+        read: impl Fn(Arc<Service>, P) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<T, RpcError>> + Send + 'static,
+    {
+        self.add_method(name, move |service, parameters, connection| {
+            read(service, parameters).map(move |result| CallResult::from_provable(result?, &connection))
+        });
     }
 
     fn add_subscription<P: DeserializeOwned, F: Future<Output: HandlerOutput> + Send + 'static>(
@@ -135,6 +153,7 @@ impl RouteTable {
                 Abortable::new(stream.send_notifications(subscription), registration).map(drop).boxed();
             Ok::<_, CallError>(CallResult {
                 json: connection.encode_json(&subscription.id)?,
+                header: None,
                 stream: Some(stream),
             })
         });
@@ -171,28 +190,35 @@ fn build_table() -> RouteTable {
     table.add_subscription(CONFIRMATIONS, Priority::High, async |_, NoParameters {}, connection| {
         Ok::<_, RpcError>(connection.subscribe_confirmations().id)
     });
-    let route = table.add_method(WATCH_CERTIFICATES, async |service, NoParameters {}, connection| {
-        service.submissions.certificates.renew_watch(&connection);
-        Ok::<_, RpcError>(connection.has_confirmation_subscription())
-    });
+    let route = table.add_method(
+        WATCH_CERTIFICATES,
+        async |service, WatchCertificatesParameters { light }, connection| {
+            connection.set_light_watch(light);
+            service.submissions.certificates.renew_watch(&connection);
+            Ok::<_, RpcError>(connection.has_confirmation_subscription())
+        },
+    );
     (route.priority, route.needs_websocket) = (Priority::High, true);
     table.add_method(GET_TRANSACTION, async |service, parameters: GetTransactionParameters, connection| {
         service.state.admit_read(&parameters.known_heights)?;
         service.submissions.get_transaction(parameters, &connection).await
     });
-    table.add_method(GET_ACCOUNT, async |service, query, _| service.state.get_account(query).await);
+    table.add_state_read(GET_ACCOUNT, async |service, query| service.state.get_account(query).await);
     table.add_method(GET_ACCOUNT_HISTORY, history::get_history::<jonquil_api::AccountBatch>);
     table.add_method(GET_ORDER_HISTORY, history::get_history::<jonquil_api::EventBatch>);
-    table.add_method(GET_ORDER_BOOK, async |service, query, _| service.state.get_order_book(query).await);
-    table.add_method(GET_ORDER, async |service, query, _| service.state.get_order(query).await);
-    table.add_method(GET_ALLOWANCE, async |service, query, _| service.state.get_allowance(query).await);
-    table.add_method(GET_OPEN_ORDERS, async |service, query, _| service.state.get_open_orders(query).await);
-    table.add_method(GET_TRADE_KEYS, async |service, query, _| service.state.get_trade_keys(query).await);
-    table.add_method(GET_CANCEL_DEADLINE, async |service, query, _| {
+    table.add_state_read(GET_ORDER_BOOK, async |service, query| service.state.get_order_book(query).await);
+    table.add_state_read(GET_ORDER, async |service, query| service.state.get_order(query).await);
+    table.add_state_read(GET_ALLOWANCE, async |service, query| service.state.get_allowance(query).await);
+    table.add_state_read(GET_OPEN_ORDERS, async |service, query| service.state.get_open_orders(query).await);
+    table.add_state_read(GET_TRADE_KEYS, async |service, query| service.state.get_trade_keys(query).await);
+    table.add_state_read(GET_CANCEL_DEADLINE, async |service, query| {
         service.state.get_cancel_deadline(query).await
     });
-    table.add_method(GET_PARAMETERS, async |service, query, _| service.state.get_parameters(query).await);
-    table.add_method(GET_BLOCK, history::get_block);
+    table.add_state_read(GET_PARAMETERS, async |service, query| service.state.get_parameters(query).await);
+    table.add_method(GET_BLOCK, history::get_block).is_probe = |text| {
+        serde_json::from_str::<GetBlockParameters>(text)
+            .is_ok_and(|it| it.height.is_none() && it.detail == BlockDetail::Header)
+    };
     table.add_method(GET_HEIGHT_AT_TIME, |service, parameters, _| {
         history::get_height_at_time(service, parameters)
     });

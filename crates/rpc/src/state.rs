@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
 use jonquil_api::{
-    Encoded, ErrorKind, GetAccountParameters, GetAllowanceParameters, GetOpenOrdersParameters,
-    GetOrderBookParameters, GetOrderParameters, GetParametersParameters, RpcError, StateResult,
+    DetachedHeader, Encoded, ErrorKind, GetAccountParameters, GetAllowanceParameters,
+    GetOpenOrdersParameters, GetOrderBookParameters, GetOrderParameters, GetParametersParameters, RpcError,
+    StateResult,
 };
 use jonquil_exchange::{
     Account, AccountQuery, AllOpenOrdersQuery, AllowanceLookup, AllowanceQuery, CancelDeadline,
@@ -15,7 +16,8 @@ use jonquil_exchange::{
     ParametersQuery, Query, TradeKeys, TradeKeysQuery, has_market,
 };
 use jonquil_state::SnapshotError;
-use jonquil_types::{Address, Height};
+use jonquil_types::{Address, CertifiedHeader, Height};
+use parking_lot::Mutex;
 
 use crate::Backend;
 use crate::overload::ReadShedder;
@@ -26,6 +28,8 @@ pub struct StateReader {
     tip: Arc<ChainTip>,
     shedder: ReadShedder,
     genesis_interval: Duration,
+    /// The header of the last answer, so that the reads of one height share its encoding.
+    last_header: Mutex<Option<DetachedHeader>>,
 }
 
 fn build_missing_state_error() -> RpcError {
@@ -34,7 +38,13 @@ fn build_missing_state_error() -> RpcError {
 
 impl StateReader {
     pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>, genesis_interval: Duration) -> Self {
-        Self { backend, tip, shedder: ReadShedder::default(), genesis_interval }
+        Self {
+            backend,
+            tip,
+            shedder: ReadShedder::default(),
+            genesis_interval,
+            last_header: Mutex::default(),
+        }
     }
 
     pub fn get_shedder(&self) -> &ReadShedder {
@@ -68,6 +78,13 @@ impl StateReader {
         self.prove_query(query, known_heights, proof_only)
     }
 
+    fn encode_header(&self, certified: &CertifiedHeader) -> Encoded<CertifiedHeader> {
+        let (height, mut last_header) = (certified.header.height, self.last_header.lock());
+        last_header.take_if(|header| header.height != height);
+        let encode = || DetachedHeader { height, certified_header: Encoded::from_value(certified) };
+        last_header.get_or_insert_with(encode).certified_header.clone()
+    }
+
     /// Holds the state lock only to copy the proofs; they are encoded outside it.
     fn prove_query<Q: Query>(
         &self,
@@ -78,7 +95,7 @@ impl StateReader {
         let mut answer = None;
         self.backend.visit_state(&mut |state, certified| {
             let height = certified.header.height;
-            let certified = (!known_heights.contains(&height)).then(|| certified.clone());
+            let certified = (!known_heights.contains(&height)).then(|| self.encode_header(certified));
             answer = Some((
                 height,
                 certified,
@@ -90,7 +107,7 @@ impl StateReader {
         Ok(StateResult {
             height,
             value: value.transpose().map_err(|error| ErrorKind::InternalError.with_message(error))?,
-            certified_header: certified.as_ref().map(Encoded::from_value),
+            certified_header: certified,
             proof: Encoded::from_value(&proofs),
         })
     }

@@ -138,10 +138,17 @@ impl CertificateDelivery {
             transactions: Vec::new(),
             proof: Encoded::from_value(&Vec::new()),
         };
-        let mut json = None;
+        // Indexed by whether the header is detached.
+        let mut encodings = [None, None];
         for connection in self.connections.iter().filter_map(Weak::upgrade) {
-            let json = json.get_or_insert_with(|| connection.encode_json(&batch)).clone();
-            connection.send_confirmations(|message| json.map(|json| message.push_json(json)));
+            let mut batch = batch.clone();
+            let header = connection.detach_header(&mut batch);
+            let json = encodings[usize::from(header.is_some())]
+                .get_or_insert_with(|| connection.encode_json(&batch));
+            connection.send_confirmations(|message| {
+                message.push_header(header);
+                json.clone().map(|json| message.push_json(json))
+            });
         }
     }
 }

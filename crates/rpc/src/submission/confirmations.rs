@@ -106,6 +106,7 @@ impl Receiver {
             connection.send_confirmations(|message| {
                 let mut batch = build_batch(&self.indexes);
                 batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
+                message.push_header(connection.detach_header(&mut batch));
                 encoder.append_batch(batch, &self.indexes, &connection, message)
             });
         }

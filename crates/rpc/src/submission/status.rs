@@ -10,7 +10,7 @@ use super::verdict::{Subject, Verdict};
 use super::{ItemResult, Submissions};
 use crate::blocks::Inclusion;
 use crate::connection::Connection;
-use crate::memory::Json;
+use crate::request::CallResult;
 
 enum Lookup<T> {
     Confirmed(T),
@@ -22,7 +22,7 @@ impl Submissions {
         &self,
         GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
         connection: &Connection,
-    ) -> Result<Json, RpcError> {
+    ) -> Result<CallResult, RpcError> {
         let (known_heights, has_outcomes) = (Arc::new(known_heights), connection.get_options().has_outcomes);
         let build_result = move |inclusion: Inclusion| {
             let needs_header = !known_heights.contains(&inclusion.0.summary.height);
@@ -37,19 +37,18 @@ impl Submissions {
         let subject = Subject::Id { id, valid_from };
         let (height, index) = match self.look_up_status(subject, min_height, convert_inclusion).await? {
             Lookup::Confirmed((position, None)) => position,
-            Lookup::Confirmed((_, Some(result))) => return connection.encode_json(&result),
+            Lookup::Confirmed((_, Some(result))) => return CallResult::from_provable(result, connection),
             Lookup::Unconfirmed(result) => {
-                return connection.encode_json(&LookupResult {
-                    result,
-                    transaction: None,
-                    charges: None,
-                    value: None,
-                });
+                let result = LookupResult { result, transaction: None, charges: None, value: None };
+                return CallResult::from_provable(result, connection);
             }
         };
         let load_result =
             move |loader: &ReceiptLoader| loader.load_inclusion(height, index).map(build_result);
-        connection.run_bulk_read(self.encode_result(true, connection, load_result)).await
+        connection
+            .run_bulk_read(self.encode_result(true, connection, load_result))
+            .await
+            .map(CallResult::from_json)
     }
 
     /// As [`Self::get_transaction`], which can also prove the expiry of a transaction that this node never accepted.

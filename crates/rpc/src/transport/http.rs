@@ -66,8 +66,12 @@ pub async fn serve_requests(
 ) -> Option<TokioIo<Upgraded>> {
     let upgrade = Mutex::new(None);
     let handle_request = |request: HttpRequest| async {
-        connection.set_options(ConnectionOptions::from_query(request.uri().query().unwrap_or_default()));
-        let result = if request.method() == Method::GET && is_upgrade_request(&request) {
+        let is_upgrade = request.method() == Method::GET && is_upgrade_request(&request);
+        let mut options = ConnectionOptions::from_query(request.uri().query().unwrap_or_default());
+        // HTTP has no notifications.
+        options.sends_certificates_once &= is_upgrade;
+        connection.set_options(options);
+        let result = if is_upgrade {
             accept_websocket(request, &upgrade)
         } else if request.method() == Method::OPTIONS {
             Ok(answer_preflight(connection))

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LINGER_TIMEOUT;
+use super::certificates::SentCertificates;
 use super::frames::{encode_close_frame, read_request, write_frames};
 use crate::connection::Connection;
 use crate::limits::{INPUT_WINDOW_BYTES, TRANSFER_TIMEOUT};
@@ -100,12 +101,15 @@ fn pace_reads(
         (reads, connection, TimeSlice::new()),
         |(mut reads, connection, mut time_slice)| async move {
             let was_idle = reads.is_empty();
-            let read = reads.recv().await?;
+            let mut read = reads.recv().await?;
             if was_idle {
                 time_slice = TimeSlice::new();
             }
             time_slice.yield_if_expired().await;
             connection.outbox.wait_for_capacity().await;
+            if let Some(read_timeout) = connection.get_options().read_timeout {
+                read.0.refuse_if_older(read_timeout);
+            }
             Some((read, (reads, connection, time_slice)))
         },
     )
@@ -141,7 +145,9 @@ async fn run_requests(
 }
 
 async fn send_messages(mut writer: impl AsyncWrite + Unpin, connection: &Connection) -> io::Result<()> {
-    while let Some(frames) = connection.outbox.take_frames().await {
+    let mut sent_certificates = SentCertificates::default();
+    while let Some(mut frames) = connection.outbox.take_frames().await {
+        sent_certificates.insert_notifications(&mut frames, connection);
         write_frames(&mut writer, &frames).await?;
     }
     writer.write_all(&encode_close_frame(connection.outbox.get_close_reason())).await?;

@@ -5,6 +5,7 @@ mod account_streams;
 mod backfill;
 mod bounded_calls;
 mod byzantine_nodes;
+mod certificates_once;
 mod charges;
 mod checkpoints;
 mod client_shares;

@@ -29,6 +29,11 @@ impl RawConnection {
         serde_json::from_str(message.unwrap().unwrap().to_text().unwrap()).unwrap()
     }
 
+    /// Waits until the socket has input, without reading it.
+    pub async fn wait_for_input(&self) {
+        self.0.get_ref().get_ref().peek(&mut [0]).await.unwrap();
+    }
+
     /// Discards the messages before the first that matches.
     pub async fn receive_matching(&mut self, matches: fn(&Value) -> bool) -> Value {
         loop {
