@@ -1,7 +1,7 @@
 // Executes the commands on standard input with the TypeScript package, and records each result.
 import { appendFileSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { Client, OrderIdInUseError, SigningKey, Transaction } from "../../typescript/dist/index.js";
+import { Client, SigningKey, Transaction } from "../../typescript/dist/index.js";
 
 const [directory, clockOffset, ...endpointLists] = process.argv.slice(2);
 const genesis = JSON.parse(readFileSync(`${directory}/genesis/genesis.json`, "utf8"));
@@ -34,6 +34,8 @@ const decodeValue = (key, value) =>
     : BIGINT_FIELDS.includes(key)
       ? BigInt(value)
       : value;
+/** Nothing was signed after one of these. */
+const SIGNING_ERRORS = ["OrderIdChangedError", "PostDatedOrderError", "UnverifiedClockError"];
 const [sessions, pending, controller] = [new Map(), new Set(), new AbortController()];
 let sequence = 0;
 
@@ -243,7 +245,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     [command.command](command)
     .catch((error) =>
       recordEvent({
-        kind: error instanceof OrderIdInUseError ? "order_id_in_use" : "client_error",
+        kind: SIGNING_ERRORS.includes(error.name) ? "signing_refused" : "client_error",
         error: error.stack,
       }),
     );

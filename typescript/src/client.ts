@@ -57,16 +57,24 @@ export class Client {
     this.#reader = new Reader(resolveOptions(options));
     this.#submitter = new Submitter(this.#reader);
     this.chainId = this.#reader.chainId;
+    this.#reader.clock.openClients.add(this.#reader);
   }
 
   /** Closes the connections. Pending reads and streams throw, and pending outcomes become `unknown`. */
   close(): void {
     this.#submitter.failSubmissions(new ClientClosedError());
+    this.#reader.clock.openClients.delete(this.#reader);
     this.#reader.pool.close();
   }
 
   openSession(signer: Signer, options: AccountOptions = {}): Session {
-    return new Session(this.#submitter, this.chainId, signer, options);
+    return new Session(this.#submitter, this.#reader, signer, options);
+  }
+
+  /** Returns the signing time in Unix microseconds, for deadlines: the system clock, but at most 2 s after the chain. */
+  getTime(): Promise<number> {
+    const { clock } = this.#reader;
+    return clock.runWhenVerified([this.#reader], (reading) => clock.computeTime(reading));
   }
 
   /** Sends and resends `transaction` until it has an outcome. The promise never rejects. */

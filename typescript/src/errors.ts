@@ -36,19 +36,33 @@ export class RpcError extends JonquilError {
   }
 }
 
-/** An earlier replacement of `orderId` could remove the order, after a step back of the clock or with an explicit `validFrom`. */
-export class OrderIdInUseError extends JonquilError {
-  override name = "OrderIdInUseError";
+/** A replacement has a `newOrderId` other than its `orderId`. Nothing was signed. */
+export class OrderIdChangedError extends JonquilError {
+  override name = "OrderIdChangedError";
 
-  constructor(
-    readonly orderId: bigint,
-    readonly delayMs: number,
-  ) {
+  constructor(orderId: bigint, newOrderId: bigint) {
     super(
-      `an earlier replacement of orderId ${orderId} could remove this order, because it or its order has a later validFrom; ` +
-        `use another ID, or sign again in ${delayMs} ms`,
+      `newOrderId ${newOrderId} differs from orderId ${orderId}, but an order keeps its ID; ` +
+        "omit newOrderId, or sign an all_or_nothing batch of a cancel and a place",
     );
   }
+}
+
+/** An order, replacement or schedule-cancel has a `validFrom` after the default one. Nothing was signed. */
+export class PostDatedOrderError extends JonquilError {
+  override name = "PostDatedOrderError";
+
+  constructor(validFrom: number, maxValidFrom: number) {
+    super(
+      `validFrom ${validFrom} exceeds ${maxValidFrom}, but a place, replace or schedule_cancel cannot be post-dated; ` +
+        "sign it without validFrom when it is due",
+    );
+  }
+}
+
+/** No endpoint has shown a recent or a new block, so a stall cannot be told from a fast clock. Nothing was signed. */
+export class UnverifiedClockError extends JonquilError {
+  override name = "UnverifiedClockError";
 }
 
 /** No connection could be opened, so the request was not sent. */

@@ -4,11 +4,13 @@ export {
   ConflictingCertificatesError,
   JonquilError,
   NoResponseError,
-  OrderIdInUseError,
+  OrderIdChangedError,
+  PostDatedOrderError,
   type RetryHint,
   RpcError,
   UnprovableBlockError,
   UnreachableError,
+  UnverifiedClockError,
   VerificationError,
 } from "./errors.js";
 export { type Address, decodeAddress, encodeAddress, type Hash } from "./formats/borsh.js";

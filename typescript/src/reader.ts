@@ -1,15 +1,16 @@
 /** Verified reads with failover, on which the client, its streams and its submissions are built. */
 
 import { decodeBase64 } from "#bytes";
-import { assertVerified, isFatalError, NoResponseError, RpcError } from "./errors.js";
+import { MAX_LEAD_CHANGE_US, readClocks, SharedClock } from "./clock.js";
+import { assertVerified, isFatalError, NoResponseError, RpcError, UnverifiedClockError } from "./errors.js";
 import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
 import type { Settings } from "./options.js";
 import type { Query, StateView } from "./queries.js";
 import type { Connection } from "./transport/connection.js";
 import { BULK_TIMEOUT_FACTOR, type Endpoint } from "./transport/endpoint.js";
-import { EndpointPool } from "./transport/pool.js";
-import { checkInteger, sleepFor } from "./utilities.js";
+import { EndpointPool, RETRY_DELAY_MS } from "./transport/pool.js";
+import { checkInteger, raceTimeout, SharedTasks, sleepFor } from "./utilities.js";
 import { Committee, computeChainId } from "./verification/committee.js";
 import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "./verification/confirmation.js";
 import { type ProvenTopic, verifyTransactionIds } from "./verification/merkle.js";
@@ -25,6 +26,8 @@ const SILENT_WAIT_FACTOR = 0.25;
 const MAX_TIP_AGE_MS = 1000;
 /** A node waits this long for `minHeight` before it answers `NodeBehind`. */
 const NODE_HEIGHT_WAIT_MS = 500;
+/** A signing waits this long for the preferred endpoint before it asks all. */
+const CLOCK_HEDGE_DELAY_MS = 250;
 
 export interface StateResult extends CertifiedAnswer {
   proof: string;
@@ -46,13 +49,15 @@ export class Reader {
   readonly chainId: Hash;
   readonly pool: EndpointPool;
   readonly verifier: Verifier;
-  #tipPoll?: Promise<void>;
+  readonly clock: SharedClock;
+  readonly #polls = new SharedTasks<"tips" | "clock", void>();
   /** The endpoints whose lookup has timed out, and that have answered none since. */
   readonly #silentEndpoints = new Set<Endpoint>();
 
   constructor(readonly settings: Settings) {
     const { genesis, checkpoint } = settings;
     this.chainId = computeChainId(genesis);
+    this.clock = SharedClock.getClock(this.chainId);
     this.pool = new EndpointPool(
       settings,
       async (endpoint) => !this.isBehind(await this.#fetchTip(endpoint)),
@@ -62,7 +67,7 @@ export class Reader {
     const trusted = checkpoint
       ? Committee.fromCheckpoint(genesis, checkpoint)
       : Committee.fromGenesis(genesis);
-    this.verifier = new Verifier(trusted, this.pool);
+    this.verifier = new Verifier(trusted, this.pool, this.clock);
   }
 
   get blockIntervalMs(): number {
@@ -105,10 +110,57 @@ export class Reader {
 
   /** Returns the poll in progress, or starts one. */
   startTipPoll(): Promise<void> {
-    this.#tipPoll ??= this.#pollTips().finally(() => {
-      this.#tipPoll = undefined;
-    });
-    return this.#tipPoll;
+    return this.#polls.joinTask("tips", () => this.#pollTips());
+  }
+
+  /** Polls until a recent block, or else a new one, verifies the clock. */
+  verifyClock(): Promise<void> {
+    return this.#polls.joinTask("clock", () => this.#pollClock());
+  }
+
+  async #pollClock(): Promise<void> {
+    const { clock, pool, verifier } = this;
+    const isVerified = () => clock.isVerified(readClocks());
+    let cause: unknown;
+    const pollEndpoint = async (endpoint: Endpoint, isEnough = isVerified, minHeight?: number) => {
+      try {
+        const tip = await (minHeight
+          ? this.#fetchTip(endpoint, minHeight)
+          : this.#fetchTipOfAnyBackend(endpoint));
+        if (this.isBehind(tip)) endpoint.beginSuspension();
+      } catch (error) {
+        if (isFatalError(error)) throw error;
+        cause = endpoint.reportError(error);
+      }
+      return isEnough() || undefined;
+    };
+    const preferred = pool.selectEndpoint(new Set());
+    const firstPoll = pollEndpoint(preferred);
+    if (await raceTimeout(firstPoll, CLOCK_HEDGE_DELAY_MS)) return;
+    // One node can reveal old blocks one by one, so a block is new only after every endpoint has shown its latest.
+    await pool.askAllEndpoints((endpoint) => (endpoint === preferred ? firstPoll : pollEndpoint(endpoint)));
+    const deadline = performance.now() + this.settings.requestTimeoutMs + 2 * this.blockIntervalMs;
+    while (!isVerified()) {
+      const [height, lead, startedAt] = [
+        verifier.highestHeight,
+        clock.computeLead(readClocks()),
+        performance.now(),
+      ];
+      if (startedAt >= deadline) {
+        const reason = cause instanceof Error ? `; the last error is ${cause.message}` : "";
+        throw new UnverifiedClockError(
+          `the signing time is unverified, because no endpoint has shown a recent or a new block${reason}`,
+          { cause },
+        );
+      }
+      const hasAdvanced = () => verifier.highestHeight > height;
+      const poll = pool.askAllEndpoints((endpoint) => pollEndpoint(endpoint, hasAdvanced, height + 1));
+      await raceTimeout(poll, deadline - startedAt);
+      // A node that replays old blocks reduces the lead.
+      if (hasAdvanced() && Math.abs(lead - clock.computeLead(readClocks())) < MAX_LEAD_CHANGE_US / 2)
+        clock.recordProgress(readClocks());
+      else if (!isVerified()) await sleepFor(startedAt + RETRY_DELAY_MS - performance.now());
+    }
   }
 
   /** Raises `highestHeight`. It waits until an endpoint proves a recent block, or all have answered or failed. */

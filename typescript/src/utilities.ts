@@ -1,10 +1,24 @@
-/** Returns the local time in microseconds since the Unix epoch. */
-export function readClock(): number {
-  return Date.now() * 1000;
-}
-
 export function sleepFor(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** Returns the result of `promise`, or `undefined` after `timeoutMs`. */
+export function raceTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<T | undefined> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => resolve(undefined), timeoutMs);
+    promise.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
+
+/** Lets concurrent callers with the same key share one task. */
+export class SharedTasks<K, T> {
+  readonly #tasks = new Map<K, Promise<T>>();
+
+  joinTask(key: K, startTask: () => Promise<T>): Promise<T> {
+    const task = this.#tasks.get(key) ?? startTask().finally(() => this.#tasks.delete(key));
+    this.#tasks.set(key, task);
+    return task;
+  }
 }
 
 export function splitIntoChunks<T>(items: readonly T[], chunkLength: number): T[][] {

@@ -17,6 +17,8 @@ const SMALL_ORDER_COORDINATES = new Set(
 /** Anything that makes Ed25519 signatures, such as a `SigningKey`, a wallet or a key management service. */
 export interface Signer {
   readonly address: Address;
+  /** The open calls of `signBytes` that the signer accepts. The default is 1, and further ones wait in a queue. */
+  readonly maxConcurrentCalls?: number;
   signBytes(bytes: Uint8Array): Promise<Uint8Array>;
 }
 

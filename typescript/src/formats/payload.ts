@@ -32,6 +32,7 @@ export type OrderOperation =
       op: "replace";
       market: number;
       orderId: bigint;
+      /** Signing requires `orderId` here. Another ID occurs only in stored transactions. */
       newOrderId?: bigint;
       price: bigint;
       quantity: bigint;
@@ -57,15 +58,12 @@ export interface Delegation {
   grantId: bigint;
 }
 
-export interface OrderKey {
-  market: number;
-  orderId: bigint;
-}
-
 /** States that the ID of an item may stand for the order `orderId`, if that has a `validFrom` below `signedBefore`. */
-export interface FormerId extends OrderKey {
+export interface FormerId {
   /** 0 outside a batch. */
   itemIndex: number;
+  market: number;
+  orderId: bigint;
   signedBefore: number;
 }
 
@@ -74,16 +72,13 @@ export interface Payload {
   delegation?: Delegation;
   operation: Operation;
   memo: Uint8Array;
-  /** The client adds them while a replacement with a new ID is unconfirmed. */
+  /** Only libraries from before rules version 7 sign them. */
   formerIds?: FormerId[];
 }
 
 const MAX_MEMO_BYTES = 4096;
-export const MAX_BATCH_ITEMS = 221;
+const MAX_BATCH_ITEMS = 221;
 const MAX_FORMER_IDS = 221;
-const FORMER_ID_BYTES = 19;
-/** What the envelope of a session leaves of a transaction. */
-const MAX_PAYLOAD_BYTES = 8192 - 125;
 const SPONSOR_TAG = 254;
 const DELEGATION_TAG = 255;
 const ORDER_OPERATIONS = ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"];
@@ -122,7 +117,7 @@ const operationCoder: P.CoderType<Operation> = P.apply(
   { encode: (operation) => operation, decode: addDefaults },
 );
 
-/** A `signedBefore` above 2^53, which only another client can sign, loses precision. */
+/** A `signedBefore` above 2^53 loses precision. */
 const timeCoder = P.apply(P.U64LE, {
   encode: (time) => Number(time),
   decode: (time: number) => BigInt(time),
@@ -187,43 +182,8 @@ export function isRemoval(operation: Operation): boolean {
   );
 }
 
-export function isSameOrder(left: OrderKey, right: OrderKey): boolean {
-  return left.market === right.market && left.orderId === right.orderId;
-}
-
 export function isRenaming(item: Operation): item is Operation & { op: "replace"; newOrderId: bigint } {
   return item.op === "replace" && (item.newOrderId ?? item.orderId) !== item.orderId;
-}
-
-/** Returns how many former IDs fit into a transaction with a payload of `payloadSize` bytes. */
-export function computeCapacity(payloadSize: number): number {
-  const count = Math.floor((MAX_PAYLOAD_BYTES - payloadSize - 1) / FORMER_ID_BYTES);
-  return Math.max(0, Math.min(count, MAX_FORMER_IDS));
-}
-
-/** Returns the order that `item` can leave open. */
-export function findPlacedOrder(item: Operation): OrderKey | undefined {
-  if (item.op === "place") return { market: item.market, orderId: item.orderId };
-  return item.op === "replace"
-    ? { market: item.market, orderId: item.newOrderId ?? item.orderId }
-    : undefined;
-}
-
-export function cancelsOrder(item: Operation, key: OrderKey): boolean {
-  if (item.op === "cancel") return isSameOrder(item, key);
-  return (
-    item.op === "cancel_all" &&
-    (item.market ?? key.market) === key.market &&
-    key.orderId >= (item.fromOrderId ?? 0n)
-  );
-}
-
-export function buildCancelBatch(keys: OrderKey[]): Operation {
-  return {
-    op: "batch",
-    mode: "per_item",
-    items: keys.map(({ market, orderId }) => ({ op: "cancel", market, orderId })),
-  };
 }
 
 function findGrantee(operation: Operation): Address | undefined {
@@ -232,7 +192,7 @@ function findGrantee(operation: Operation): Address | undefined {
   return "to" in operation ? operation.to : undefined;
 }
 
-/** Applies the checks of a node's admission. */
+/** Applies the checks of a node's admission that stored transactions pass too. */
 function checkPayload({ delegation, operation, memo, formerIds }: Payload): void {
   if (memo.length > MAX_MEMO_BYTES) {
     throw new RangeError(`memo of ${memo.length} bytes exceeds the limit of ${MAX_MEMO_BYTES}`);
@@ -263,7 +223,7 @@ export function encodePayload(payload: Payload): Uint8Array {
   return bytes;
 }
 
-/** Returns `undefined` for a skip, and for a payload that admission refuses. */
+/** Returns `undefined` for a skip, and for a malformed payload. */
 export function decodePayload(bytes: Uint8Array): Payload | undefined {
   try {
     const payload = payloadCoder.decode(bytes);

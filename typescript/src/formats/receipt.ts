@@ -84,6 +84,7 @@ const reasonCoder = defineReasons([
   "not_filled",
   "allowance_not_found",
   "self_allowance",
+  "order_id_changed",
 ]);
 
 /** Defines a fill that has `extension` before its fees. A flag in the byte of the side says whether those follow. */

@@ -14,7 +14,7 @@ import type { Hash } from "../formats/borsh.js";
 import type { Reader } from "../reader.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { EndpointTurns } from "../transport/turns.js";
-import { listRange, readClock, sleepFor, splitIntoChunks } from "../utilities.js";
+import { listRange, sleepFor, splitIntoChunks } from "../utilities.js";
 import type { Verified } from "../verification/verifier.js";
 import type { Submission } from "./submission.js";
 
@@ -112,7 +112,7 @@ export class ExpiryScanner {
   }
 
   #listDueSearches(): Search[] {
-    const time = Math.max(readClock(), this.#reader.verifier.latestTime);
+    const time = Math.max(this.#reader.clock.computeTime(), this.#reader.verifier.latestTime);
     const dueSearches = this.#searches.filter(
       ({ submission }) => submission.successorId || time >= submission.transaction.expiresAt,
     );

@@ -8,7 +8,6 @@ import type { Transaction } from "../formats/transaction.js";
 import type { Reader } from "../reader.js";
 import { type Endpoint, isUnavailability } from "../transport/endpoint.js";
 import { MAX_RETRY_DELAY_MS, RETRY_DELAY_MS } from "../transport/pool.js";
-import { readClock } from "../utilities.js";
 import { type AbandonmentReason, canAbandon, computeMargin, computeOmissionDeadline } from "./abandonment.js";
 import {
   iterateOverdueSlots,
@@ -91,7 +90,7 @@ export class SendQueue {
     const { latestTime } = this.reader.verifier;
     delivery.omissionDeadline = computeOmissionDeadline(
       slot.validFrom,
-      readClock(),
+      this.reader.clock.computeTime(),
       latestTime,
       OMISSION_TIMEOUT_MS * 1000,
     );
@@ -116,7 +115,7 @@ export class SendQueue {
 
   /** Whether a later block time could abandon a transaction. */
   get needsBlockTime(): boolean {
-    const [now, time] = [performance.now(), readClock()];
+    const [now, time] = [performance.now(), this.reader.clock.computeTime()];
     const oldest = this.order.slots.find((slot) => slot.submission && isRetained(slot));
     if (!oldest?.submission) return false;
     const ageMs = Math.min(now - oldest.submission.submittedAt, (time - oldest.validFrom) / 1000);
@@ -126,7 +125,7 @@ export class SendQueue {
 
   /** Applies the timeouts and the answers, and returns what is due for sending, in order. */
   collectSends(): Send[] {
-    const [now, time] = [performance.now(), readClock()];
+    const [now, time] = [performance.now(), this.reader.clock.computeTime()];
     this.#abandonBlockers(now);
     for (const slot of this.order.slots) {
       if (!slot.submission) continue;

@@ -8,9 +8,16 @@ import { isRemoval } from "../formats/payload.js";
 import { MAX_WINDOW_US, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { findPartitionPoint } from "../utilities.js";
 import type { Delivery } from "./delivery.js";
-import { SIGNING_RETRY_DELAY_MS } from "./signing.js";
 
-export type SkipSigner = (window: ValidityWindow, after: number | undefined) => Promise<Transaction>;
+/** The signer is not called if `isNeeded` is false by the turn of the skip. */
+export type SkipSigner = (
+  window: ValidityWindow,
+  after: number | undefined,
+  isNeeded: () => boolean,
+) => Promise<Transaction>;
+
+/** The delay after the first failure to sign a skip. It doubles, because each call can prompt a wallet's user. */
+const SIGNING_RETRY_DELAY_MS = 200;
 
 export interface Slot extends ValidityWindow {
   isRemoval: boolean;
@@ -123,7 +130,8 @@ export class SessionOrder {
       const skip: Skip = { after, failureCount: slot.skip?.failureCount ?? 0 };
       const { validFrom } = predecessor;
       slot.skip = skip;
-      this.signSkip({ validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) }, after)
+      const window = { validFrom, expiresAt: Math.min(slot.expiresAt, validFrom + MAX_WINDOW_US) };
+      this.signSkip(window, after, () => slot.skip === skip && isRetained(slot))
         .then(
           (transaction) => [transaction],
           () => {

@@ -1,56 +1,35 @@
-import type { Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
 import { isRemoval, type Operation } from "../formats/payload.js";
 import { signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
-import {
-  type AccountOptions,
-  drawRandomU64,
-  prepareTransaction,
-  recordSigning,
-  type SigningOptions,
-} from "./signing.js";
+import type { Reader } from "../reader.js";
+import { queueSigner } from "./signer-queue.js";
+import { type AccountOptions, drawRandomU64, type SigningOptions, signWithClock } from "./signing.js";
 import type { Outcome } from "./submission.js";
 import type { Submitter } from "./submitter.js";
 
 /** Signs transactions that execute in the order of the calls, whatever nodes and proposers do. */
 export class Session {
-  #sessionId = drawRandomU64();
-  #previous = { validFrom: 0, isPostDated: false };
+  readonly #sessionId = drawRandomU64();
+  #previousValidFrom = 0;
 
   /** Use `Client.openSession`. */
   constructor(
     private readonly submitter: Submitter,
-    private readonly chainId: Hash,
+    private readonly reader: Reader,
     readonly signer: Signer,
     private readonly accountOptions: AccountOptions,
   ) {}
 
   /** Two calls make two transactions, which both execute. To retry, submit the same one again, to the same client. */
   async signOperation(operation: Operation, options: SigningOptions = {}): Promise<Transaction> {
-    const { window, payloadBytes, listCancelSigners } = prepareTransaction(
-      this.signer,
-      this.chainId,
+    const { reader, accountOptions } = this;
+    return signWithClock(
+      reader.clock,
+      [reader],
       operation,
-      {
-        ...this.accountOptions,
-        ...options,
-      },
+      { ...accountOptions, ...options },
+      (window, bytes) => this.#appendTransaction(window, bytes, isRemoval(operation)),
     );
-    const sessionId = this.#advancePosition(window.validFrom, options.validFrom !== undefined);
-    const signBytes = (bytes: Uint8Array, signedWindow: ValidityWindow, after: number | undefined) =>
-      signPayload(this.signer, this.chainId, { sessionId, after }, signedWindow, bytes);
-    const queue = this.submitter.getSessionQueue(this.signer.address, sessionId);
-    const { order } = queue;
-    order.signSkip ??= (skipWindow, after) => signBytes(new Uint8Array(), skipWindow, after);
-    const slot = order.reserveSlot(window, isRemoval(operation));
-    try {
-      const transaction = await signBytes(payloadBytes, window, slot.predecessor?.validFrom);
-      slot.id = transaction.id;
-      return recordSigning(transaction, listCancelSigners);
-    } catch (error) {
-      queue.reportSigningFailure(slot);
-      throw error;
-    }
   }
 
   /** Signs and submits. The result has the transaction, for a resubmission after `refused` or `unknown`. */
@@ -58,17 +37,38 @@ export class Session {
     return this.submitter.submitTransaction(await this.signOperation(operation, options));
   }
 
-  /** Returns the session ID. After a backward step of the clock it draws a new one, so that cancels stay prompt. */
-  #advancePosition(validFrom: number, isPostDated: boolean): bigint {
-    if (validFrom <= this.#previous.validFrom) {
-      if (isPostDated || this.#previous.isPostDated) {
-        throw new RangeError(
-          `validFrom ${validFrom} must exceed ${this.#previous.validFrom}, that of the previous transaction; use another session`,
-        );
-      }
-      this.#sessionId = drawRandomU64();
+  async #appendTransaction(window: ValidityWindow, payloadBytes: Uint8Array, isRemoval: boolean) {
+    if (window.validFrom <= this.#previousValidFrom) {
+      throw new RangeError(
+        `validFrom ${window.validFrom} must exceed ${this.#previousValidFrom}, that of the previous transaction; use another session`,
+      );
     }
-    this.#previous = { validFrom, isPostDated };
-    return this.#sessionId;
+    this.#previousValidFrom = window.validFrom;
+    const [sessionId, { chainId }] = [this.#sessionId, this.reader];
+    const queue = this.submitter.getSessionQueue(this.signer.address, sessionId);
+    queue.order.signSkip ??= (skipWindow, after, isNeeded) =>
+      signPayload(
+        queueSigner(this.signer, isNeeded),
+        chainId,
+        { sessionId, after },
+        skipWindow,
+        new Uint8Array(),
+      );
+    const slot = queue.order.reserveSlot(window, isRemoval);
+    try {
+      const sequencing = { sessionId, after: slot.predecessor?.validFrom };
+      const transaction = await signPayload(
+        queueSigner(this.signer),
+        chainId,
+        sequencing,
+        window,
+        payloadBytes,
+      );
+      slot.id = transaction.id;
+      return transaction;
+    } catch (error) {
+      queue.reportSigningFailure(slot);
+      throw error;
+    }
   }
 }

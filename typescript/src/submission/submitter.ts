@@ -15,21 +15,13 @@ import type { Reader, TransactionResult } from "../reader.js";
 import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { MAX_MESSAGE_BYTES } from "../transport/message-size.js";
-import { sleepFor, splitIntoChunks } from "../utilities.js";
-import { type Confirmation, type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
+import { splitIntoChunks } from "../utilities.js";
+import { type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
 import type { Delivery } from "./delivery.js";
 import { ExpiryScanner } from "./expiry.js";
 import { type Send, SendQueue } from "./send-queue.js";
-import {
-  claimFirstSubmission,
-  enableRenamings,
-  hasTrailingCancels,
-  listTrailingCancelSigners,
-  recordConfirmation,
-  retrySigning,
-} from "./signing.js";
+import { claimFirstSubmission } from "./signing.js";
 import { type Outcome, Submission } from "./submission.js";
-import type { TrailingCancelSigner } from "./trailing-cancels.js";
 
 interface SendResult {
   result?: TransactionResult;
@@ -68,45 +60,9 @@ export class Submitter {
   constructor(reader: Reader) {
     this.#reader = reader;
     this.#scanner = new ExpiryScanner(reader);
-    enableRenamings();
   }
 
   submitTransaction(transaction: Transaction): Promise<Outcome> {
-    const { outcome } = this.#addDelivery(transaction);
-    return hasTrailingCancels(transaction)
-      ? this.#submitTrailingCancels(transaction, outcome, true)
-      : outcome;
-  }
-
-  /** A caller may exit once its cancel is confirmed, so a node should have the trailing cancels by then. */
-  async #submitTrailingCancels(
-    transaction: Transaction,
-    pendingOutcome: Promise<Outcome>,
-    isSubmission: boolean,
-  ): Promise<Outcome> {
-    const deliveries = new Map<TrailingCancelSigner, Delivery | undefined>();
-    let signerCount = 0;
-    const submitCancels = (confirmation?: Confirmation) => {
-      for (const signer of listTrailingCancelSigners(transaction, confirmation)) {
-        signerCount++;
-        void retrySigning(signer).then((cancel) =>
-          deliveries.set(signer, cancel && this.#addDelivery(cancel)),
-        );
-      }
-    };
-    if (isSubmission) submitCancels();
-    const isPending = () =>
-      deliveries.size < signerCount ||
-      [...deliveries.values()].some((it) => it && !it.isAccepted && !it.isSettled);
-    const outcome = await pendingOutcome;
-    if (outcome.status === "confirmed") submitCancels(outcome);
-    const deadline = performance.now() + 2 * this.#reader.settings.requestTimeoutMs;
-    while (outcome.status === "confirmed" && isPending() && performance.now() < deadline)
-      await sleepFor(TIMEOUT_RESOLUTION_MS);
-    return outcome;
-  }
-
-  #addDelivery(transaction: Transaction): Delivery {
     const { id, signer, sessionId } = transaction;
     let submission = this.#submissions.get(id);
     const mayHaveSpread = !claimFirstSubmission(transaction);
@@ -114,29 +70,19 @@ export class Submitter {
       const queue = sessionId === undefined ? this.#getQueue(id) : this.getSessionQueue(signer, sessionId);
       submission = queue.addTransaction(transaction, mayHaveSpread);
       this.#submissions.set(id, submission);
-      void submission.outcome.then((outcome) => {
-        this.#submissions.delete(id);
-        if (outcome.status === "confirmed") recordConfirmation(this.#reader.chainId, transaction, outcome);
-      });
+      void submission.outcome.then(() => this.#submissions.delete(id));
       this.#scheduleFlush();
     }
     // A restored copy may have been sent elsewhere. A repeated submission of the same object shares its outcome.
     submission.mayHaveSpread ||= mayHaveSpread && transaction !== submission.transaction;
-    return submission;
+    return submission.outcome;
   }
 
   resolveTransaction(transaction: Transaction): Promise<Outcome> {
     const submission = new Submission(transaction, true);
     this.#resolutions.add(submission);
     void this.#scanner.addSubmission(submission);
-    return submission.outcome.then((outcome) => {
-      this.#resolutions.delete(submission);
-      if (outcome.status !== "confirmed") return outcome;
-      recordConfirmation(this.#reader.chainId, transaction, outcome);
-      return hasTrailingCancels(transaction)
-        ? this.#submitTrailingCancels(transaction, submission.outcome, false)
-        : outcome;
-    });
+    return submission.outcome.finally(() => this.#resolutions.delete(submission));
   }
 
   getSessionQueue(signer: Address, sessionId: bigint): SendQueue {

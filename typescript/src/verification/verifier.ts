@@ -2,6 +2,7 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { decodeBase64 } from "#bytes";
+import { type ChainClock, readClocks } from "../clock.js";
 import {
   assertVerified,
   ConflictingCertificatesError,
@@ -19,7 +20,7 @@ import { type ChangeProof, changeProofCoder } from "../formats/validators.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { EndpointPool } from "../transport/pool.js";
 import { EndpointTurns } from "../transport/turns.js";
-import { listRange, readClock, setBounded } from "../utilities.js";
+import { listRange, setBounded } from "../utilities.js";
 import {
   blockProofCoder,
   computeBlockLeaf,
@@ -65,7 +66,11 @@ export class Verifier {
   /** The endpoints whose change proofs are being fetched in the background. */
   readonly #changeSources = new Set<Endpoint>();
 
-  constructor(trusted: Committee, pool: EndpointPool) {
+  constructor(
+    trusted: Committee,
+    pool: EndpointPool,
+    private readonly clock: ChainClock,
+  ) {
     this.committee = trusted;
     this.highestHeight = trusted.epoch > 0 ? trusted.firstHeight : 0;
     this.#retiredHeight = trusted.firstHeight - 1;
@@ -176,12 +181,13 @@ export class Verifier {
     this.highestHeight = Math.max(this.highestHeight, height);
     this.latestTime = Math.max(this.latestTime, header.time);
     this.#timeOffset = Math.max(this.#timeOffset ?? -Infinity, header.time - performance.now() * 1000);
+    this.clock.recordHeader(header.time, readClocks().monotonic);
     return header;
   }
 
   /** Returns the local time, unless the verified blocks support only an earlier one. A fast clock then blames no node. */
   estimateChainTime(): number {
-    return Math.min(readClock(), (this.#timeOffset ?? Infinity) + performance.now() * 1000);
+    return Math.min(Date.now() * 1000, (this.#timeOffset ?? Infinity) + performance.now() * 1000);
   }
 
   async #hasQuorum(header: BlockHeader, { certificate }: CertifiedHeader): Promise<boolean> {

@@ -25,8 +25,8 @@ const LATEST_READS = {
   getUnits: [],
   getValidators: [],
 };
-/** They return a proven commit, or a node's unverified claim. */
-const OTHER_READS = ["getConfirmation", "getStatus", "getTransaction", "getTransactionIds"];
+/** They return a proven commit, a node's unverified claim, or the signing time. */
+const OTHER_READS = ["getConfirmation", "getStatus", "getTime", "getTransaction", "getTransactionIds"];
 
 let localnet;
 beforeAll(async () => {

@@ -1,7 +1,6 @@
 /** What the tests of sessions share. */
 
 import { SigningKey, Transaction } from "../../dist/index.js";
-import { advanceClock, freezeClock } from "./clock.js";
 import { buildTransfer } from "./helpers.js";
 import { buildRpcError } from "./mock-node.js";
 
@@ -28,12 +27,4 @@ export async function submitOperations(
   return transactions.map((transaction) =>
     client.submitTransaction(isStored ? Transaction.fromBytes(transaction.toBytes()) : transaction),
   );
-}
-
-let testCount = 0;
-
-/** `validFrom` increases across the tests of a file, which would otherwise shift the windows of a later test. */
-export function freezeLaterClock() {
-  freezeClock();
-  advanceClock(++testCount * 3_600_000);
 }

@@ -3,13 +3,12 @@
 import { setTimeout as sleepFor } from "node:timers/promises";
 import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { Transaction } from "../../dist/index.js";
-import { advanceClock, mockMonotonicClock } from "../support/clock.js";
+import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
 import { waitUntil } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 import {
   cancel,
-  freezeLaterClock,
   INVALID,
   key,
   listStatuses,
@@ -23,7 +22,7 @@ import {
 
 let chain;
 beforeEach(() => {
-  freezeLaterClock();
+  freezeClock();
   chain = new MockChain();
 });
 
@@ -219,8 +218,7 @@ describe("a run of unpaid cancels", () => {
     expect(callCount).toBe(1);
   });
 
-  // Known issue: a call of the signer has no timeout, and no later transaction is sent while it is open.
-  test.fails("between refused orders gets later cancels confirmed if one signer call never returns", async () => {
+  test("between refused orders gets later cancels confirmed if one signer call never returns", async () => {
     const advanceMonotonicClock = mockMonotonicClock();
     let callCount = 0;
     const outcomes = await submitPairs(2, () => ++callCount === 1 && new Promise(() => {}));
@@ -235,8 +233,7 @@ describe("a run of unpaid cancels", () => {
     expect((await outcomes[3]).status).toBe("confirmed");
   });
 
-  // Known issue: the next skip does not wait for the open call, so a signer that rejects concurrent calls fails it.
-  test.fails("between refused orders gets no concurrent signer call if a window ends during a call", async () => {
+  test("between refused orders gets no concurrent signer call if a window ends during a call", async () => {
     let callCount = 0;
     const firstCall = new Promise(() => {});
     const outcomes = await submitPairs(2, () => ++callCount === 1 && firstCall, { lifetimeMs: 1000 });

@@ -28,7 +28,9 @@ test("the timeout of a send begins when the block time can have reached validFro
   const client = createClient([first, second], { resendTimeoutMs: 1000 });
   await client.getBlock();
   advanceClock(8000);
-  const outcome = client.openSession(key).submitOperation(transfer);
+  // The window of a signer that has no client.
+  const validFrom = (Date.now() - 5000) * 1000;
+  const outcome = client.openSession(key).submitOperation(transfer, { validFrom });
   await vi.waitFor(() => expect(first.countCalls("sendTransactions")).toBe(1), 30_000);
   // The poll of the block time follows the check of the timeout.
   const countPolls = () => first.countCalls("getBlock") + second.countCalls("getBlock");

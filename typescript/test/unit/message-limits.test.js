@@ -2,7 +2,7 @@
 
 import { execFile } from "node:child_process";
 import { promisify } from "node:util";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, startNode } from "../support/mock-node.js";
 
@@ -70,6 +70,9 @@ const faults = {
 
 test.each(Object.keys(faults))("a client fails over from a node that sends %s", async (name) => {
   const chain = new MockChain();
+  // The client signs only after a recent or a new block.
+  const timer = setInterval(() => chain.commitBlock(), 500);
+  onTestFinished(() => clearInterval(timer));
   const [faulty, honest] = [await startNode(chain, faults[name]), await startNode(chain)];
   const options = JSON.stringify({
     genesis: chain.genesis,

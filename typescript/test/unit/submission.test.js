@@ -636,18 +636,6 @@ describe("a session", () => {
     expect(await listStatuses(outcomes)).toEqual(["expired", "confirmed"]);
   });
 
-  test("follows a backward step of the clock, and refuses a window before a post-dated one", async () => {
-    const session = createClient([await startNode(chain)]).openSession(key);
-    advanceClock(90_000);
-    const ahead = await session.signOperation(place);
-    advanceClock(-90_000);
-    const prompt = await session.signOperation(cancel);
-    expect(prompt.validFrom).toBeLessThan(Date.now() * 1000);
-    expect(prompt.sessionId).not.toBe(ahead.sessionId);
-    await session.signOperation(transfer, { validFrom: ahead.validFrom });
-    await expect(session.signOperation(cancel)).rejects.toThrow("use another session");
-  });
-
   test("resumes from stored bytes in another client", async () => {
     const node = await startNode(chain);
     const session = createClient([node]).openSession(key);

@@ -1,0 +1,202 @@
+/** An order keeps its ID, a default `validFrom` never decreases or leads the chain, and no order is post-dated. */
+
+import { setTimeout as sleepFor } from "node:timers/promises";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
+import {
+  OrderIdChangedError,
+  PostDatedOrderError,
+  signUnordered,
+  UnverifiedClockError,
+} from "../../dist/index.js";
+import { advanceClock, mockMonotonicClock } from "../support/clock.js";
+import { MockChain } from "../support/mock-chain.js";
+import { createClient, startNode } from "../support/mock-node.js";
+import { cancel, key, place, transfer } from "../support/sessions.js";
+
+const replace = { op: "replace", market: 0, orderId: 1n, price: 2n, quantity: 1n };
+const buildBatch = (...items) => ({ op: "batch", mode: "per_item", items });
+
+/** The true time, which `advanceClock` does not change. */
+const readTrueTime = () => Math.round((performance.timeOrigin + performance.now()) * 1000);
+
+let chain, signer;
+beforeEach(() => {
+  vi.useRealTimers();
+  chain = new MockChain();
+  vi.useFakeTimers({ toFake: ["Date"], now: Date.now() });
+  signer = { address: key.address, signBytes: vi.fn((bytes) => key.signBytes(bytes)) };
+});
+
+/** Returns a node whose chain commits a block before each `getBlock`. */
+function startAdvancingNode() {
+  return startNode(chain, {
+    getBlock(params) {
+      chain.commitBlock([], { time: readTrueTime() });
+      return this.getBlock(params);
+    },
+  });
+}
+
+describe.each(["a session", "signUnordered"])("%s", (kind) => {
+  function openSigner(client) {
+    const session = client.openSession(signer);
+    return (operation, options) =>
+      kind === "a session"
+        ? session.signOperation(operation, options)
+        : signUnordered(signer, client.chainId, operation, options);
+  }
+
+  test("signs no replacement with another ID", async () => {
+    const signOperation = openSigner(createClient([await startAdvancingNode()]));
+    const renaming = { ...replace, newOrderId: 2n };
+    for (const operation of [renaming, buildBatch(cancel, renaming)])
+      await expect(signOperation(operation)).rejects.toThrow(OrderIdChangedError);
+    await expect(signOperation(cancel, { formerIds: [] })).rejects.toThrow('unknown option "formerIds"');
+    expect(signer.signBytes).not.toHaveBeenCalled();
+    for (const operation of [replace, { ...replace, newOrderId: 1n }])
+      expect((await signOperation(operation)).payload.operation.newOrderId).toBe(1n);
+  });
+
+  test("post-dates no order, but a payment and a cancel", async () => {
+    const signOperation = openSigner(createClient([await startAdvancingNode()]));
+    const validFrom = Date.now() * 1000;
+    for (const operation of [
+      place,
+      replace,
+      { op: "schedule_cancel", deadline: null },
+      buildBatch(cancel, place),
+    ])
+      await expect(signOperation(operation, { validFrom })).rejects.toThrow(PostDatedOrderError);
+    expect(signer.signBytes).not.toHaveBeenCalled();
+    for (const [operation, offsetUs] of [
+      [place, -5_000_000],
+      [transfer, 0],
+      [cancel, 1],
+    ]) {
+      const options = { validFrom: validFrom + offsetUs };
+      expect(await signOperation(operation, options)).toMatchObject(options);
+    }
+  });
+
+  test.each([12_000, 600_000])("keeps its order through steps of the clock by %i ms", async (stepMs) => {
+    const signOperation = openSigner(createClient([await startAdvancingNode()]));
+    let previous = await signOperation(place);
+    for (const durationMs of [stepMs, -stepMs, -stepMs, 2 * stepMs]) {
+      advanceClock(durationMs);
+      const transaction = await signOperation(cancel);
+      expect(transaction.validFrom).toBeGreaterThan(previous.validFrom);
+      expect(transaction.validFrom).toBeLessThan(chain.tip.time);
+      expect(transaction.expiresAt).toBeGreaterThan(readTrueTime() + 20_000_000);
+      expect(transaction.sessionId).toBe(previous.sessionId);
+      previous = transaction;
+    }
+  });
+
+  test("signs nothing at a start in a stall, and signs once the chain continues", async () => {
+    const signOperation = openSigner(createClient([await startNode(chain)], { requestTimeoutMs: 500 }));
+    advanceClock(60_000);
+    await expect(signOperation(cancel)).rejects.toThrow(UnverifiedClockError);
+    expect(signer.signBytes).not.toHaveBeenCalled();
+    chain.commitBlock();
+    expect((await signOperation(cancel)).validFrom).toBe((Date.now() - 5000) * 1000);
+  });
+});
+
+test("a stall after a verified header needs no poll, but a suspension does", async () => {
+  const advanceMonotonicClock = mockMonotonicClock();
+  const node = await startNode(chain);
+  const client = createClient([node]);
+  await client.getTime();
+  advanceClock(60_000);
+  advanceMonotonicClock(60_000);
+  expect(await client.getTime()).toBe(Date.now() * 1000);
+  expect(node.countCalls("getBlock")).toBe(1);
+  advanceClock(3_600_000);
+  chain.commitBlock();
+  expect(await client.getTime()).toBe(Date.now() * 1000);
+  expect(node.countCalls("getBlock")).toBe(2);
+});
+
+test("a fast clock is verified once, and its transactions are confirmed", async () => {
+  const node = await startAdvancingNode();
+  const client = createClient([node]);
+  advanceClock(600_000);
+  expect(await client.getTime()).toBeLessThanOrEqual(readTrueTime() + 2_000_000);
+  const [session, callCount] = [client.openSession(key), node.countCalls("getBlock")];
+  const transaction = await session.signOperation(place);
+  expect(node.countCalls("getBlock")).toBe(callCount);
+  chain.commitBlock([transaction], { time: readTrueTime() });
+  expect((await client.submitTransaction(transaction)).status).toBe("confirmed");
+});
+
+test("an outdated node that reveals its blocks one by one sets no signing time", async () => {
+  const blocks = [1, 2, 3, 4, 5].map(() => chain.commitBlock());
+  const outdated = await startNode(chain, { getBlock: () => (blocks.shift() ?? chain.blocks[6]).answer });
+  advanceClock(60_000);
+  chain.commitBlock();
+  const slow = await startNode(chain, { getBlock: () => sleepFor(1000).then(() => chain.tip.answer) });
+  expect(await createClient([outdated, slow]).getTime()).toBe(Date.now() * 1000);
+});
+
+test("a node that replays old blocks sets no signing time", async () => {
+  const node = await startNode(chain, {
+    getBlock: () => chain.commitBlock([], { time: chain.tip.time + 5_000_000 }).answer,
+  });
+  advanceClock(600_000);
+  await expect(createClient([node], { requestTimeoutMs: 1000 }).getTime()).rejects.toThrow(
+    UnverifiedClockError,
+  );
+});
+
+test("signings that wait for the clock keep the order of their calls, also across clients", async () => {
+  const silent = await startNode(chain, { getBlock: () => new Promise(() => {}) });
+  const [first, second] = [silent, await startNode(chain)].map((node) =>
+    createClient([node]).openSession(key),
+  );
+  const transactions = await Promise.all([
+    first.signOperation(place),
+    second.signOperation(cancel),
+    first.signOperation(transfer, { validFrom: Date.now() * 1000 }),
+  ]);
+  expect(transactions[1].validFrom).toBe(transactions[0].validFrom + 1);
+  expect(transactions[2].after).toBe(transactions[0].validFrom);
+  await expect(first.signOperation(cancel)).rejects.toThrow("use another session");
+});
+
+describe("an external signer", () => {
+  test.each([undefined, 3])(
+    "with a maxConcurrentCalls of %s gets no more, from any session",
+    async (limit) => {
+      let [openCount, maxOpenCount] = [0, 0];
+      signer.maxConcurrentCalls = limit;
+      signer.signBytes = async (bytes) => {
+        maxOpenCount = Math.max(maxOpenCount, ++openCount);
+        await sleepFor(5);
+        return key.signBytes(bytes).finally(() => openCount--);
+      };
+      const client = createClient([await startNode(chain)]);
+      const sessions = [client.openSession(signer), client.openSession(signer)];
+      await Promise.all(
+        Array(4)
+          .fill(sessions)
+          .flat()
+          .map((session) => session.signOperation(transfer))
+          .concat(signUnordered(signer, chain.chainId, transfer)),
+      );
+      expect(maxOpenCount).toBe(limit ?? 1);
+    },
+  );
+
+  test("delays no later call beyond the timeout, and its late answer counts", async () => {
+    const advanceMonotonicClock = mockMonotonicClock();
+    const timer = setInterval(() => advanceMonotonicClock(1000), 20);
+    onTestFinished(() => clearInterval(timer));
+    signer.signBytes.mockImplementationOnce((bytes) =>
+      sleepFor(0)
+        .then(() => later)
+        .then(() => key.signBytes(bytes)),
+    );
+    const [earlier, later] = [0, 1].map(() => signUnordered(signer, chain.chainId, transfer));
+    expect(await (await earlier).verifySignature(chain.chainId)).toBe(true);
+  });
+});
