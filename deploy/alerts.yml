@@ -144,7 +144,8 @@ groups:
           summary: The node lacks old blocks, receipts or tiles, and neither its archives nor any peer has them.
           runbook: docs/operations.md#missing-blocks
       - alert: DatagramFallback
-        expr: jonquil_link_transport{transport="fallback"} == 1
+        # A path that is too slow for the frames returns to datagrams for a moment after each probe.
+        expr: max_over_time(jonquil_link_transport{transport="fallback"}[3m]) == 1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -3,6 +3,7 @@
 
 mod ca_file;
 mod inbound;
+mod runtime;
 mod sockets;
 #[cfg(test)]
 mod tests;
@@ -17,15 +18,18 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use crate::inbound::{InboundTasks, get_source};
+pub use crate::runtime::build_runtime;
 pub use crate::sockets::{CongestionControl, bind_listener, bind_socket, select_congestion_control};
 
 pub use self::tls::{ReadHalf, TlsClient, WriteHalf, split_stream};
 
 /// How long an attempt or a repeated lookup runs alone before the next address is tried.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// The dials of this time share the result of a successful lookup. The system resolver does not report the TTL.
+const LOOKUP_REUSE_DURATION: Duration = Duration::from_secs(1);
 
 type LookupResult = io::Result<Vec<SocketAddr>>;
 type Resolver = Box<dyn Fn(String) -> BoxFuture<'static, LookupResult> + Send + Sync>;
@@ -43,6 +47,7 @@ pub struct HostDialer {
 struct LookupCache {
     /// A lookup outlives the dial that started it, so that the next dial can use its result.
     pending_lookup: Option<JoinHandle<LookupResult>>,
+    resolved_at: Option<Instant>,
 }
 
 /// Opens a TCP connection to one IP address, or fails with `ErrorKind::TimedOut` after `connect_timeout`.
@@ -114,10 +119,13 @@ impl HostDialer {
         }
     }
 
-    /// Looks the host up again. If that is slow or fails, returns the previous result, if there is one.
+    /// Looks the host up again. Returns the previous result if that is recent, or if the lookup is slow or fails.
     async fn resolve_addresses(&self) -> LookupResult {
-        let LookupCache { pending_lookup } = &mut *self.cache.lock().await;
+        let LookupCache { pending_lookup, resolved_at } = &mut *self.cache.lock().await;
         let socket_addresses = self.socket_addresses.borrow().clone();
+        if resolved_at.is_some_and(|time| time.elapsed() < LOOKUP_REUSE_DURATION) {
+            return Ok(socket_addresses);
+        }
         let lookup =
             pending_lookup.get_or_insert_with(|| tokio::spawn((self.resolver)(self.address.clone())));
         let result = tokio::select! {
@@ -127,7 +135,10 @@ impl HostDialer {
         };
         *pending_lookup = None;
         match result? {
-            Ok(resolved_addresses) => _ = self.socket_addresses.send_replace(resolved_addresses),
+            Ok(resolved_addresses) => {
+                self.socket_addresses.send_replace(resolved_addresses);
+                *resolved_at = Some(Instant::now());
+            }
             Err(error) if socket_addresses.is_empty() => return Err(error),
             Err(_) => {}
         }

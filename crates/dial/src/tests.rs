@@ -86,6 +86,16 @@ async fn lookup_of_a_cancelled_dial_serves_the_next_dial() {
     assert_eq!(measure_dial(&dialer).await, (Ok(OPEN_PORT), expected_duration));
 }
 
+#[tokio::test(start_paused = true)]
+async fn dials_in_quick_succession_share_one_lookup() {
+    let dialer = build_dialer(&[(Duration::ZERO, &[CLOSED_PORT]), (Duration::ZERO, &[OPEN_PORT])]);
+    for _ in 0..10 {
+        assert_eq!(measure_dial(&dialer).await.0, Err(ErrorKind::ConnectionRefused));
+        sleep(LOOKUP_REUSE_DURATION / 10).await;
+    }
+    assert_eq!(measure_dial(&dialer).await.0, Ok(OPEN_PORT));
+}
+
 #[tokio::test]
 async fn wildcard_listener_accepts_ipv4() {
     let listener = bind_listener("[::]:0".parse().unwrap()).unwrap();

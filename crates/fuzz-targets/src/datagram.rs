@@ -34,7 +34,13 @@ enum Step {
 pub fn run_link(input: &[u8]) -> bool {
     let build_key = |byte| PacketKey::new(&[byte; KEY_MATERIAL_BYTES]);
     let (peer_key, mut now) = (build_key(1), Instant::now());
-    let mut link = Link::new(build_key(0), build_key(1), DecodingPool::new(now).create_budget(4, now), now);
+    let mut link = Link::new(
+        build_key(0),
+        build_key(1),
+        DecodingPool::new(now).create_budget(4, now),
+        Default::default(),
+        now,
+    );
     let (mut received_bytes, mut delivered_bytes) = (0, 0);
     for step in iter_records(input) {
         match step {

@@ -10,7 +10,7 @@ use crate::NetworkCounters;
 use crate::datagram::DatagramPath;
 use crate::framing::{FrameDecoder, SendQueue, split_frame};
 use crate::link_table::LinkSample;
-use crate::tcp_info::{TcpInfo, read_tcp_info};
+use crate::socket_info::{TcpInfo, read_tcp_info};
 
 /// Plaintext per socket write. It bounds the ciphertext that a blocked connection holds.
 const WRITE_QUANTUM_BYTES: usize = 128 << 10;
@@ -178,7 +178,11 @@ impl Connection {
         let previous = std::mem::replace(&mut self.sampled_tcp_info, info);
         let mut sample =
             LinkSample { transport: LinkTransport::Tcp, round_trip: info.round_trip, ..Default::default() };
-        if let Some(DatagramPath { link, .. }) = &mut self.datagrams {
+        if let Some(path) = &mut self.datagrams {
+            if !info.round_trip.is_zero() {
+                path.set_tcp_round_trip(info.round_trip);
+            }
+            let link = &mut path.link;
             sample.counters = link.take_counters();
             if link.is_unreachable() && now - self.established_at > FIRST_PROBE_DURATION {
                 sample.transport = LinkTransport::Fallback;

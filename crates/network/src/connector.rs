@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_dial::{InboundTasks, bind_listener};
+use jonquil_dial::{InboundTasks, bind_listener, build_runtime};
 use jonquil_types::{ChainId, PublicKey, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -31,6 +31,8 @@ const PENDING_HANDSHAKES_PER_PEER: usize = 4;
 const SPARE_PENDING_HANDSHAKES: usize = 128;
 /// `accept` fails at once while the process has no free file descriptor.
 const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(100);
+/// Further name lookups wait, and their dials use the previous result meanwhile.
+const MAX_LOOKUP_THREADS: usize = 32;
 
 pub(crate) struct Connector {
     runtime: Runtime,
@@ -61,8 +63,9 @@ impl Connector {
         counters: Arc<NetworkCounters>,
         handle_peer_event: PeerEventHandler,
     ) -> io::Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime =
-            tokio::runtime::Builder::new_current_thread().thread_name("net-resolver").enable_all().build()?;
+            build_runtime(builder.thread_name("net-resolver").max_blocking_threads(MAX_LOOKUP_THREADS))?;
         let introductions = config.proofs.clone().map(Introductions::new);
         let shared = Arc::new(SharedState {
             mailboxes,

@@ -27,6 +27,7 @@ pub struct NetworkCounters {
     /// Inbound connections that failed the handshake, timed out or were evicted.
     pub(crate) rejected_handshakes: Counter,
     pub(crate) rejected_packets: Counter,
+    pub(crate) overflowed_packets: Counter,
     datagram_frames: Counter,
     recovered_frames: Counter,
     resent_frames: Counter,
@@ -75,6 +76,7 @@ impl NetworkCounters {
             network_disconnections: self.disconnections.get_count(),
             network_rejected_handshakes: self.rejected_handshakes.get_count(),
             network_rejected_packets: self.rejected_packets.get_count(),
+            network_overflowed_packets: self.overflowed_packets.get_count(),
             network_datagram_frames: self.datagram_frames.get_count(),
             network_recovered_frames: self.recovered_frames.get_count(),
             network_resent_frames: self.resent_frames.get_count(),

@@ -155,7 +155,8 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
                 heartbeat.record_beat();
                 self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
                 self.maintenance_count += 1;
-                (0..self.slots.len()).for_each(|index| self.maintain_connection(index, polled_at));
+                let scale = compute_timeout_scale(self.counters.links.count_nodes());
+                (0..self.slots.len()).for_each(|index| self.maintain_connection(index, scale, polled_at));
             }
         }
     }
@@ -396,13 +397,13 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         }
     }
 
-    fn maintain_connection(&mut self, index: usize, now: Instant) {
+    fn maintain_connection(&mut self, index: usize, scale: f64, now: Instant) {
         if (self.maintenance_count + index).is_multiple_of(SAMPLE_PASS_COUNT) {
             self.sample_link(index);
         }
         self.slots[index].quota.advance_throttle();
         self.schedule_read(index);
-        let (scale, peer_timeout) = (compute_timeout_scale(self.slots.len()), self.peer_timeout);
+        let peer_timeout = self.peer_timeout;
         let Some(connection) = &mut self.slots[index].connection else { return };
         connection.send_queue.release_idle_memory();
         // The consensus channel proves the liveness of the whole session.

@@ -21,7 +21,7 @@ mod link_table;
 mod mailbox;
 mod quota;
 mod session;
-mod tcp_info;
+mod socket_info;
 mod thread_heartbeat;
 mod tls;
 
@@ -101,7 +101,7 @@ pub struct Peer {
     /// Names the peer in frames and events. All nodes agree on it, and no other key ever gets it.
     pub index: ValidatorIndex,
     pub public_key: PublicKey,
-    /// Each is `host:port`, resolved on each dial. All are dialled until one authenticates as `public_key`.
+    /// Each is `host:port`, and is looked up at most once a second. All are dialled until one authenticates as `public_key`.
     /// Without any, the peer must dial this node.
     pub addresses: Vec<String>,
     /// Whether the peer is in another region. Both nodes must agree on it.

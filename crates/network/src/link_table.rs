@@ -62,7 +62,7 @@ impl LinkTable {
         match (std::mem::replace(&mut status.transport, transport), transport) {
             (LinkTransport::Fallback, LinkTransport::Fallback) => {}
             (_, LinkTransport::Fallback) => {
-                tracing::info!(%peer, "datagrams are not acknowledged; using TCP")
+                tracing::info!(%peer, "datagrams are not acknowledged in time; using TCP")
             }
             (LinkTransport::Fallback, LinkTransport::Datagrams) => tracing::info!(%peer, "using datagrams"),
             _ => {}
@@ -78,6 +78,11 @@ impl LinkTable {
 
     pub(crate) fn list_links(&self) -> Vec<LinkStatus> {
         self.0.lock().values().map(|entry| entry.status.clone()).collect()
+    }
+
+    /// Counts the present nodes of the mesh, with this one.
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.0.lock().len() + 1
     }
 
     pub(crate) fn count_fallbacks(&self) -> usize {

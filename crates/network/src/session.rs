@@ -32,6 +32,9 @@ const IO_TIMEOUT_FACTOR: f64 = 1.25;
 const MAX_IO_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
+/// With many addresses to dial, the longest delay is this much for each, so a node makes about 130 attempts a second in
+/// all. A peer that starts dials this node itself, and so does not wait for that delay.
+const REDIAL_DELAY_PER_ADDRESS: Duration = Duration::from_millis(10);
 /// Applies instead while the peer rejects this node's key, since each attempt costs it three TLS handshakes.
 const MAX_REJECTED_REDIAL_DELAY: Duration = Duration::from_secs(5);
 /// A session that ends sooner counts as a failed dial, so that a flapping peer is dialled slowly.
@@ -101,8 +104,7 @@ impl PeerSessions {
             Some((self.accept_session(&mut inbound).await?, inbound))
         }))
         .fuse();
-        let (mut replacement, mut backoff) =
-            (None, Backoff::new(MIN_REDIAL_DELAY, MAX_REJECTED_REDIAL_DELAY));
+        let (mut replacement, mut backoff) = (None, Backoff::new(MIN_REDIAL_DELAY, Duration::MAX));
         loop {
             let streams = match replacement.take() {
                 Some(streams) => streams,
@@ -159,8 +161,9 @@ impl PeerSessions {
         let (mut reported_error_kind, mut peer_epoch) = (None, None);
         loop {
             let is_rejected = reported_error_kind == Some(ErrorKind::InvalidData);
-            let delay = backoff.record_failure();
-            let delay = if is_rejected { delay } else { delay.min(MAX_REDIAL_DELAY) };
+            let max_delay = if is_rejected { MAX_REJECTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };
+            let shared_delay = REDIAL_DELAY_PER_ADDRESS * self.shared.counters.count_dials() as u32;
+            let delay = backoff.record_failure().min(max_delay.max(shared_delay));
             sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
             let error = match dialer.dial_session(self.shared.get_io_timeout()).await {
                 Ok(streams) => return streams,

@@ -127,6 +127,8 @@ define_metrics! {
         network_rejected_handshakes: Counter,
         /// UDP packets that belonged to no session, failed authentication or met a full buffer.
         network_rejected_packets: Counter,
+        /// UDP packets that the kernel has dropped because the receive buffer of the socket was full.
+        network_overflowed_packets: Counter,
         /// Frames sent as datagrams with parity.
         network_datagram_frames: Counter,
         /// Received frames that parity has completed.

@@ -59,7 +59,11 @@ impl Layout {
         self.shard_bytes + SHARD_OVERHEAD_BYTES
     }
 
-    pub(super) fn get_shard_count(&self) -> usize {
+    pub(super) fn get_wire_bytes(&self) -> usize {
+        self.get_shard_count() * self.get_packet_bytes()
+    }
+
+    fn get_shard_count(&self) -> usize {
         self.data_count + self.parity_count
     }
 

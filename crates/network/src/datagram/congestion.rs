@@ -3,6 +3,7 @@
 //! The window starts open and survives idle periods, because the traffic is short bursts whose mean rate the admission
 //! credit limits. Random loss does not reduce it. Loss at a standing queue does, and so does heavy loss.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use jonquil_types::TokenBucket;
@@ -15,8 +16,9 @@ pub(super) const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(20);
 const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(30);
 pub(super) const MAX_WINDOW_BYTES: usize = 1 << 20;
 const MIN_WINDOW_BYTES: usize = 4 * MAX_PACKET_BYTES;
-/// The increase per round trip without congestion, and the factor per round trip with it, which is that of CUBIC.
-const WINDOW_INCREASE_BYTES: usize = 4 * MAX_PACKET_BYTES;
+/// Per round trip without congestion, the window grows by the inverse of this share, and by `MIN_WINDOW_BYTES` at least.
+const WINDOW_INCREASE_DIVISOR: usize = 8;
+/// The factor per round trip with congestion, which is that of CUBIC.
 const WINDOW_DECREASE_FACTOR: f64 = 0.7;
 /// The pacer spreads one window over this time, which is 420 Mbit/s at `MAX_WINDOW_BYTES`.
 const PACING_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,24 +30,45 @@ const RECENT_SAMPLE_COUNT: usize = 4;
 /// Reveals a policer or a shallow buffer, which add no delay. It is measured over `LOSS_SAMPLE_PACKETS` or more.
 const HEAVY_LOSS_PERCENT: u64 = 12;
 const LOSS_SAMPLE_PACKETS: u64 = 100;
-/// The minimum round trip and the longest burst of loss are those of this period and the previous one.
-const HISTORY_PERIOD: Duration = Duration::from_secs(60);
+/// A delay that outlasts two such periods, and the smaller windows in them, is that of a longer route and no queue.
+const MIN_ROUND_TRIP_PERIOD: Duration = Duration::from_secs(2);
+const BURST_LENGTH_PERIOD: Duration = Duration::from_secs(60);
+/// A round trip is late if it exceeds that of TCP by the inverse of this share, and by `MAX_EXTRA_DELAY` more.
+const EXTRA_DELAY_DIVISOR: u32 = 4;
+const MAX_EXTRA_DELAY: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy)]
-struct PeriodExtremes {
-    min_round_trip: Duration,
-    max_burst_length: usize,
+/// The maximum of the samples in the current period and the previous one. Only a sample ends a period.
+struct RecentMaximum<T> {
+    /// The current period is first.
+    maxima: [Option<T>; 2],
+    period: Duration,
+    period_started_at: Instant,
 }
 
-const EMPTY_PERIOD: PeriodExtremes = PeriodExtremes { min_round_trip: Duration::MAX, max_burst_length: 0 };
+impl<T: Copy + Ord> RecentMaximum<T> {
+    fn new(period: Duration, now: Instant) -> Self {
+        Self { maxima: [None; 2], period, period_started_at: now }
+    }
+
+    fn record_sample(&mut self, sample: T, now: Instant) {
+        if now - self.period_started_at >= self.period {
+            (self.maxima, self.period_started_at) = ([None, self.maxima[0]], now);
+        }
+        self.maxima[0] = self.maxima[0].max(Some(sample));
+    }
+
+    fn get_maximum(&self) -> Option<T> {
+        self.maxima[0].max(self.maxima[1])
+    }
+}
 
 pub(super) struct CongestionController {
     /// The smoothed value and its mean deviation (RFC 6298).
     round_trip: Option<(Duration, Duration)>,
     recent_round_trips: [Duration; RECENT_SAMPLE_COUNT],
-    /// The current period is first.
-    periods: [PeriodExtremes; 2],
-    period_started_at: Instant,
+    min_round_trip: RecentMaximum<Reverse<Duration>>,
+    max_timely_round_trip: Duration,
+    burst_length: RecentMaximum<usize>,
     window_bytes: usize,
     window_changed_at: Instant,
     window_reduced_at: Instant,
@@ -59,8 +82,9 @@ impl CongestionController {
         Self {
             round_trip: None,
             recent_round_trips: Default::default(),
-            periods: [EMPTY_PERIOD; 2],
-            period_started_at: now,
+            min_round_trip: RecentMaximum::new(MIN_ROUND_TRIP_PERIOD, now),
+            max_timely_round_trip: Duration::MAX,
+            burst_length: RecentMaximum::new(BURST_LENGTH_PERIOD, now),
             window_bytes: MAX_WINDOW_BYTES,
             window_changed_at: now,
             window_reduced_at: now,
@@ -82,7 +106,7 @@ impl CongestionController {
 
     /// Returns the most consecutive packets that were lost recently.
     pub(super) fn get_burst_length(&self) -> usize {
-        self.periods[0].max_burst_length.max(self.periods[1].max_burst_length)
+        self.burst_length.get_maximum().unwrap_or(0)
     }
 
     pub(super) fn allows_flight(&self, flight_bytes: usize, now: Instant) -> bool {
@@ -104,20 +128,31 @@ impl CongestionController {
         self.pacer.add_cost(PACING_INTERVAL.mul_f64(byte_count as f64 / self.window_bytes as f64), now);
     }
 
-    pub(super) fn record_round_trip(&mut self, sample: Duration, now: Instant) {
-        let (smoothed, deviation) = self.round_trip.unwrap_or((sample, sample / 8));
-        self.round_trip =
-            Some(((7 * smoothed + sample) / 8, (3 * deviation + smoothed.abs_diff(sample)) / 4));
-        self.recent_round_trips.rotate_right(1);
-        self.recent_round_trips[0] = sample;
-        if now - self.period_started_at >= HISTORY_PERIOD {
-            (self.periods, self.period_started_at) = ([EMPTY_PERIOD, self.periods[0]], now);
-        }
-        self.periods[0].min_round_trip = self.periods[0].min_round_trip.min(sample);
+    pub(super) fn set_tcp_round_trip(&mut self, round_trip: Duration) {
+        self.max_timely_round_trip = round_trip + round_trip / EXTRA_DELAY_DIVISOR + MAX_EXTRA_DELAY;
     }
 
-    pub(super) fn record_burst(&mut self, burst_length: usize) {
-        self.periods[0].max_burst_length = self.periods[0].max_burst_length.max(burst_length);
+    /// Returns whether `sample` is timely. A late one does not lengthen the timeout.
+    pub(super) fn record_round_trip(&mut self, sample: Duration, now: Instant) -> bool {
+        self.recent_round_trips.rotate_right(1);
+        self.recent_round_trips[0] = sample;
+        self.min_round_trip.record_sample(Reverse(sample), now);
+        let is_timely = sample <= self.max_timely_round_trip;
+        if is_timely {
+            let (smoothed, deviation) = self.round_trip.unwrap_or((sample, sample / 8));
+            self.round_trip =
+                Some(((7 * smoothed + sample) / 8, (3 * deviation + smoothed.abs_diff(sample)) / 4));
+        }
+        is_timely
+    }
+
+    /// Loss at a standing queue is that of a full link, which more parity would only fill further.
+    pub(super) fn record_burst(&mut self, burst_length: usize, now: Instant) {
+        if burst_length > 0 && self.has_standing_queue() {
+            self.burst_length = RecentMaximum::new(BURST_LENGTH_PERIOD, now);
+        } else {
+            self.burst_length.record_sample(burst_length, now);
+        }
     }
 
     /// Takes the fate of `packet_count` further packets, of which the last was sent at `sent_at`.
@@ -142,7 +177,8 @@ impl CongestionController {
         if is_loss_heavy || lost_count > 0 && self.has_standing_queue() {
             self.reduce_window(now);
         } else if now - self.window_changed_at >= self.get_timeout() && !self.has_standing_queue() {
-            self.window_bytes = (self.window_bytes + WINDOW_INCREASE_BYTES).min(MAX_WINDOW_BYTES);
+            let increase_bytes = (self.window_bytes / WINDOW_INCREASE_DIVISOR).max(MIN_WINDOW_BYTES);
+            self.window_bytes = (self.window_bytes + increase_bytes).min(MAX_WINDOW_BYTES);
             self.window_changed_at = now;
         }
     }
@@ -154,7 +190,7 @@ impl CongestionController {
     }
 
     fn has_standing_queue(&self) -> bool {
-        let min_round_trip = self.periods[0].min_round_trip.min(self.periods[1].min_round_trip);
+        let Some(Reverse(min_round_trip)) = self.min_round_trip.get_maximum() else { return false };
         self.recent_round_trips
             .iter()
             .all(|sample| sample.saturating_sub(min_round_trip) > STANDING_QUEUE_DELAY)

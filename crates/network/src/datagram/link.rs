@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::DecodingBudget;
 use super::coding::{Layout, Reassembler};
 use super::congestion::{ACKNOWLEDGEMENT_DELAY, CongestionController};
 use super::number_set::NumberSet;
 use super::packet::{Acknowledgement, Header, PROBE_PADDING, PacketKey, ShardPosition};
 use super::reachability::Reachability;
+use super::{DecodingBudget, ParityBudget};
 
 /// Acknowledgements and probes are sent twice, so that one loss causes no resend.
 const CONTROL_COPY_COUNT: usize = 2;
@@ -62,6 +62,7 @@ pub struct Link {
     created_at: Instant,
     congestion: CongestionController,
     reachability: Reachability,
+    parity_budget: ParityBudget,
     counters: LinkCounters,
 
     next_packet_number: u64,
@@ -81,8 +82,8 @@ pub struct Link {
 
     received_packets: NumberSet<MAX_PACKET_RANGES>,
     received_packet_count: u64,
-    /// The most consecutive packet numbers that were skipped since the last acknowledgement.
-    longest_gap: u64,
+    /// The `packet_count` of the last own acknowledgement.
+    acknowledged_packet_count: u64,
     delivered_frames: NumberSet<MAX_FRAME_RANGES>,
     reassembler: Reassembler,
     /// The highest timestamp of the peer, and its arrival time.
@@ -95,6 +96,7 @@ impl Link {
         send_key: PacketKey,
         receive_key: PacketKey,
         decoding_budget: DecodingBudget,
+        parity_budget: ParityBudget,
         now: Instant,
     ) -> Self {
         Self {
@@ -103,6 +105,7 @@ impl Link {
             created_at: now,
             congestion: CongestionController::new(now),
             reachability: Reachability::new(now),
+            parity_budget,
             counters: LinkCounters::default(),
             next_packet_number: 0,
             next_frame_number: 0,
@@ -116,7 +119,7 @@ impl Link {
             last_acknowledged_send_time: None,
             received_packets: NumberSet::default(),
             received_packet_count: 0,
-            longest_gap: 0,
+            acknowledged_packet_count: 0,
             delivered_frames: NumberSet::default(),
             reassembler: Reassembler::new(decoding_budget),
             newest_timestamp: (0, now),
@@ -131,6 +134,11 @@ impl Link {
 
     pub fn get_round_trip(&self) -> Option<Duration> {
         self.congestion.get_round_trip()
+    }
+
+    /// Acknowledgements that take far longer than `round_trip` no longer count, so that the link falls back.
+    pub fn set_tcp_round_trip(&mut self, round_trip: Duration) {
+        self.congestion.set_tcp_round_trip(round_trip);
     }
 
     pub fn get_incomplete_bytes(&self) -> usize {
@@ -153,12 +161,15 @@ impl Link {
 
     /// Returns `false` if the caller must send `frame` over TCP instead.
     pub fn send_frame(&mut self, frame: &Bytes, now: Instant) -> bool {
-        let Some(layout) = Layout::new(frame.len(), self.congestion.get_burst_length()) else { return false };
-        let wire_bytes = layout.get_shard_count() * layout.get_packet_bytes();
-        self.is_window_limited = !self.congestion.allows_flight(self.flight_bytes + wire_bytes, now);
+        let layouts = [0, self.congestion.get_burst_length()].map(|length| Layout::new(frame.len(), length));
+        let [Some(base), Some(extended)] = layouts else { return false };
+        self.is_window_limited =
+            !self.congestion.allows_flight(self.flight_bytes + extended.get_wire_bytes(), now);
         if self.is_unreachable() || self.barrier_number.is_some() || self.is_window_limited {
             return false;
         }
+        let layout = self.parity_budget.select_layout(base, extended);
+        let wire_bytes = layout.get_wire_bytes();
         let mut position = ShardPosition {
             frame_number: self.take_frame_number(),
             frame_bytes: layout.frame_bytes as u32,
@@ -232,12 +243,11 @@ impl Link {
     /// Returns `None` for a forged, malformed or repeated packet.
     pub fn handle_packet(&mut self, packet: &mut [u8], received_at: Instant) -> Option<Reception> {
         let (packet_number, header, data) = self.receive_key.open_packet(packet)?;
-        let gap = packet_number.checked_sub(self.received_packets.get_end());
+        let is_newest = packet_number >= self.received_packets.get_end();
         if !self.received_packets.insert_number(packet_number) {
             return None;
         }
         self.received_packet_count += 1;
-        self.longest_gap = self.longest_gap.max(gap.unwrap_or(0));
         let mut frame = None;
         match header {
             Header::Shard { timestamp, position } => {
@@ -249,7 +259,7 @@ impl Link {
                 self.handle_acknowledgement(&acknowledgement, received_at)?
             }
         }
-        Some(Reception { is_newest: gap.is_some(), frame })
+        Some(Reception { is_newest, frame })
     }
 
     fn schedule_acknowledgement(&mut self, timestamp: u64, received_at: Instant) {
@@ -298,7 +308,7 @@ impl Link {
         }
         self.last_acknowledged_send_time = Some(sent_at);
         let round_trip = (now - sent_at).saturating_sub(Duration::from_micros(delay_micros.into()));
-        self.congestion.record_round_trip(round_trip, now);
+        let is_timely = self.congestion.record_round_trip(round_trip, now);
         // A late packet lowers `lost_count` again, and then offsets the next loss.
         let new_packet_count = packet_count.saturating_sub(self.reported_packet_count);
         let new_lost_count = lost_count.saturating_sub(self.reported_lost_count);
@@ -308,10 +318,12 @@ impl Link {
         if !self.is_unreachable() {
             self.counters.sent_packets += new_packet_count;
             self.counters.lost_packets += new_lost_count;
-            self.congestion.record_burst(burst_length.into());
+            self.congestion.record_burst(burst_length.into(), now);
             self.congestion.record_delivery(new_packet_count, new_lost_count, sent_at, now);
         }
-        self.reachability.record_acknowledgement(sent_at, now);
+        if is_timely {
+            self.reachability.record_acknowledgement(sent_at, now);
+        }
         Some(())
     }
 
@@ -345,12 +357,15 @@ impl Link {
             let ((echoed_timestamp, received_at), packet_count) =
                 (self.newest_timestamp, self.received_packets.get_end());
             let delay = self.congestion.get_send_time(now) - received_at;
+            // A packet that was only reordered has filled its gap by now.
+            let first_number = std::mem::replace(&mut self.acknowledged_packet_count, packet_count);
+            let burst_length = self.received_packets.find_longest_gap(first_number);
             let acknowledgement = Acknowledgement {
                 echoed_timestamp,
                 delay_micros: delay.as_micros().try_into().unwrap_or(u32::MAX),
                 packet_count,
                 lost_count: packet_count - self.received_packet_count,
-                burst_length: std::mem::take(&mut self.longest_gap).try_into().unwrap_or(u8::MAX),
+                burst_length: burst_length.try_into().unwrap_or(u8::MAX),
                 frame_ranges: self.delivered_frames.list_highest_ranges(MAX_ACKNOWLEDGED_RANGES),
             };
             self.send_control_packet(&Header::Acknowledgement(acknowledgement), &[], now);

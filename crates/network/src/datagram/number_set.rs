@@ -32,6 +32,11 @@ impl<const MAX_RANGES: usize> NumberSet<MAX_RANGES> {
         self.0.last().map_or(0, |range| range.end)
     }
 
+    /// Returns the length of the longest run of missing numbers from `start` on.
+    pub(super) fn find_longest_gap(&self, start: u64) -> u64 {
+        self.0.gaps(&(start..self.get_end())).map(|gap| gap.end - gap.start).max().unwrap_or(0)
+    }
+
     pub(super) fn list_highest_ranges(&self, range_count: usize) -> Vec<Range<u64>> {
         self.0.iter().rev().take(range_count).cloned().collect()
     }

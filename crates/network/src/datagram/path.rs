@@ -19,6 +19,9 @@ const EXPORTER_LABEL: &[u8] = b"EXPORTER-jonquil-datagrams";
 /// While the socket's buffer is full, a send is repeated at this interval, for at most `MAX_SEND_DELAY`.
 const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SEND_DELAY: Duration = Duration::from_millis(100);
+/// After a send error, a path sends without segmentation offload for this long. The errors of a device that lacks the
+/// offload are also those of a missing address or route.
+const OFFLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct DatagramPath {
     pub(crate) link: Link,
@@ -31,6 +34,7 @@ pub(crate) struct DatagramPath {
     destination: SocketAddr,
     emulated_delay: Duration,
     next_send_attempt_at: Instant,
+    offload_resumes_at: Instant,
 }
 
 impl DatagramPath {
@@ -62,8 +66,9 @@ impl DatagramPath {
         let buffer = Arc::new(PacketBuffer { peer: peer.index, mailbox, packets: Default::default() });
         let (receive_id, now) = (receive_key.link_id, Instant::now());
         socket.buffers.write().insert(receive_id, buffer.clone());
+        let decoding_budget = socket.decoding_pool.create_budget(peer_count, now);
         Ok(Self {
-            link: Link::new(send_key, receive_key, socket.decoding_pool.create_budget(peer_count, now), now),
+            link: Link::new(send_key, receive_key, decoding_budget, socket.parity_budget.clone(), now),
             source_ip: socket.local_address.ip().is_unspecified().then_some(local_ip),
             socket,
             receive_id,
@@ -71,7 +76,13 @@ impl DatagramPath {
             destination,
             emulated_delay: peer.emulated_delay.saturating_sub(TIMER_ROUNDING),
             next_send_attempt_at: now,
+            offload_resumes_at: now,
         })
+    }
+
+    /// `round_trip` is the kernel's, which lacks the emulated delays.
+    pub(crate) fn set_tcp_round_trip(&mut self, round_trip: Duration) {
+        self.link.set_tcp_round_trip(round_trip + 2 * self.emulated_delay);
     }
 
     pub(crate) fn is_readable(&self) -> bool {
@@ -104,11 +115,21 @@ impl DatagramPath {
         while let Some(transmit) = transmits.front_mut()
             && let Some(delay) = now.checked_duration_since(transmit.due_at + self.emulated_delay)
         {
-            let is_blocked = self.destination.port() != 0
-                && !self.socket.send_packets(transmit, self.source_ip, self.destination);
-            if is_blocked && delay < MAX_SEND_DELAY {
-                self.next_send_attempt_at = now + SEND_RETRY_INTERVAL;
-                return;
+            let has_offload = now >= self.offload_resumes_at;
+            match self.socket.send_packets(transmit, self.source_ip, self.destination, has_offload) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    if delay < MAX_SEND_DELAY {
+                        self.next_send_attempt_at = now + SEND_RETRY_INTERVAL;
+                        return;
+                    }
+                }
+                Err(_) if has_offload => {
+                    self.offload_resumes_at = now + OFFLOAD_RETRY_DELAY;
+                    continue;
+                }
+                // To the link, a packet that the local firewall or routing table refuses is lost.
+                Err(error) => tracing::debug!("cannot send a datagram to {}: {error}", self.destination),
+                Ok(()) => {}
             }
             transmits.pop_front();
         }

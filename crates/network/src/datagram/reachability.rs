@@ -1,4 +1,4 @@
-//! Decides from acknowledgements whether datagrams get through in both directions, and when to probe.
+//! Decides from acknowledgements whether datagrams get through in time in both directions, and when to probe.
 
 use std::time::{Duration, Instant};
 
@@ -7,6 +7,9 @@ use jonquil_types::Backoff;
 /// Keeps an idle link in the tables of firewalls and NATs, which commonly expire after 30 s.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const FALLBACK_PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
+/// A fallback that starts this soon after the previous one has ended continues its backoff, because a path that is
+/// too slow for the frames still answers the probes.
+const STABLE_DURATION: Duration = Duration::from_secs(10);
 /// A link falls back to TCP once it has been unanswered for this many timeouts, and for `MIN_FALLBACK_DELAY`.
 const FALLBACK_TIMEOUT_COUNT: u32 = 4;
 const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(1);
@@ -18,7 +21,7 @@ enum State {
     /// No acknowledgement has arrived for one timeout. Frames take both paths.
     Suspect { unanswered_since: Instant },
     /// Frames take TCP, until a full-size probe that was sent at `since` or later is acknowledged.
-    Unreachable { since: Instant, next_probe_at: Instant, backoff: Backoff },
+    Unreachable { since: Instant, next_probe_at: Instant },
 }
 
 /// A frame that has timed out. No frame with packets of at least its size has been acknowledged since.
@@ -36,6 +39,9 @@ pub(super) struct Reachability {
     lost_frame: Option<LostFrame>,
     /// The send time of the last packet with a timestamp.
     last_sent_at: Instant,
+    probe_backoff: Backoff,
+    /// When the last fallback ended.
+    recovered_at: Instant,
 }
 
 fn compute_fallback_delay(timeout: Duration) -> Duration {
@@ -44,8 +50,13 @@ fn compute_fallback_delay(timeout: Duration) -> Duration {
 
 impl Reachability {
     pub(super) fn new(now: Instant) -> Self {
-        let state = State::Unreachable { since: now, next_probe_at: now, backoff: FALLBACK_PROBE_BACKOFF };
-        Self { state, lost_frame: None, last_sent_at: now }
+        Self {
+            state: State::Unreachable { since: now, next_probe_at: now },
+            lost_frame: None,
+            last_sent_at: now,
+            probe_backoff: FALLBACK_PROBE_BACKOFF,
+            recovered_at: now,
+        }
     }
 
     pub(super) fn is_reachable(&self) -> bool {
@@ -65,16 +76,19 @@ impl Reachability {
         match &mut self.state {
             State::Reachable { unanswered_since } => _ = unanswered_since.get_or_insert(sent_at),
             State::Suspect { .. } => {}
-            State::Unreachable { next_probe_at, backoff, .. } => {
-                *next_probe_at = sent_at + backoff.record_failure()
+            State::Unreachable { next_probe_at, .. } => {
+                *next_probe_at = sent_at + self.probe_backoff.record_failure()
             }
         }
     }
 
     pub(super) fn record_acknowledgement(&mut self, sent_at: Instant, now: Instant) {
-        if !matches!(self.state, State::Unreachable { since, .. } if sent_at < since) {
-            self.state = State::Reachable { unanswered_since: (sent_at < self.last_sent_at).then_some(now) };
+        match self.state {
+            State::Unreachable { since, .. } if sent_at < since => return,
+            State::Unreachable { .. } => self.recovered_at = now,
+            State::Reachable { .. } | State::Suspect { .. } => {}
         }
+        self.state = State::Reachable { unanswered_since: (sent_at < self.last_sent_at).then_some(now) };
     }
 
     /// The frame was acknowledged before it was sent over TCP.
@@ -101,7 +115,10 @@ impl Reachability {
     fn start_fallback(&mut self, now: Instant) {
         // The acknowledgement of a small packet that still awaits its paced send time must not end the fallback.
         let since = now.max(self.last_sent_at + Duration::from_micros(1));
-        self.state = State::Unreachable { since, next_probe_at: since, backoff: FALLBACK_PROBE_BACKOFF };
+        if now - self.recovered_at >= STABLE_DURATION {
+            self.probe_backoff.reset_delay();
+        }
+        self.state = State::Unreachable { since, next_probe_at: since + self.probe_backoff.get_delay() };
         self.lost_frame = None;
     }
 

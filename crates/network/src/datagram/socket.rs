@@ -17,9 +17,11 @@ use parking_lot::{Mutex, RwLock};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::Type;
 
+use super::congestion::MAX_WINDOW_BYTES;
 use super::packet::{LinkId, MAX_PACKET_BYTES};
-use super::{DecodingPool, Transmit};
+use super::{DecodingPool, ParityBudget, Transmit};
 use crate::mailbox::{Command, Mailbox};
+use crate::socket_info::read_drop_count;
 use crate::{NetworkCounters, ThreadHeartbeat};
 
 const SOCKET_TOKEN: Token = Token(0);
@@ -35,9 +37,12 @@ const MAX_BUFFERED_PACKETS: usize = 1024;
 pub(crate) struct DatagramSocket {
     socket: UdpSocket,
     state: UdpSocketState,
+    /// The kernel's limit for the segmentation offload. `state` forgets it at the first `EINVAL` or `EIO`.
+    max_segment_count: usize,
     pub(super) local_address: SocketAddr,
     pub(super) buffers: RwLock<HashMap<LinkId, Arc<PacketBuffer>>>,
     pub(super) decoding_pool: DecodingPool,
+    pub(super) parity_budget: ParityBudget,
     pub(super) counters: Arc<NetworkCounters>,
 }
 
@@ -60,16 +65,17 @@ pub(crate) struct PacketRouter {
 }
 
 impl DatagramSocket {
-    /// Removes from `transmit` what the socket takes or rejects. Returns `false` if the socket's buffer is full.
+    /// Removes from `transmit` what the socket takes. Sends nothing while the port of `destination` is 0.
     pub(super) fn send_packets(
         &self,
         transmit: &mut Transmit,
         source_ip: Option<IpAddr>,
         destination: SocketAddr,
-    ) -> bool {
-        while !transmit.packets.is_empty() {
-            let byte_count =
-                transmit.packets.len().min(self.state.max_gso_segments() * transmit.packet_bytes);
+        has_offload: bool,
+    ) -> io::Result<()> {
+        let segment_count = if has_offload { self.max_segment_count } else { 1 };
+        while !transmit.packets.is_empty() && destination.port() != 0 {
+            let byte_count = transmit.packets.len().min(segment_count * transmit.packet_bytes);
             let segments = quinn_udp::Transmit {
                 destination,
                 ecn: None,
@@ -78,15 +84,11 @@ impl DatagramSocket {
                 src_ip: source_ip,
             };
             self.counters.socket_writes.add_count(1);
-            match self.state.try_send((&self.socket).into(), &segments) {
-                Ok(()) => self.counters.sent_bytes.add_count(byte_count),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-                // To the link, a packet that the local firewall or routing table refuses is lost.
-                Err(error) => tracing::debug!("cannot send a datagram to {destination}: {error}"),
-            }
+            self.state.try_send((&self.socket).into(), &segments)?;
+            self.counters.sent_bytes.add_count(byte_count);
             transmit.packets.drain(..byte_count);
         }
-        true
+        Ok(())
     }
 
     fn route_packet(&self, bytes: &[u8], source: SocketAddr, received_at: Instant) -> Option<()> {
@@ -117,16 +119,25 @@ impl PacketRouter {
         })?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let buffer_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?);
+        if buffer_bytes < MAX_WINDOW_BYTES {
+            tracing::warn!(
+                "the UDP socket has a buffer of {buffer_bytes} bytes, so bursts may be dropped and resent over TCP; \
+                 set net.core.rmem_max and net.core.wmem_max to {SOCKET_BUFFER_BYTES}"
+            );
+        }
         let (mut socket, poll) = (UdpSocket::from_std(socket.into()), Poll::new()?);
         poll.registry().register(&mut socket, SOCKET_TOKEN, Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), STOP_TOKEN)?;
         let (state, local_address) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?);
         let socket = DatagramSocket {
             socket,
+            max_segment_count: state.max_gso_segments(),
             state,
             local_address,
             buffers: RwLock::default(),
             decoding_pool: DecodingPool::new(Instant::now()),
+            parity_budget: ParityBudget::default(),
             counters,
         };
         Ok((Self { socket: Arc::new(socket), poll }, waker))
@@ -140,6 +151,7 @@ impl PacketRouter {
         let mut memory = vec![0; RECEIVE_BUFFER_COUNT * RECEIVE_BUFFER_BYTES];
         let mut buffers: Vec<_> = memory.chunks_mut(RECEIVE_BUFFER_BYTES).map(IoSliceMut::new).collect();
         let (mut events, mut timeout) = (Events::with_capacity(2), Duration::ZERO);
+        let (mut drop_count, mut next_sample_at) = (0, Instant::now());
         loop {
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
@@ -149,6 +161,12 @@ impl PacketRouter {
                 return;
             }
             heartbeat.record_beat();
+            if Instant::now() >= next_sample_at {
+                next_sample_at = Instant::now() + ThreadHeartbeat::INTERVAL;
+                let count = read_drop_count(&self.socket.socket).unwrap_or(drop_count);
+                self.socket.counters.overflowed_packets.add_count(count.wrapping_sub(drop_count) as usize);
+                drop_count = count;
+            }
             timeout =
                 if self.route_packets(&mut buffers) { ThreadHeartbeat::INTERVAL } else { Duration::ZERO };
         }

@@ -10,6 +10,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use super::coding::{MAX_CODED_FRAME_BYTES, MAX_INCOMPLETE_BYTES, MAX_SHARD_BYTES};
 use super::decoding_budget::DECODING_BURST_COUNT;
 use super::packet::{Acknowledgement, Header, MAX_PACKET_BYTES, ShardPosition};
+use super::parity_budget::{EXTRA_PARITY_DIVISOR, MAX_CREDIT_BYTES};
 use super::*;
 
 const SENDER: usize = 0;
@@ -37,7 +38,13 @@ fn build_key(side: usize) -> PacketKey {
 }
 
 fn build_link(side: usize, now: Instant) -> Link {
-    Link::new(build_key(side), build_key(1 - side), DecodingPool::new(now).create_budget(4, now), now)
+    Link::new(
+        build_key(side),
+        build_key(1 - side),
+        DecodingPool::new(now).create_budget(4, now),
+        ParityBudget::default(),
+        now,
+    )
 }
 
 impl LinkPair {
@@ -124,6 +131,28 @@ impl LinkPair {
         });
     }
 
+    /// Gives the sender's packets a bottleneck with a queue of at most `queue_ms`.
+    fn limit_rate(&mut self, bytes_per_ms: u64, queue_ms: u64) {
+        let mut queue_end_bytes = 0;
+        self.path = Box::new(move |side, packet_bytes, now_ms| {
+            queue_end_bytes = queue_end_bytes.max(now_ms * bytes_per_ms);
+            let wait_ms = queue_end_bytes / bytes_per_ms - now_ms;
+            match side {
+                RECEIVER => return Some(ONE_WAY_MS),
+                _ if wait_ms > queue_ms => return None,
+                _ => queue_end_bytes += packet_bytes as u64,
+            }
+            Some(ONE_WAY_MS + wait_ms)
+        });
+    }
+
+    /// Sends a frame of one data shard, and returns the number of its packets.
+    fn count_vote_packets(&mut self) -> usize {
+        self.send_frame(100).unwrap();
+        let transmit = self.links[SENDER].get_transmits().back().unwrap();
+        transmit.packets.len() / transmit.packet_bytes
+    }
+
     fn assert_delivered_once(&mut self, mut expected: Vec<Bytes>) {
         self.advance_time(2000);
         expected.sort();
@@ -170,9 +199,74 @@ fn scattered_loss_adds_no_parity() {
     });
     pair.send_frame(200_000).unwrap();
     pair.advance_time(500);
-    pair.send_frame(100).unwrap();
-    let transmit = pair.links[SENDER].get_transmits().pop_back().unwrap();
-    assert_eq!(transmit.packets.len() / transmit.packet_bytes, 3);
+    assert_eq!(pair.count_vote_packets(), 3);
+}
+
+#[test]
+fn reordering_adds_no_parity() {
+    let (mut pair, mut packet_indexes) = (LinkPair::new(), 0..);
+    pair.path = Box::new(move |_, _, _| Some(ONE_WAY_MS + if packet_indexes.next()? < 6 { 5 } else { 0 }));
+    pair.send_frame(10_000).unwrap();
+    pair.advance_time(500);
+    assert_eq!(pair.count_vote_packets(), 3);
+}
+
+#[test]
+fn parity_after_a_burst_is_a_bounded_share_of_the_bytes() {
+    const FRAME_COUNT: usize = 2000;
+    let mut pair = LinkPair::new();
+    pair.drop_packets(0..24);
+    pair.offer_frames(1000, 1000);
+    pair.advance_time(1000);
+    pair.links[SENDER].take_counters();
+    assert_eq!(pair.offer_frames(1000, 10 * FRAME_COUNT as u64).len(), FRAME_COUNT);
+    pair.advance_time(1000);
+    let extra_count = pair.links[SENDER].take_counters().sent_packets as usize - 3 * FRAME_COUNT;
+    let budget_count = 3 * FRAME_COUNT / EXTRA_PARITY_DIVISOR;
+    assert!(
+        (budget_count - 10..budget_count + MAX_CREDIT_BYTES / 1000).contains(&extra_count),
+        "{extra_count}"
+    );
+}
+
+#[test]
+fn loss_at_a_standing_queue_ends_the_extra_parity() {
+    let mut pair = LinkPair::new();
+    pair.drop_packets(0..6);
+    pair.offer_frames(100, 500);
+    assert_eq!(pair.count_vote_packets(), 7);
+    pair.limit_rate(250, 50);
+    pair.offer_frames(1000, 1500);
+    pair.advance_time(500);
+    assert_eq!(pair.count_vote_packets(), 3);
+}
+
+#[test]
+fn path_far_slower_than_tcp_falls_back_and_recovers() {
+    let mut pair = LinkPair::new();
+    pair.links[SENDER].set_tcp_round_trip(Duration::from_millis(2 * ONE_WAY_MS));
+    // The offered rate is 30 times that of the path, whose queue drops nothing.
+    pair.limit_rate(10, u64::MAX);
+    let mut expected = pair.offer_frames(1000, 2000);
+    assert!(pair.links[SENDER].is_unreachable());
+    assert_eq!(pair.delivered_frames.len(), expected.len());
+    let later_frames = pair.offer_frames(1000, 60_000);
+    assert!(later_frames.len() < 600, "{} of 6000 frames took the slow path", later_frames.len());
+    expected.extend(later_frames);
+
+    pair.path = Box::new(|_, _, _| Some(ONE_WAY_MS));
+    expected.extend(pair.offer_frames(1000, 6000));
+    expected.push(pair.send_frame(1000).unwrap());
+    pair.assert_delivered_once(expected);
+}
+
+#[test]
+fn longer_route_with_random_loss_is_no_queue() {
+    let (mut pair, mut random) = (LinkPair::new(), StdRng::seed_from_u64(2));
+    pair.offer_frames(20_000, 1000);
+    pair.path = Box::new(move |_, _, _| random.random_ratio(99, 100).then_some(ONE_WAY_MS + 10));
+    pair.offer_frames(20_000, 10_000);
+    assert_eq!(pair.offer_frames(20_000, 10_000).len(), 1000);
 }
 
 #[test]
@@ -275,17 +369,8 @@ fn sender_backs_off_at_a_bottleneck_but_not_at_random_loss() {
     // The offered rate is 16 Mbit/s, and the bottleneck has 4.
     const BOTTLENECK_BYTES_PER_MS: u64 = 500;
     for queue_ms in [5, 50] {
-        let (mut pair, mut queue_end_bytes) = (LinkPair::new(), 0);
-        pair.path = Box::new(move |side, packet_bytes, now_ms| {
-            queue_end_bytes = queue_end_bytes.max(now_ms * BOTTLENECK_BYTES_PER_MS);
-            let wait_ms = queue_end_bytes / BOTTLENECK_BYTES_PER_MS - now_ms;
-            match side {
-                RECEIVER => return Some(ONE_WAY_MS),
-                _ if wait_ms > queue_ms => return None,
-                _ => queue_end_bytes += packet_bytes as u64,
-            }
-            Some(ONE_WAY_MS + wait_ms)
-        });
+        let mut pair = LinkPair::new();
+        pair.limit_rate(BOTTLENECK_BYTES_PER_MS, queue_ms);
         pair.offer_frames(20_000, 3000);
         pair.links[SENDER].take_counters();
         pair.offer_frames(20_000, 10_000);

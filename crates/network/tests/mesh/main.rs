@@ -297,6 +297,22 @@ fn silent_session_times_out_and_a_newer_one_replaces_it() {
 }
 
 #[test]
+fn high_peer_index_does_not_lengthen_the_peer_timeout() {
+    // After many key rotations, a small set has high indexes.
+    const ROTATED: ValidatorIndex = ValidatorIndex(10_000);
+    let (addresses, generation) = (ports::reserve_addresses(3), Arc::new(AtomicU64::new(0)));
+    let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses[..2], index));
+    [dialer.peers[1].index, listener.peers[1].index] = [ROTATED; 2];
+    dialer.peers[1].addresses = vec![start_proxy(addresses[2], addresses[1], generation.clone()).to_string()];
+    listener.peers[0].addresses.clear();
+    dialer.transport.peer_timeout = TransportConfig::default().peer_timeout;
+    let [_listener, dialer] = [listener, dialer].map(TestNode::start_validator);
+    assert_eq!(dialer.receive_event(), Connected(ROTATED));
+    generation.fetch_add(1, Ordering::SeqCst);
+    assert_eq!(dialer.receive_event(), Disconnected(ROTATED));
+}
+
+#[test]
 fn added_peer_joins_and_removed_peer_is_refused() {
     let addresses = ports::reserve_addresses(3);
     let all_peers = build_config(&addresses, ValidatorIndex(0)).peers;
