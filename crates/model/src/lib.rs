@@ -13,6 +13,7 @@ pub mod complaints;
 pub mod proposals;
 pub mod recovery;
 pub mod rounds;
+pub mod section_timeouts;
 pub mod streaming;
 
 use std::fmt::Debug;

@@ -5,17 +5,20 @@
 //! the vote log, the committed tip and certificates that the faulty validator can show again, so a restart may
 //! occur between any two steps. A commit is durable at once, because nothing is signed until it is. A new
 //! epoch has the same validators, but its signatures do not combine with those of the previous one.
+//! `Parameters::sections` replaces the proposals of the first round by sections.
 
 mod progress;
 mod rules;
+mod sections;
 mod tree;
 
 use std::hash::{Hash, Hasher};
 
 use stateright::{Model, Property};
 
+pub use self::sections::{NO_LONG_EMPTY_RUN, SectionRules, SectionWeakening};
 use self::tree::BlockTree;
-pub use self::tree::{BlockId, BlockSpec};
+pub use self::tree::{BlockId, BlockSpec, Section};
 use crate::HONEST_COUNT;
 
 pub const ONE_CHAIN: &str = "all certified blocks are on one chain";
@@ -34,6 +37,8 @@ const BLOCK_CAPACITY: usize = MAX_BLOCK_COUNT + MAX_HEIGHT_COUNT;
 pub enum Weakening {
     /// A prevote for the undecided parent allows the precommit of its child.
     ParentIsOnlyPrevoted,
+    /// A prevote certificate of the undecided parent allows the precommit of its child.
+    ParentIsOnlyCertified,
     /// A precommit for the undecided parent in any round allows the precommit of its child.
     ParentIsPrecommittedInAnyRound,
     /// A lock that was copied from another vote log allows the precommit of the locked block's child.
@@ -71,6 +76,7 @@ pub struct Parameters {
     pub result_count: u8,
     /// Whether a validator may copy the higher lock of another, as `jonquil recover vote-log` does.
     pub allows_lock_adoption: bool,
+    pub sections: Option<SectionRules>,
     pub weakening: Option<Weakening>,
 }
 
@@ -94,6 +100,8 @@ pub struct Vote {
     pub block: BlockId,
     /// The result hash of a precommit, and 0 in a prevote.
     pub result: u8,
+    /// The prevote names only the section of `block`, which is the first block of its height with that section.
+    pub is_for_section: bool,
 }
 
 /// The epoch, the round and the kind of a vote.
@@ -105,6 +113,8 @@ struct Lock {
     block: BlockId,
     result: Option<u8>,
     is_adopted: bool,
+    /// Whether the section of the block is durable.
+    has_section: bool,
 }
 
 /// What the vote log holds for one undecided height.
@@ -113,6 +123,8 @@ struct HeightRecord {
     position: Option<Position>,
     prevoted_block: Option<BlockId>,
     lock: Option<Lock>,
+    /// Only with `SectionWeakening::PrevoteHasNoPosition`.
+    has_section_prevote: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -149,6 +161,10 @@ pub enum Action {
 }
 
 impl Vote {
+    fn new(epoch: u8, round: u8, kind: VoteKind, block: BlockId) -> Self {
+        Self { epoch, round, kind, block, result: 0, is_for_section: false }
+    }
+
     fn get_position(&self) -> Position {
         (self.epoch, self.round, self.kind)
     }
@@ -221,7 +237,7 @@ impl StreamingModel {
         let Parameters { round_count, result_count, .. } = self.parameters;
         self.tree.iter_blocks().flat_map(move |(block, header)| {
             (header.round..round_count).flat_map(move |round| {
-                let prevote = Vote { epoch, round, kind: VoteKind::Prevote, block, result: 0 };
+                let prevote = Vote::new(epoch, round, VoteKind::Prevote, block);
                 let build_precommit = move |result| Vote { kind: VoteKind::Precommit, result, ..prevote };
                 std::iter::once(prevote).chain((0..result_count).map(build_precommit))
             })
@@ -231,6 +247,7 @@ impl StreamingModel {
     fn list_actions(&self, state: &State, validator: &Validator) -> Vec<Action> {
         let mut actions = Vec::new();
         let votes = self.iter_votes(self.tree.get_child_epoch(validator.tip));
+        let votes = votes.chain(self.iter_section_prevotes(validator));
         for vote in
             votes.filter(|vote| self.can_vote(state, validator, *vote) && self.is_position_open(state, *vote))
         {
@@ -261,6 +278,9 @@ impl StreamingModel {
 
     /// Whether an honest validator has yet to pass the position of `vote`, and the search still explores it.
     fn is_position_open(&self, state: &State, vote: Vote) -> bool {
+        if !self.has_position(vote) {
+            return true;
+        }
         let height = self.tree.get_header(vote.block).height;
         let voters = state.validators.iter().filter(|validator| self.tree.get_height(validator.tip) < height);
         let mut positions = voters.map(|validator| validator.get_record(height).position);
@@ -329,9 +349,14 @@ impl Model for StreamingModel {
             Property::always(NO_OLD_EPOCH_VOTE, |model: &Self, state: &State| {
                 !state.validators.iter().any(|validator| model.has_old_epoch_vote(validator))
             }),
-            // Validators that are locked on different results stall by design.
+            Property::always(NO_LONG_EMPTY_RUN, |model: &Self, state: &State| {
+                !model.has_long_empty_run(state)
+            }),
+            // Validators that are locked on different outcomes of one execution stall by design.
             Property::always(PROGRESS, |model: &Self, state: &State| {
-                model.parameters.result_count > 1 || model.can_commit_all_heights(state)
+                model.parameters.result_count > 1
+                    || model.has_nondeterministic_derivation()
+                    || model.can_commit_all_heights(state)
             }),
             Property::sometimes("the last height commits", |model: &Self, state: &State| {
                 state.validators.iter().any(|it| model.tree.get_height(it.tip) == model.get_last_height())

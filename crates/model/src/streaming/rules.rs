@@ -1,8 +1,8 @@
 //! The rules of an honest validator. Each names the function of the implementation that it models.
 
 use super::{
-    BlockId, HeightRecord, Lock, MAX_HEIGHT_COUNT, State, StreamingModel, Validator, Vote, VoteKind,
-    Weakening,
+    BlockId, HeightRecord, Lock, MAX_HEIGHT_COUNT, SectionWeakening, State, StreamingModel, Validator, Vote,
+    VoteKind, Weakening,
 };
 use crate::HONEST_QUORUM;
 
@@ -13,7 +13,19 @@ impl StreamingModel {
         let (record, committed_height) =
             (validator.get_record(header.height), self.tree.get_height(validator.tip));
         let window = committed_height + 1..=committed_height + self.parameters.height_window;
-        if !window.contains(&header.height) || record.position >= Some(vote.get_position()) {
+        if !window.contains(&header.height) {
+            return false;
+        }
+        if !self.has_position(vote) {
+            return !record.has_section_prevote;
+        }
+        if record.position >= Some(vote.get_position()) {
+            return false;
+        }
+        if vote.is_for_section {
+            return true;
+        }
+        if vote.kind == VoteKind::Prevote && self.is_section_round(validator, vote) {
             return false;
         }
         let has_other_result =
@@ -41,16 +53,19 @@ impl StreamingModel {
                     && state.find_valid_round(other, vote.round) > Some(lock.round)
             })
         };
-        (header.round == vote.round || valid_round.is_some())
-            && lock.is_none_or(|lock| {
-                lock.block == vote.block || valid_round >= Some(lock.round) || is_released(lock)
-            })
+        let overrides_lock = |lock: Lock| {
+            valid_round > Some(lock.round)
+                || valid_round == Some(lock.round) && self.does_equal_round_override_lock(vote.epoch)
+        };
+        (header.round == vote.round && header.section.is_none() || valid_round.is_some())
+            && lock.is_none_or(|lock| lock.block == vote.block || overrides_lock(lock) || is_released(lock))
     }
 
     /// Models `Consensus::advance_later_heights`.
     fn can_vote_early(&self, state: &State, validator: &Validator, vote: Vote) -> bool {
         let header = self.tree.get_header(vote.block);
         vote.round == self.tree.get_child_round(header.parent)
+            && (vote.kind == VoteKind::Precommit || header.section.is_none())
             && validator.get_record(header.height).lock.is_none_or(|lock| lock.block == vote.block)
             && self.supports_branch(state, validator, header.parent)
             && (vote.kind == VoteKind::Prevote || self.can_precommit_early(validator, vote))
@@ -75,6 +90,7 @@ impl StreamingModel {
         let parent_lock = parent_record.lock.filter(|lock| Some(lock.block) == header.parent);
         let has_parent_vote = match self.parameters.weakening {
             Some(Weakening::ParentIsOnlyPrevoted) => parent_record.prevoted_block == header.parent,
+            Some(Weakening::ParentIsOnlyCertified) => true,
             Some(Weakening::ParentIsPrecommittedInAnyRound) => parent_lock.is_some(),
             Some(Weakening::AdoptedLockCountsAsPrecommit) => {
                 parent_lock.is_some_and(|lock| lock.round == vote.round)
@@ -87,6 +103,10 @@ impl StreamingModel {
     /// Models `Signer::sign_vote`, and sends the vote.
     pub(super) fn cast_vote(&self, state: &mut State, index: usize, vote: Vote) {
         let (header, validator) = (self.tree.get_header(vote.block), &mut state.validators[index]);
+        if !self.has_position(vote) {
+            validator.get_record_mut(header.height).has_section_prevote = true;
+            return self.count_vote(state, index, vote);
+        }
         let leaves_round =
             validator.get_record(header.height).position.is_some_and(|(_, round, _)| round < vote.round);
         if leaves_round && self.has_weakening(Weakening::RoundChangeForgetsDescendants) {
@@ -97,10 +117,21 @@ impl StreamingModel {
         let (record, position) = (validator.get_record_mut(header.height), Some(vote.get_position()));
         record.position = position;
         match vote.kind {
-            VoteKind::Prevote => record.prevoted_block = Some(vote.block),
+            VoteKind::Prevote if vote.is_for_section => record.prevoted_block = None,
+            VoteKind::Prevote => {
+                record.prevoted_block = Some(vote.block);
+                record.has_section_prevote &= !self.has_section_weakening(SectionWeakening::PrevoteIsErased);
+            }
             VoteKind::Precommit => {
                 let result = (!omits_result).then_some(vote.result);
-                record.lock = Some(Lock { round: vote.round, block: vote.block, result, is_adopted: false });
+                let has_section = !self.has_section_weakening(SectionWeakening::LockOmitsSection);
+                record.lock = Some(Lock {
+                    round: vote.round,
+                    block: vote.block,
+                    result,
+                    is_adopted: false,
+                    has_section,
+                });
             }
         }
         // Nothing reads the prevote of the last height, so omitting it merges equivalent states.
@@ -108,7 +139,7 @@ impl StreamingModel {
         let sent_position = &mut validator.sent_positions[usize::from(header.height - 1)];
         state.has_second_vote |= position <= *sent_position;
         *sent_position = position.max(*sent_position);
-        count_vote(state, index, vote);
+        self.count_vote(state, index, vote);
     }
 
     /// Models `Signer::record_commit`.
@@ -162,27 +193,33 @@ impl StreamingModel {
         }
         records
     }
-}
 
-/// Adds `vote` to the pending votes, and replaces those that form a quorum with their certificate.
-fn count_vote(state: &mut State, index: usize, vote: Vote) {
-    let (block, pending_votes) = (usize::from(vote.block), &mut state.validators[index].pending_votes);
-    if let Err(insertion_index) = pending_votes.binary_search(&vote) {
-        pending_votes.insert(insertion_index, vote);
-    }
-    let is_quorum =
-        state.validators.iter().filter(|it| it.pending_votes.contains(&vote)).count() >= HONEST_QUORUM;
-    let has_certificate = match vote.kind {
-        VoteKind::Prevote => {
-            state.quorum_rounds[block] |= u8::from(is_quorum) << vote.round;
-            state.has_quorum(vote.block, vote.round)
+    /// Adds `vote` to the pending votes, and replaces those that form a quorum with their certificate.
+    fn count_vote(&self, state: &mut State, index: usize, vote: Vote) {
+        let (block, pending_votes) = (usize::from(vote.block), &mut state.validators[index].pending_votes);
+        if let Err(insertion_index) = pending_votes.binary_search(&vote) {
+            pending_votes.insert(insertion_index, vote);
         }
-        VoteKind::Precommit => {
-            state.certified_results[block] |= u8::from(is_quorum) << vote.result;
-            state.certified_results[block] & (1 << vote.result) != 0
+        let is_quorum =
+            state.validators.iter().filter(|it| it.pending_votes.contains(&vote)).count() >= HONEST_QUORUM;
+        let has_certificate = match vote.kind {
+            VoteKind::Prevote if vote.is_for_section => {
+                if is_quorum {
+                    self.record_section_certificate(state, vote);
+                }
+                is_quorum
+            }
+            VoteKind::Prevote => {
+                state.quorum_rounds[block] |= u8::from(is_quorum) << vote.round;
+                state.has_quorum(vote.block, vote.round)
+            }
+            VoteKind::Precommit => {
+                state.certified_results[block] |= u8::from(is_quorum) << vote.result;
+                state.certified_results[block] & (1 << vote.result) != 0
+            }
+        };
+        if has_certificate {
+            state.validators.iter_mut().for_each(|it| it.pending_votes.retain(|other| *other != vote));
         }
-    };
-    if has_certificate {
-        state.validators.iter_mut().for_each(|it| it.pending_votes.retain(|other| *other != vote));
     }
 }

@@ -3,6 +3,14 @@
 /// An index into `Parameters::blocks`.
 pub type BlockId = u8;
 
+/// What the validators prevote in the first round of an epoch with sections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    Empty,
+    /// A faulty proposer can sign several.
+    Signed(u8),
+}
+
 /// How a block differs from its parent.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockSpec {
@@ -12,6 +20,9 @@ pub struct BlockSpec {
     pub round_offset: u8,
     /// Whether the block changes the validator set, which ends its epoch.
     pub has_change: bool,
+    /// The block is derived from this and its parent. Two blocks with both in common are the outcomes of a
+    /// nondeterministic execution.
+    pub section: Option<Section>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +32,7 @@ pub(super) struct Header {
     pub round: u8,
     pub epoch: u8,
     pub has_change: bool,
+    pub section: Option<Section>,
 }
 
 #[derive(Clone, Debug)]
@@ -36,10 +48,11 @@ impl BlockTree {
         tree
     }
 
-    pub fn add_block(&mut self, BlockSpec { parent, round_offset, has_change }: BlockSpec) -> BlockId {
+    pub fn add_block(&mut self, spec: BlockSpec) -> BlockId {
+        let BlockSpec { parent, round_offset, has_change, section } = spec;
         let (height, epoch) = (self.get_height(parent) + 1, self.get_child_epoch(parent));
         let round = self.get_child_round(parent) + round_offset;
-        self.headers.push(Header { parent, height, round, epoch, has_change });
+        self.headers.push(Header { parent, height, round, epoch, has_change, section });
         self.headers.len() as BlockId - 1
     }
 

@@ -4,6 +4,8 @@ mod complaints;
 mod proposals;
 mod recovery;
 mod rounds;
+mod section_timeouts;
+mod sections;
 mod streaming;
 
 use std::fmt::Debug;

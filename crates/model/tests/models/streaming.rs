@@ -7,12 +7,12 @@ use jonquil_model::{check_model, find_counterexample};
 
 use crate::{assert_found, assert_holds};
 
-const fn build_block(parent: Option<BlockId>, round_offset: u8) -> BlockSpec {
-    BlockSpec { parent, round_offset, has_change: false }
+pub const fn build_block(parent: Option<BlockId>, round_offset: u8) -> BlockSpec {
+    BlockSpec { parent, round_offset, has_change: false, section: None }
 }
 
-const fn build_change(parent: Option<BlockId>, round_offset: u8) -> BlockSpec {
-    BlockSpec { parent, round_offset, has_change: true }
+pub const fn build_change(parent: Option<BlockId>, round_offset: u8) -> BlockSpec {
+    BlockSpec { parent, round_offset, has_change: true, section: None }
 }
 
 /// A block of the first round of the first height.
@@ -44,7 +44,7 @@ const CONFLICTS_AT_BOTH_HEIGHTS: &[BlockSpec] = &[
     build_block(Some(2), 0),
 ];
 
-fn build_parameters(blocks: &'static [BlockSpec], round_count: u8) -> Parameters {
+pub fn build_parameters(blocks: &'static [BlockSpec], round_count: u8) -> Parameters {
     Parameters {
         blocks,
         round_count,
@@ -52,11 +52,12 @@ fn build_parameters(blocks: &'static [BlockSpec], round_count: u8) -> Parameters
         height_window: 2,
         result_count: 1,
         allows_lock_adoption: false,
+        sections: None,
         weakening: None,
     }
 }
 
-fn check_rules(parameters: Parameters) {
+pub fn check_rules(parameters: Parameters) {
     assert_holds(check_model(StreamingModel::new(parameters)));
 }
 
