@@ -1,4 +1,4 @@
-"""A test network on loopback, for `benchmark-history` and `profile_latency.py`."""
+"""A test network on loopback, for `benchmark-history`."""
 
 import json
 import os
