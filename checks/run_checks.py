@@ -95,7 +95,13 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(SCENARIOS), help="scenarios that run at a time")
     parser.add_argument("--block-interval", help="default: that of `jonquil testnet`")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
+    parser.add_argument("--record-only", action="store_true", help="leave the verdicts to --record")
+    parser.add_argument("--list", action="store_true", help="only print each scenario and its node count")
     arguments = parser.parse_args()
+    if arguments.list:
+        for name, (layout, _) in SCENARIOS.items():
+            print(name, layout.validator_count + layout.joining_count + layout.follower_count)
+        return 0
     if arguments.record:
         disable_full_collections()
         return 1 if judge_record(str(arguments.record), read_record(arguments.record)) else 0
@@ -108,9 +114,13 @@ def main() -> int:
             recorders.submit(record_scenario, binaries, output_directory / name, arguments.block_interval)
             for name in dict.fromkeys(arguments.scenario or SCENARIOS)
         ]
+    record_paths = [future.result() for future in recordings]
+    if arguments.record_only:
+        print(*record_paths, sep="\n")
+        return 0
     # The scenarios have deadlines, so no judge runs beside them.
     with create_pool(max(len(os.sched_getaffinity(0)) // CORES_PER_JUDGE, 1)) as judges:
-        verdicts = judges.map(judge_scenario, [future.result() for future in recordings])
+        verdicts = judges.map(judge_scenario, record_paths)
         failures = [failure for verdict in verdicts for failure in verdict]
     summary = f"{'FAILED' if failures else 'PASSED'}; the records and logs are in {output_directory}"
     print(*failures, summary, sep="\n")

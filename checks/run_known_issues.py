@@ -54,6 +54,7 @@ def main() -> None:
     selection = parser.add_mutually_exclusive_group()
     selection.add_argument("--fixed", action="store_true", help="default to all scripts of fixed bugs")
     selection.add_argument("--ci", action="store_true", help=f"default to those of {CI_LIST_PATH.name}")
+    parser.add_argument("--list", action="store_true", help="only print the names")
     arguments = parser.parse_args()
     if arguments.ci:
         names = [line for line in CI_LIST_PATH.read_text().splitlines() if line and not line.startswith("#")]
@@ -61,6 +62,9 @@ def main() -> None:
         directory = FIXED_DIRECTORY if arguments.fixed else OPEN_DIRECTORY
         names = sorted(path.name for path in directory.iterdir() if path.is_file())
     paths = [find_script(name) for name in arguments.names or names]
+    if arguments.list:
+        print(*(path.name for path in paths), sep="\n")
+        return
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sys.exit("".join(executor.map(run_script, paths)) or 0)
 
