@@ -14,7 +14,7 @@ use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::testing::REGION_NAMES;
 use serde::{Deserialize, Serialize};
 
-use crate::generator::{GeneratorConfig, Races, RateVariation, RestingOrders, Sweeps};
+use crate::generator::{GeneratorConfig, HotSpot, Races, RateVariation, RestingOrders, Sweeps};
 use crate::{Allocations, DEFAULT_MARKET_COUNT, Surge, SurgeKind};
 
 /// A window starts 5 s before its transaction is sent.
@@ -93,6 +93,10 @@ pub struct LoadOptions {
     /// Update each quote with a cancel and a separate place, instead of one replacement
     #[arg(long, conflicts_with = "trace")]
     pub separate_cancels: bool,
+    /// Send a third of the transactions to one market or merchant, while five firms quote in all markets with 5% spare
+    /// capital. Each run needs a new chain
+    #[arg(long, value_name = "KIND", conflicts_with = "trace")]
+    pub hot_spot: Option<HotSpot>,
     /// In each --sweep-interval, rest this many orders and then fill them with one order
     #[arg(long, value_name = "COUNT", conflicts_with = "trace")]
     pub sweep_depth: Option<NonZeroU32>,
@@ -337,6 +341,7 @@ impl LoadOptions {
             variation: peaks.or(self.max_rate.map(|max_rate| RateVariation::Random { max_rate, interval_s })),
             batch_share: self.batch_share,
             has_separate_cancels: self.separate_cancels,
+            hot_spot: self.hot_spot,
             sweeps: self.sweep_depth.map(|depth| Sweeps { depth, interval_s: self.sweep_interval }),
             block_interval,
         }

@@ -20,7 +20,7 @@ pub use driver::{
     Request, RequestContent, Schedule, ScheduledRecord, Signer, build_failover_order, list_regions, run_load,
     run_load_command,
 };
-pub use generator::{Generator, GeneratorConfig, Races, RateVariation, RestingOrders, Sweeps};
+pub use generator::{Generator, GeneratorConfig, HotSpot, Races, RateVariation, RestingOrders, Sweeps};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
 pub use population::DEFAULT_MARKET_COUNT;
 pub use read_load::{ReadLoadArguments, ReadLoadReport, run_read_load};

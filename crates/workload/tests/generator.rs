@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use clap::{Args, Command, FromArgMatches};
 use jonquil_exchange::Receipt;
 use jonquil_workload::trace::{TraceOperation, TraceRecord};
-use jonquil_workload::{Allocations, Generator, GeneratorConfig, LoadOptions};
+use jonquil_workload::{Allocations, Generator, GeneratorConfig, HotSpot, LoadOptions};
 use support::{BLOCK_INTERVAL, TestChain, build_config};
 
 fn generate_records(config: GeneratorConfig, second_count: u64) -> Vec<TraceRecord> {
@@ -70,6 +70,54 @@ fn the_hot_account_and_the_hot_ingress_have_their_shares() {
     assert!((compute_share(&records, |record| record.account == 1_999_999) - 0.25).abs() < 0.001);
     let share = compute_share(&records, |record| record.region == 0 && record.endpoint < 3);
     assert!((0.85..0.91).contains(&share), "{share}");
+}
+
+#[test]
+fn the_hot_spot_gets_a_third_of_the_transactions() {
+    let generate = |hot_spot| {
+        let config = GeneratorConfig { hot_spot: Some(hot_spot), ..build_config(2_000_000, 20_000) };
+        generate_transactions(config, 4).split_off(21_000)
+    };
+    let market_share = compute_share(&generate(HotSpot::Market), |record| {
+        use TraceOperation::{Cancel, Place, Replace};
+        matches!(
+            record.operation,
+            Place { market: 0, .. } | Replace { market: 0, .. } | Cancel { market: 0, .. }
+        )
+    });
+    let merchant_share = compute_share(&generate(HotSpot::Merchant), |record| {
+        matches!(record.operation, TraceOperation::Transfer { to: 20_256, .. })
+    });
+    for share in [market_share, merchant_share] {
+        assert!((0.32..0.37).contains(&share), "{market_share}, {merchant_share}");
+    }
+}
+
+#[test]
+fn firms_quote_in_every_market_with_little_spare_capital_and_succeed() {
+    let config = GeneratorConfig { hot_spot: Some(HotSpot::Merchant), ..build_config(20_000, 40_000) };
+    let (mut chain, records) = (TestChain::new(20_000), generate_transactions(config, 2));
+    let mut markets = BTreeMap::<u32, BTreeSet<u16>>::new();
+    for block_records in records.chunk_by(|left, right| left.at_us / 200_000 == right.at_us / 200_000) {
+        let transactions = block_records.iter().filter_map(|record| chain.sign_record(record)).collect();
+        let receipts = &chain.commit_block(transactions).1.receipts;
+        for (record, receipt) in block_records.iter().zip(receipts.iter_receipts()) {
+            if let TraceOperation::Replace { market, .. } = record.operation {
+                assert_eq!(Receipt::from_bytes(receipt).unwrap().get_failure_reason(), None, "{record:?}");
+                markets.entry(record.account).or_default().insert(market);
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(markets.values().map(BTreeSet::len)), [32; 5]);
+    for firm in markets.into_keys() {
+        let (asset, amount) = (0, 100_000_000_000);
+        let operation = TraceOperation::Transfer { to: 0, asset, amount };
+        let transfer =
+            chain.sign_record(&TraceRecord { account: firm, operation, ..records[records.len() - 1] });
+        let receipts = &chain.commit_block(Vec::from_iter(transfer)).1.receipts;
+        let receipt = Receipt::from_bytes(receipts.iter_receipts().next().unwrap()).unwrap();
+        assert!(receipt.get_failure_reason().is_some(), "firm {firm} has a tenth of its capital free");
+    }
 }
 
 #[test]

@@ -42,11 +42,19 @@ pub struct GeneratorConfig {
     pub batch_share: f64,
     /// Whether a maker sends a cancel and a place instead of one replacement.
     pub has_separate_cancels: bool,
+    pub hot_spot: Option<HotSpot>,
     pub sweeps: Option<Sweeps>,
     pub races: Option<Races>,
     pub resting_orders: Option<RestingOrders>,
     /// Each quote is updated once per interval.
     pub block_interval: Duration,
+}
+
+/// What receives a third of the transactions. With either, five firms quote in all markets with little spare capital.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum HotSpot {
+    Market,
+    Merchant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

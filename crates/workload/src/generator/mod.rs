@@ -2,10 +2,11 @@
 //!
 //! The stream depends only on [`GeneratorConfig`], never on outcomes, so several machines can each
 //! generate it and send their own part. Every whole second holds exactly the transactions of its rate, beside those
-//! that a crash, a flood, races or resting orders add.
+//! that a crash, a flood, races, resting orders or the funding of firms add.
 
 mod config;
 mod crash;
+mod firms;
 mod flood;
 mod ingress;
 mod quotes;
@@ -26,8 +27,9 @@ use rand_distr::Zipf;
 
 use self::config::SecondLoad;
 pub(crate) use self::config::check_population;
-pub use self::config::{GeneratorConfig, RateVariation};
+pub use self::config::{GeneratorConfig, HotSpot, RateVariation};
 use self::crash::generate_crash;
+use self::firms::generate_funding;
 use self::flood::generate_flood;
 use self::ingress::IngressMap;
 use self::quotes::Quotes;
@@ -46,6 +48,8 @@ const TAKER_SHARE: f64 = 0.10;
 const LIMIT_ORDER_SHARE: f64 = 0.10;
 /// Share of the transfers that pay a merchant.
 const MERCHANT_SHARE: f64 = 0.5;
+const TRANSFER_SHARE: f64 = 1.0 - QUOTE_SHARE - TAKER_SHARE - LIMIT_ORDER_SHARE;
+const HOT_SPOT_SHARE: f64 = 1.0 / 3.0;
 const ZIPF_EXPONENT: f64 = 0.9;
 /// Length of the burst in each second, in seconds.
 const BURST_LENGTH: f64 = 0.1;
@@ -72,6 +76,7 @@ pub struct Generator {
     population: Population,
     random: ChaCha8Rng,
     ingress: IngressMap,
+    redirection_share: f64,
     second: u64,
     load: SecondLoad,
     /// These three counts start again each second.
@@ -116,6 +121,17 @@ fn compute_resting_price(side: Side, offset: u64) -> u64 {
     }
 }
 
+/// Returns the share of the orders that must move to the market of maker 0, to make that the hot spot.
+fn compute_redirection_share(config: &GeneratorConfig, population: &Population) -> f64 {
+    if config.hot_spot != Some(HotSpot::Market) {
+        return 0.0;
+    }
+    let makers =
+        population.makers.clone().filter(|maker| population.get_market(*maker) == population.get_market(0));
+    let usual_share = makers.count() as f64 / population.makers.len() as f64;
+    ((HOT_SPOT_SHARE / (1.0 - TRANSFER_SHARE) - usual_share) / (1.0 - usual_share)).max(0.0)
+}
+
 impl Generator {
     pub fn new(config: GeneratorConfig) -> Result<Self> {
         config.check_parameters()?;
@@ -130,6 +146,7 @@ impl Generator {
             config,
             random: ChaCha8Rng::seed_from_u64(config.seed),
             ingress: IngressMap::new(config),
+            redirection_share: compute_redirection_share(&config, &population),
             second: 0,
             load: config.compute_load(0),
             record_count: 0,
@@ -155,7 +172,9 @@ impl Generator {
         let races = config.races.map(|races| races.generate_transactions(config.seed, population, ingress));
         let resting_orders = (config.resting_orders)
             .map(|orders| -> TimedTransactions { Box::new(orders.generate_batches(population.clone())) });
-        races.into_iter().flatten().chain(resting_orders).chain(self.generate_surge())
+        let funding = (config.hot_spot)
+            .map(|_| -> TimedTransactions { Box::new(generate_funding(population).into_iter()) });
+        races.into_iter().flatten().chain(resting_orders).chain(funding).chain(self.generate_surge())
     }
 
     fn generate_surge(&self) -> Option<TimedTransactions> {
@@ -211,7 +230,10 @@ impl Generator {
     }
 
     fn generate_trader_order(&mut self, time_in_force: TimeInForce) -> Content {
-        let account = self.draw_zipf_account(self.population.traders.clone());
+        let mut account = self.draw_zipf_account(self.population.traders.clone());
+        if self.redirection_share > 0.0 && self.random.random_bool(self.redirection_share) {
+            account -= account % self.population.makers.end;
+        }
         let (market, side) = (self.population.get_market(account), self.draw_side());
         let order_id = self.random.random();
         let price = if time_in_force == TimeInForce::Ioc {
@@ -239,7 +261,10 @@ impl Generator {
     }
 
     fn generate_transfer(&mut self, account: u32) -> Content {
-        let to = if self.random.random_bool(MERCHANT_SHARE) {
+        let has_hot_merchant = self.config.hot_spot == Some(HotSpot::Merchant);
+        let to = if has_hot_merchant && self.random.random_bool(HOT_SPOT_SHARE / TRANSFER_SHARE) {
+            self.population.merchants.start
+        } else if self.random.random_bool(MERCHANT_SHARE) {
             self.draw_zipf_account(self.population.merchants.clone())
         } else {
             self.random.random_range(self.population.payers.clone())
@@ -271,10 +296,11 @@ impl Generator {
         if batch_share > 0.0 && self.random.random_bool(batch_share) {
             return self.ladders.generate_update(&self.population, &mut self.random);
         }
-        let transfer_share = 1.0 - QUOTE_SHARE - TAKER_SHARE - LIMIT_ORDER_SHARE;
-        let shares = [QUOTE_SHARE, TAKER_SHARE, LIMIT_ORDER_SHARE, transfer_share];
+        let shares = [QUOTE_SHARE, TAKER_SHARE, LIMIT_ORDER_SHARE, TRANSFER_SHARE];
+        // Until the firms have their assets, transfers replace their quotes.
+        let has_quotes = self.second > 0 || self.config.hot_spot.is_none();
         match select_weighted_index(&shares, self.random.random()) {
-            0 => self.quotes.generate_update(&self.population, &mut self.random),
+            0 if has_quotes => self.quotes.generate_update(&self.population, &mut self.random),
             1 => self.generate_trader_order(TimeInForce::Ioc),
             2 => self.generate_limit_order(),
             _ => {

@@ -6,11 +6,15 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jonquil_exchange::{Side, TimeInForce};
+use jonquil_exchange::{MarketId, Side, TimeInForce};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{BATCH_ITEM_COUNT, Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_resting_price};
+use super::firms::Firms;
+use super::{
+    BATCH_ITEM_COUNT, Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_redirection_share,
+    compute_resting_price,
+};
 use crate::population::{DEFAULT_MARKET_COUNT, Population, compute_quantile};
 use crate::trace::{BatchShape, TraceOperation};
 
@@ -28,12 +32,8 @@ pub(super) struct Quotes {
     update_count: u64,
     /// The place that follows a separate cancel.
     pending_place: Option<Content>,
-}
-
-/// Returns the maker and the side of `quote`.
-fn assign_quote(quote: u64, population: &Population) -> (u32, Side) {
-    let side = if quote.is_multiple_of(2) { Side::Buy } else { Side::Sell };
-    ((quote / 2 % u64::from(population.makers.end)) as u32, side)
+    /// They take over all quotes from the makers.
+    firms: Option<Firms>,
 }
 
 impl Quotes {
@@ -45,7 +45,20 @@ impl Quotes {
         let is_every_maker_active = !has_ladders && config.market_count > DEFAULT_MARKET_COUNT;
         let min_count = 2 * if is_every_maker_active { u64::from(population.makers.end) } else { 1 };
         let quote_count = (transaction_count / (1 + u64::from(has_separate_cancels))).max(min_count);
-        Self { has_ladders, has_separate_cancels, quote_count, update_count: 0, pending_place: None }
+        let firms = (config.hot_spot.is_some() && !has_ladders)
+            .then(|| Firms::new(quote_count, compute_redirection_share(config, population), population));
+        Self { has_ladders, has_separate_cancels, quote_count, update_count: 0, pending_place: None, firms }
+    }
+
+    /// Returns the account, the market and the side of `quote`.
+    fn assign_quote(&self, quote: u64, population: &Population) -> (u32, MarketId, Side) {
+        let side = if quote.is_multiple_of(2) { Side::Buy } else { Side::Sell };
+        let maker = (quote / 2 % u64::from(population.makers.end)) as u32;
+        let (account, market) = match &self.firms {
+            Some(firms) => firms.assign_quote(quote, population),
+            None => (maker, population.get_market(maker)),
+        };
+        (account, market, side)
     }
 
     fn compute_order_id(&self, quote: u64) -> u64 {
@@ -63,11 +76,8 @@ impl Quotes {
     /// Returns one cancel for each quote.
     pub fn iter_cancels(&self, population: &Population) -> impl Iterator<Item = Content> {
         (0..self.quote_count).map(|quote| {
-            let (account, side) = assign_quote(quote, population);
-            let operation = TraceOperation::Cancel {
-                market: population.get_market(account),
-                order_id: self.compute_order_id(quote),
-            };
+            let (account, market, side) = self.assign_quote(quote, population);
+            let operation = TraceOperation::Cancel { market, order_id: self.compute_order_id(quote) };
             Content::new(account, operation).with_batch(self.get_batch_shape(quote, side))
         })
     }
@@ -83,10 +93,12 @@ impl Quotes {
         }
         let (step, quote) = (self.update_count / self.quote_count, self.update_count % self.quote_count);
         self.update_count += 1;
-        let (account, side) = assign_quote(quote, population);
-        let market = population.get_market(account);
+        let (account, market, side) = self.assign_quote(quote, population);
         let price = compute_resting_price(side, random.random_range(2..=MAX_PRICE_OFFSET / 2));
-        let quantity = random.random_range(2_000..=10_000);
+        let quantity = match &self.firms {
+            Some(firms) => firms.compute_quantity(quote, side, population),
+            None => random.random_range(2_000..=10_000),
+        };
         let phase = (step + quote % (QUOTE_CYCLE_LENGTH - 1)) % QUOTE_CYCLE_LENGTH;
         let order_id = self.compute_order_id(quote);
         let (batch, time_in_force) = (self.get_batch_shape(quote, side), TimeInForce::PostOnly);
