@@ -26,6 +26,8 @@ pub struct BootState {
     /// The highest stored commit certificate above `recent_blocks`, where the replay has ended at a gap. It is verified
     /// under `history`. No peer may know of it, and the vote log forbids a second vote up to its height.
     pub unreplayed_certificate: Option<Certificate>,
+    /// The decisions of this node's intact checkpoints whose history is damaged. It trusts them as it would have at a start.
+    pub skipped_checkpoints: Vec<Decision>,
     /// The stored bodies that `signing_state` has votes or locks for.
     pub undecided_blocks: Vec<Arc<Block>>,
     /// Empty of transactions, with the replay set of the committed chain.

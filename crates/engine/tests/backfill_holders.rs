@@ -74,6 +74,7 @@ impl Harness {
             signing_state: Some(Default::default()),
             recent_blocks,
             unreplayed_certificate: None,
+            skipped_checkpoints: Vec::new(),
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
         };

@@ -68,6 +68,7 @@ impl Fixture {
             signing_state,
             recent_blocks,
             unreplayed_certificate: None,
+            skipped_checkpoints: Vec::new(),
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
         };

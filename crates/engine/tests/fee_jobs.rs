@@ -25,6 +25,7 @@ fn draft_comes_with_a_whole_window_of_committed_blocks() {
         signing_state: Some(SigningState::default()),
         recent_blocks: Vec::new(),
         unreplayed_certificate: None,
+        skipped_checkpoints: Vec::new(),
         undecided_blocks: Vec::new(),
         mempool,
     };

@@ -21,8 +21,8 @@ use jonquil_storage::{
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Block, BlockId, Certificate, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState,
-    ValidatorHistory,
+    Block, BlockId, Certificate, CertifiedBlock, ChangeProof, Decision, Genesis, Header, Height,
+    SigningState, ValidatorHistory,
 };
 use parking_lot::Mutex;
 
@@ -93,8 +93,8 @@ enum LoadedCheckpoint {
     Unusable {
         /// A height of the checkpoint's history that the log lacks although it has later ones.
         gap_height: Option<Height>,
-        /// Whether a peer can restore it, with the lacking blocks from other nodes. All nodes may lack some at once.
-        is_restorable: bool,
+        /// Its decision, if a peer can restore it with the lacking blocks from other nodes. All may lack some at once.
+        restorable: Option<Decision>,
     },
 }
 
@@ -202,7 +202,7 @@ pub fn boot_workers<A: Application>(
         genesis_interval: parameters.genesis.block_interval,
         change_proofs: change_proofs.clone(),
     };
-    let loaded =
+    let (loaded, skipped_checkpoints) =
         load_newest_checkpoint::<A>(&parameters, &checkpoints, &block_reader, &change_proofs.get_history())?;
     let ((committed, mut cursor), gap_height) = match loaded {
         LoadedCheckpoint::Usable(loaded) => (*loaded, None),
@@ -304,6 +304,7 @@ pub fn boot_workers<A: Application>(
             signing_state,
             recent_blocks: recent_blocks.into(),
             unreplayed_certificate,
+            skipped_checkpoints,
             undecided_blocks,
             mempool,
         },
@@ -358,29 +359,32 @@ fn start_from_genesis<A: Application>(
     ))
 }
 
+/// Also returns the decisions of the intact checkpoints that it skips.
 fn load_newest_checkpoint<A: Application>(
     parameters: &BootParameters,
     checkpoints: &CheckpointStore,
     blocks: &BlockReader,
     history: &ValidatorHistory,
-) -> StorageResult<LoadedCheckpoint> {
-    let mut gap_heights = Vec::new();
+) -> StorageResult<(LoadedCheckpoint, Vec<Decision>)> {
+    let (mut gap_heights, mut skipped_decisions) = (Vec::new(), Vec::new());
     for height in checkpoints.list_heights() {
         let result = checkpoints
             .open_checkpoint(height)
             .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks, history));
-        let is_restorable = match skip_file_fault(result)? {
-            Some(LoadedCheckpoint::Unusable { gap_height, is_restorable }) => {
+        let restorable = match skip_file_fault(result)? {
+            Some(LoadedCheckpoint::Unusable { gap_height, restorable }) => {
                 gap_heights.extend(gap_height);
-                is_restorable
+                restorable
             }
-            Some(usable) => return Ok(usable),
-            None => false,
+            Some(usable) => return Ok((usable, skipped_decisions)),
+            None => None,
         };
         tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history");
-        checkpoints.skip_checkpoint(height, is_restorable);
+        checkpoints.skip_checkpoint(height, restorable.is_some());
+        skipped_decisions.extend(restorable);
     }
-    Ok(LoadedCheckpoint::Unusable { gap_height: gap_heights.into_iter().min(), is_restorable: false })
+    let gap_height = gap_heights.into_iter().min();
+    Ok((LoadedCheckpoint::Unusable { gap_height, restorable: None }, skipped_decisions))
 }
 
 /// The checkpoint is unusable if the block log lacks part of its history.
@@ -392,7 +396,7 @@ fn load_checkpoint<A: Application>(
 ) -> StorageResult<LoadedCheckpoint> {
     let metadata = checkpoint.get_metadata();
     let Some(certified) = &metadata.certified else {
-        return Ok(LoadedCheckpoint::Unusable { gap_height: None, is_restorable: false });
+        return Ok(LoadedCheckpoint::Unusable { gap_height: None, restorable: None });
     };
     let verdict = history.verify_header(certified);
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
@@ -412,7 +416,8 @@ fn load_checkpoint<A: Application>(
         let is_gap = height < stored_height && !matches!(blocks.read_block(height), Ok(Some(_)));
         return Ok(LoadedCheckpoint::Unusable {
             gap_height: is_gap.then_some(height),
-            is_restorable: state.is_ok() && certified.header.height <= stored_height + 1,
+            restorable: (state.is_ok() && certified.header.height <= stored_height + 1)
+                .then(|| certified.compute_decision()),
         });
     }
     let committed = CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) };

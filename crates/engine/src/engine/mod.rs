@@ -77,7 +77,13 @@ impl Engine {
         let mut context = Context::new(config, genesis, peer_table, seed, now);
         context.record_stored_certificates(&boot);
         let BootState {
-            signing_state, recent_blocks, unreplayed_certificate, undecided_blocks, mempool, ..
+            signing_state,
+            recent_blocks,
+            unreplayed_certificate,
+            skipped_checkpoints,
+            undecided_blocks,
+            mempool,
+            ..
         } = boot;
         unreplayed_certificate
             .iter()
@@ -103,7 +109,7 @@ impl Engine {
             ingress: Ingress::new(mempool, key.clone(), &context),
             read_probes: ReadProbes::new(key.clone()),
             consensus: Consensus::new(key, signing_state, &pipeline, &context),
-            sync: Sync::new(&context),
+            sync: Sync::new(skipped_checkpoints, &context),
             pipeline,
             context,
             clock_filter: ClockFilter::new(now),

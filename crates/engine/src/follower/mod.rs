@@ -90,7 +90,7 @@ impl Follower {
             Peers::new(member_count + 1, member_count, ValidatorIndex(upstream_count), context.height_window);
         Self {
             pipeline: BlockPipeline::new(boot.recent_blocks, &context),
-            sync: Sync::new(&context),
+            sync: Sync::new(boot.skipped_checkpoints, &context),
             upstreams: Upstreams::new(member_count),
             phase: PhaseTracker::new(now.monotonic),
             context,

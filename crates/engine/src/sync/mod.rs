@@ -17,8 +17,8 @@ use std::ops::RangeInclusive;
 
 use jonquil_state::BlockProof;
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS, MonotonicTime,
-    NodePhase, ValidatorIndex,
+    CertifiedBlock, CertifiedHeader, Decision, Epoch, Hash, Header, Height, MAX_CHAINED_HEADERS,
+    MonotonicTime, NodePhase, ValidatorIndex,
 };
 
 use self::ancestors::TrustedAncestors;
@@ -98,7 +98,7 @@ pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context:
 }
 
 impl Sync {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub(crate) fn new(skipped_checkpoints: Vec<Decision>, context: &Context) -> Self {
         let (history, mut ancestors) = (context.get_history(), TrustedAncestors::default());
         let last_proof = history.get_proofs().last().filter(|_| context.role == Role::Validator);
         last_proof
@@ -110,7 +110,7 @@ impl Sync {
             downloader: build_downloader(context),
             ancestors,
             blocks: BlockSync::default(),
-            snapshot: SnapshotSync::default(),
+            snapshot: SnapshotSync::new(skipped_checkpoints),
             probes: ChunkProbes::default(),
             backfill: Backfill::new(&context.config.sync),
             page_poll: None,

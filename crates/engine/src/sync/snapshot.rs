@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use jonquil_state::BlockProof;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Hash, HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex, hash_value};
+use jonquil_types::{
+    Decision, Hash, HeaderChain, Height, MonotonicTime, RulesVersion, ValidatorIndex, hash_value,
+};
 
 use super::ancestors::TrustedAncestors;
 use super::blocks::get_lag;
@@ -55,6 +57,8 @@ pub(super) struct SnapshotSync {
     attempts: RestoreAttempts,
     /// The height of a restored state whose checkpoint is not durable yet.
     unsynced_height: Option<Height>,
+    /// See `BootState::skipped_checkpoints`.
+    skipped_checkpoints: Vec<Decision>,
 }
 
 /// What the restores have shown since the node has last finished one or caught up.
@@ -141,6 +145,10 @@ impl Restore {
 }
 
 impl SnapshotSync {
+    pub(super) fn new(skipped_checkpoints: Vec<Decision>) -> Self {
+        Self { skipped_checkpoints, ..Self::default() }
+    }
+
     fn get_restore_mut(&mut self, height: Height) -> Option<&mut Restore> {
         match &mut self.stage {
             Stage::Restoring(restore) if restore.get_height() == height => Some(restore),
@@ -472,7 +480,9 @@ impl SnapshotSync {
             return None;
         }
         let (height, decision) = (restore.get_height(), restore.manifest.checkpoint.compute_decision());
-        let verdict = ancestors.check_result(height, decision);
+        // No block names the last results of an epoch, and after a restart of all nodes no peer can prove them.
+        let own_verdict = self.skipped_checkpoints.contains(&decision).then_some(true);
+        let verdict = ancestors.check_result(height, decision).or(own_verdict);
         if verdict.is_none() && restore.history.get_last_rules_version() >= RulesVersion::V5 {
             return Some(SyncRequest::BlockProof(height));
         }

@@ -63,6 +63,7 @@ impl Disk {
             signing_state: self.signing_state.clone(),
             recent_blocks: self.blocks[self.blocks.len().saturating_sub(HEIGHT_WINDOW as usize)..].to_vec(),
             unreplayed_certificate: None,
+            skipped_checkpoints: Vec::new(),
             undecided_blocks: self.bodies.iter().filter(is_undecided).cloned().collect(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };

@@ -259,6 +259,7 @@ impl Network {
             signing_state: Some(Default::default()),
             recent_blocks: blocks[..height].to_vec(),
             unreplayed_certificate: None,
+            skipped_checkpoints: Vec::new(),
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };
