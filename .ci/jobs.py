@@ -28,7 +28,7 @@ RUST_CORE_COUNTS = {
 """By suite; the first match counts. The tests of other suites run on virtual time or none, on one core."""
 DISK_SUITES = ("archive/*", "cli/data_directory", "node/home", "storage/*")
 """They test the behaviour of a file system."""
-IGNORED_SUITES = ("indexer/postgres", *(() if os.environ.get("SKIP_LINK_TESTS") else ("chaos/links",)))
+IGNORED_SUITES = ("*/postgres", *(() if os.environ.get("SKIP_LINK_TESTS") else ("chaos/links",)))
 """Their tests have `#[ignore]` only because they need what `.ci/run` installs."""
 SLOW_SUITES = ("black-box", "chaos/*", "engine/sync", "exchange/reference_model", "gossip/gossip")
 """They start first, so that the run does not end with one long job."""
@@ -53,7 +53,7 @@ def list_rust_jobs() -> Iterator[Job]:
         target = message["target"]
         suite = f"{directory.name}/{target['name'] if target['kind'] == ['test'] else 'unit'}"
         core_count = next((count for key, count in RUST_CORE_COUNTS.items() if fnmatchcase(suite, key)), 1)
-        omitted_names = [] if suite in IGNORED_SUITES else list_test_names(executable, "--ignored")
+        omitted_names = [] if matches_any(suite, IGNORED_SUITES) else list_test_names(executable, "--ignored")
         for name in list_test_names(executable):
             if name not in omitted_names:
                 command = [executable, "--exact", name, "--include-ignored"]

@@ -71,6 +71,12 @@ pub struct LocalnetOptions {
     /// How long to wait until every node is active
     #[arg(long, value_name = "DURATION", default_value = "3m", value_parser = humantime::parse_duration)]
     pub start_timeout: Duration,
+    /// Also run an indexer, on the PostgreSQL database at URL
+    #[arg(long, value_name = "URL")]
+    pub indexer: Option<String>,
+    /// Address of that indexer's HTTP API
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:13999", requires = "indexer")]
+    pub indexer_listen: std::net::SocketAddr,
     #[command(flatten)]
     pub load: LoadOptions,
     #[arg(skip)]

@@ -10,6 +10,7 @@ mod files;
 mod genesis;
 mod genesis_parameters;
 mod history_csv;
+mod indexer;
 mod init;
 mod keys;
 mod launcher;
@@ -63,6 +64,10 @@ pub enum Command {
     /// Run one validator or follower until SIGTERM or SIGINT
     #[command(after_help = "Example:\n  jonquil node --home net/validator-0")]
     Node(node::NodeArguments),
+    /// Follow the chain into PostgreSQL, and serve market data and statements over HTTP
+    #[command(after_help = "Example:\n  \
+        jonquil indexer --genesis net/genesis.json --database-url postgresql://jonquil@localhost/chain")]
+    Indexer(indexer::IndexerArguments),
     /// Repair the blocks or the vote log of a stopped node
     #[command(subcommand, after_help = recover::PRUNE_EXAMPLE)]
     Recover(recover::RecoverCommand),
@@ -119,6 +124,7 @@ impl Command {
                 node::run_node_command(&arguments);
                 Ok(())
             }
+            Self::Indexer(arguments) => run_async(indexer::run_indexer(arguments)),
             Self::Recover(command) => recover::run_recover(command),
             Self::Archive(command) => archive::run_archive(command),
             Self::Tx(command) => run_on_current_thread(transaction::run_transaction(command)),

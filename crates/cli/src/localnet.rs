@@ -2,12 +2,14 @@
 
 use std::os::unix::process::ExitStatusExt;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jonquil_workload::{Report, run_load};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
 
+use crate::indexer::open_localnet_indexer;
 use crate::launcher::{Localnet, LocalnetOptions, POLL_INTERVAL};
 use crate::output::{build_row, format_table, print_output};
 use crate::process::NodeCommand;
@@ -46,6 +48,10 @@ async fn supervise_cluster(
     options: &LocalnetOptions,
     crash_count: &mut usize,
 ) -> Result<Report> {
+    let mut indexer = JoinSet::new();
+    if let Some(database_url) = &options.indexer {
+        indexer.spawn(open_localnet_indexer(localnet, database_url, options.indexer_listen).await?);
+    }
     eprintln!("Starting {} validators and {} followers", localnet.get_endpoints().len(), options.followers);
     localnet.start_all()?;
     localnet.wait_until_active(options.start_timeout).await?;
@@ -56,6 +62,7 @@ async fn supervise_cluster(
     loop {
         tokio::select! {
             report = &mut load, if load_options.is_load_requested() => return report,
+            Some(result) = indexer.join_next() => result?.context("the indexer has failed")?,
             () = tokio::time::sleep(POLL_INTERVAL) => {}
         }
         // The others carry on, so that a user can kill a validator and restart it with `jonquil node`.

@@ -12,6 +12,7 @@ mod config;
 mod confirmations;
 mod connection;
 mod connector;
+pub mod csv_cells;
 mod details;
 mod driver;
 mod endpoint;

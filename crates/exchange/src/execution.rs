@@ -92,9 +92,26 @@ impl Exchange {
     pub(crate) fn execute_filtered_block(
         block: &Block,
         overlay: &mut OverlayBuilder<'_>,
+        select_transaction: impl FnMut(&Transaction, &mut dyn FnMut() -> FeeVerdict),
+    ) -> Receipts {
+        let ledger = Ledger::with_capacity(overlay, block.get_transactions().len());
+        Self::execute_on_ledger(block, ledger, select_transaction)
+    }
+
+    /// Returns the events of `block` with the charges, fee incomes and order ends that blocks before rules version 5
+    /// omit. `state` is that of the parent.
+    pub fn compute_complete_events(block: &Block, state: &State) -> jonquil_types::BlockEvents {
+        let mut overlay = OverlayBuilder::new(state);
+        let mut ledger = Ledger::with_capacity(&mut overlay, block.get_transactions().len());
+        ledger.has_complete_events = true;
+        Self::execute_on_ledger(block, ledger, |_, execute_transaction| _ = execute_transaction()).events
+    }
+
+    fn execute_on_ledger(
+        block: &Block,
+        mut ledger: Ledger<'_, '_>,
         mut select_transaction: impl FnMut(&Transaction, &mut dyn FnMut() -> FeeVerdict),
     ) -> Receipts {
-        let mut ledger = Ledger::with_capacity(overlay, block.get_transactions().len());
         let parameters = ledger.load_parameters(block.get_rules_version());
         if !ledger.is_version_1() {
             begin_version_2_block(&mut ledger, block);
@@ -138,7 +155,7 @@ impl Exchange {
                 ledger.transaction_index += 1;
             }
         }
-        let incomes = ledger.has_version_5().then(|| ledger.collect_fees(&charges));
+        let incomes = ledger.has_complete_events.then(|| ledger.collect_fees(&charges));
         let mut has_ignored_settings = false;
         if !ledger.is_version_1() {
             ledger.close_cancel_log();

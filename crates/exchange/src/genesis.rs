@@ -119,6 +119,15 @@ pub fn compute_asset_totals(state: &State) -> Result<Vec<u128>, DecodeError> {
     sum_balances(ParametersQuery.read_state(state)?.asset_count, entries)
 }
 
+/// Returns the sum of the free and the held amount of each balance, by ascending address and asset.
+pub fn iter_balances(state: &State) -> impl Iterator<Item = Result<(Address, AssetId, u128), DecodeError>> {
+    state.iter_from(&[BALANCE_TAG]).take_while(|(key, _)| key[0] == BALANCE_TAG).map(|(key, value)| {
+        let (_, address, asset): (u8, Address, [u8; 2]) = crate::schema::decode_value(key)?;
+        let (Balance { free, held }, _) = Balance::decode_value(value)?;
+        Ok((address, AssetId::from_be_bytes(asset), free + held))
+    })
+}
+
 pub(crate) fn sum_balances<'a>(
     asset_count: u16,
     entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,

@@ -102,11 +102,16 @@ impl LinkedReceipt {
     /// Returns the account that has paid the charges of `transaction`, whose receipt this is: its sponsor, or else the
     /// account that it has acted for.
     pub fn get_payer(&self, transaction: &Transaction) -> Address {
+        self.get_account_and_payer(transaction).1
+    }
+
+    /// Returns the account that `transaction` has acted for, and the result of [`Self::get_payer`].
+    pub fn get_account_and_payer(&self, transaction: &Transaction) -> (Address, Address) {
         let (request, failure) = (Request::new(transaction), self.receipt.get_failure_reason());
         let (sender, recipient) = request.get_accounts(failure);
         // A failed transaction has a recipient link only for the account of an authorized trade key.
         let account = self.recipient_link.and(failure).and(recipient).unwrap_or(sender);
-        self.sponsor_link.and(request.get_sponsor()).unwrap_or(account)
+        (account, self.sponsor_link.and(request.get_sponsor()).unwrap_or(account))
     }
 
     /// Returns `None` unless the charges of `transaction`, whose receipt this is, have a part for `address`. Only the

@@ -42,6 +42,8 @@ pub struct Ledger<'a, 'state> {
     pub order_ends: Vec<(MarketId, OrderEnd)>,
     pub budget: WorkBudget,
     pub rules_version: RulesVersion,
+    /// Whether the events state charges, fee incomes and order ends, as they do from rules version 5 on.
+    pub has_complete_events: bool,
     pub limits: StateLimits,
     pub cancel_log: CancelLog,
     pub cancel_floor: Option<Timestamp>,
@@ -97,6 +99,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
             order_ends: Vec::new(),
             budget: WorkBudget::new(None),
             rules_version: RulesVersion::V1,
+            has_complete_events: false,
             limits: StateLimits::UNLIMITED,
             cancel_log: CancelLog::EMPTY,
             cancel_floor: None,
@@ -124,6 +127,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
     /// Selects `rules_version`, and reads the amounts that it charges. Only a state without a genesis gives `None`.
     pub fn load_parameters(&mut self, rules_version: RulesVersion) -> Option<Parameters> {
         self.rules_version = rules_version;
+        self.has_complete_events |= self.has_version_5();
         if self.has_version_5() {
             self.deposit = self.get_entry(DEPOSIT_KEY).unwrap_or(0);
             self.step_fee = self.get_entry(STEP_FEE_KEY).unwrap_or(0);

@@ -96,7 +96,7 @@ impl Ledger<'_, '_> {
         remaining_quantity: u64,
         reason: OrderEndReason,
     ) {
-        if self.has_version_5() {
+        if self.has_complete_events {
             self.order_ends.push((market, OrderEnd { owner, order_id, remaining_quantity, reason }));
         }
     }

@@ -257,6 +257,26 @@ impl Operation {
         }
     }
 
+    /// Returns the `op` of the JSON form.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Transfer { .. } => "transfer",
+            Self::Mint { .. } => "mint",
+            Self::Burn { .. } => "burn",
+            Self::Place { .. } => "place",
+            Self::Replace { .. } => "replace",
+            Self::Reduce { .. } => "reduce",
+            Self::Cancel { .. } => "cancel",
+            Self::CancelAll { .. } => "cancel_all",
+            Self::ScheduleCancel { .. } => "schedule_cancel",
+            Self::Batch { .. } => "batch",
+            Self::GrantKey { .. } => "grant_key",
+            Self::RevokeKey { .. } => "revoke_key",
+            Self::GrantAllowance { .. } => "grant_allowance",
+            Self::RevokeAllowance { .. } => "revoke_allowance",
+        }
+    }
+
     /// Returns the items of a batch, or else the operation itself.
     pub fn get_items(&self) -> &[Operation] {
         match self {

@@ -19,7 +19,7 @@ pub struct Chain {
     pub time: Timestamp,
     /// The settings of the next block's parameter change, if it has one.
     pub settings: Option<Vec<Setting>>,
-    block_id: BlockId,
+    pub block_id: BlockId,
     pub last_output: Option<Arc<ExecutionOutput>>,
 }
 
